@@ -37,7 +37,7 @@ final class FleetSize {
 
   @Option(
       names = "--typed",
-      description = "In drift, crowd and aged, store records instead of bytes.")
+      description = "In drift, crowd, swarm and aged, store records instead of bytes.")
   boolean typed;
 
   void requireShip() {
@@ -47,7 +47,9 @@ final class FleetSize {
   /** A ship that was found in a cluster, if it is stored as these options ask. */
   Ship checked(Ship found) {
     Require.that(
-        found.layout() == workload.layout() && found.typed() == typed,
+        found.layout() == workload.layout()
+            && found.typed() == typed
+            && found.compressible() == (workload == Workload.SWARM),
         "The ship of seed "
             + seed
             + " was loaded for another --workload, or differs in --typed. Choose another --seed.");

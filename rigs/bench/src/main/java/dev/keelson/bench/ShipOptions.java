@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.protocol.Limits;
@@ -39,7 +40,8 @@ final class ShipOptions {
             : Math.max(MIN_DEFAULT_OBJECTS, Ship.objectsFor(size.workstations()));
     Require.within("--objects", (double) wanted, 1000, 64_000_000_000L);
     Require.that(
-        !size.typed || size.workload.isLinked(), "--typed needs --workload drift, crowd or aged");
+        !size.typed || size.workload.isLinked(),
+        "--typed needs --workload drift, crowd, swarm or aged");
     return Ship.of(
             size.seed,
             wanted,
@@ -48,6 +50,7 @@ final class ShipOptions {
             Require.within("--plan-bytes", planBytes, Part.MIN_BYTES, Limits.OBJECT_BYTES),
             // Four times what each holds, so that workstations do not all hold the same ones.
             4 * size.coldPages())
-        .storedAs(size.workload.layout(), size.typed);
+        .storedAs(size.workload.layout(), size.typed)
+        .withCompressible(size.workload == Workload.SWARM);
   }
 }

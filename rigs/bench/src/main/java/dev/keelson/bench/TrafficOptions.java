@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.load.Crowd;
+import dev.keelson.bench.load.Swarm;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.load.Workload;
@@ -10,6 +11,7 @@ import dev.keelson.bench.store.Store;
 import dev.keelson.protocol.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What the workstations do, how fast and for how long. */
@@ -28,6 +30,13 @@ final class TrafficOptions {
       paramLabel = "N",
       description = "One workstation's transactions a second. Default: 13.")
   double workstationRate = 13;
+
+  @Option(
+      names = "--burst",
+      paramLabel = "N",
+      description =
+          "Transactions that arrive together at a workstation, 20 ms apart, on average. Default: 1; 4 in swarm.")
+  @Nullable Double burst;
 
   @Option(
       names = "--concurrency",
@@ -86,13 +95,14 @@ final class TrafficOptions {
   @Option(
       names = "--anywhere-share",
       paramLabel = "0..1",
-      description = "Visits that go anywhere in the ship. Default: 0; two thirds in aged.")
+      description =
+          "Visits that go anywhere in the ship. Default: 0; 0.03 in swarm; two thirds in aged.")
   @Nullable Double anywhereShare;
 
   @Option(
       names = "--anywhere-skew",
       paramLabel = "S",
-      description = "Their Zipf exponent in drift and aged. Default: 0.8.")
+      description = "Their Zipf exponent on a linked ship. Default: 0.8.")
   double anywhereSkew = 0.8;
 
   @Option(
@@ -131,7 +141,7 @@ final class TrafficOptions {
       names = "--rewrite-share",
       paramLabel = "0..1",
       description =
-          "In drift, crowd and aged, writes that replace a part. The others change one field. Default: 0.25.")
+          "In drift, crowd, swarm and aged, writes that replace a part. The others change one field. Default: 0.25.")
   double rewriteShare = 0.25;
 
   @Option(
@@ -160,6 +170,8 @@ final class TrafficOptions {
       paramLabel = "N",
       description = "In crowd, updates a second that also raise a counter. Default: 60.")
   double counterRate = 60;
+
+  @Mixin SwarmOptions swarmOptions = new SwarmOptions();
 
   @Option(
       names = "--watchers",
@@ -207,17 +219,18 @@ final class TrafficOptions {
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
     Require.that(
-        !workload.isLinked() || reports == 0, "--reports does not go with drift, crowd or aged");
+        !workload.isLinked() || reports == 0,
+        "--reports does not go with drift, crowd, swarm or aged");
     int most = Require.within("--max-reads", maxReads, 1, 1_000_000);
     int least =
         Objects.requireNonNullElse(minReads, workload.isSpiral() ? most : Math.min(200, most));
     double compute = Objects.requireNonNullElse(computeMillis, workload.isSpiral() ? 20.0 : 0.0);
-    double reviews =
-        Objects.requireNonNullElse(reviewRate, workload == Workload.CROWD ? 10.0 : 100.0);
+    double reviews = Objects.requireNonNullElse(reviewRate, workload.reviewRate());
     return new Traffic(
         workload,
         size.workstations(),
         Require.within("--lanes", lanes, 1, 1000),
+        Require.within("--burst", Objects.requireNonNullElse(burst, workload.burst()), 1, 1000),
         Require.within("--min-reads", least, 1, most),
         most,
         Require.within("--per-assembly", perAssembly, 1, Ship.SLOTS),
@@ -226,16 +239,17 @@ final class TrafficOptions {
         share("--stray-share", strayShare),
         share(
             "--anywhere-share",
-            Objects.requireNonNullElse(anywhereShare, workload == Workload.AGED ? 2.0 / 3 : 0.0)),
+            Objects.requireNonNullElse(anywhereShare, workload.anywhereShare())),
         Require.within("--anywhere-skew", anywhereSkew, 0, 10),
         share("--catalogue-share", catalogueShare),
         Require.within("--skew", catalogueSkew, 0, 10),
         Require.within("--home-skew", homeSkew, 0, 10),
         Require.within("--compute-ms", compute, 0, 60_000),
         Require.within("--hot-rate", hotRate, 0, 100_000),
-        workload.isLinked() ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
+        workload.reviewRate() > 0 ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
         share("--rewrite-share", rewriteShare),
         workload == Workload.CROWD ? crowd(size.workstations()) : Crowd.NONE,
+        workload == Workload.SWARM ? swarmOptions.swarm() : Swarm.NONE,
         Require.within("--watchers", watchers, 0, size.workstations()),
         Require.within("--reports", reports, 0, 1000),
         Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),

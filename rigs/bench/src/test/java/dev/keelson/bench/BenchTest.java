@@ -81,7 +81,7 @@ class BenchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"drift", "aged --typed"})
+  @ValueSource(strings = {"swarm", "aged --typed"})
   void aLinkedShipIsLoadedInSlicesAndWalked(String workload) throws IOException {
     try (TestDatabase database = TestDatabase.start()) {
       String cluster = " --json --cluster " + String.join(",", database.addresses());
@@ -96,7 +96,11 @@ class BenchTest {
       assertThat(result.get("audited_writes").asLong()).isPositive();
       assertThat(result.fieldNames())
           .toIterable()
-          .contains("fetch_waits_per_tx", "shipped_per_byte_read");
+          .contains(
+              "fetch_waits_per_tx",
+              "shipped_per_byte_read",
+              "shipped_per_needed_byte",
+              "update_with_plan_p99_ms");
       // On a busy machine nothing may commit within the measured seconds.
       assertThat(result.get("shipped_bytes_per_tx").asDouble() > 0)
           .isEqualTo(result.get("committed_per_s").asDouble() > 0);

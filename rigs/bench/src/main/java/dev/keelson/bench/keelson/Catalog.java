@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param borders the first assembly of each piece
  */
 record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
-  private static final long FLAT_FORMAT = 1;
-  private static final long LINKED_FORMAT = 2;
+  private static final long FORMAT = 3;
 
   /** Some of a ship has been loaded, and some has not. */
   static final class IncompleteException extends IllegalStateException {
@@ -46,14 +45,8 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
 
     Piece(Ship ship, int from, int to) {
       root = prefix(ship.seed()) + "%010d".formatted(from);
-      if (ship.layout() == Layout.FLAT) {
-        words.add(FLAT_FORMAT);
-      } else {
-        words
-            .add(LINKED_FORMAT)
-            .add(ship.layout() == Layout.SCATTERED ? 1 : 0)
-            .add(ship.typed() ? 1 : 0);
-      }
+      words.add(FORMAT).add(List.of(Layout.values()).indexOf(ship.layout()));
+      words.add(ship.compressible() ? 1 : 0).add(ship.typed() ? 1 : 0);
       words.add(ship.plans()).add(ship.planBytes()).add(ship.objectBytes());
       words.add(ship.catalogue()).add(ship.zones()).add(ship.coldPages()).add(from).add(to);
     }
@@ -136,18 +129,26 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
   }
 
   private static Ship readShip(long seed, LongBuffer words) {
-    long format = words.get();
-    if (format != FLAT_FORMAT && format != LINKED_FORMAT) {
+    if (words.get() != FORMAT) {
       throw new IllegalStateException(
           "Another version of bench loaded the ship of seed " + seed + ". Choose another --seed.");
     }
-    Layout layout =
-        format == FLAT_FORMAT ? Layout.FLAT : words.get() == 1 ? Layout.SCATTERED : Layout.LINKED;
-    boolean typed = format == LINKED_FORMAT && words.get() == 1;
+    Layout layout = Layout.values()[(int) words.get()];
+    boolean compressible = words.get() == 1;
+    boolean typed = words.get() == 1;
     int[] shape = new int[6];
     Arrays.setAll(shape, _ -> (int) words.get());
     return new Ship(
-        seed, shape[0], shape[1], shape[2], shape[3], shape[4], shape[5], layout, typed);
+        seed,
+        shape[0],
+        shape[1],
+        shape[2],
+        shape[3],
+        shape[4],
+        shape[5],
+        layout,
+        compressible,
+        typed);
   }
 
   private static String prefix(long seed) {

@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Ship;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What every kind of job checks its answers against, and what it notes while it runs. */
 abstract class CheckedJob implements Job {
   final Ship ship;
+  final Edits edits;
   final int run;
   final Ledger ledger;
   final Findings findings;
@@ -20,13 +22,14 @@ abstract class CheckedJob implements Job {
   @Nullable String flaw;
 
   CheckedJob(
-      Ship ship,
+      Edits edits,
       int run,
       Ledger ledger,
       Findings findings,
       CheckedTransaction.Compute compute,
       RandomGenerator random) {
-    this.ship = ship;
+    this.edits = edits;
+    ship = edits.ship();
     this.run = run;
     this.ledger = ledger;
     this.findings = findings;

@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
@@ -25,7 +26,6 @@ final class CheckedTransaction extends CheckedJob {
     void run(long nanos, boolean isRerun);
   }
 
-  private static final int PLAN_CHANGE_BYTES = 100;
   private static final int BATCH_BYTES = 16 << 10;
 
   final Script script = new Script();
@@ -38,15 +38,16 @@ final class CheckedTransaction extends CheckedJob {
   private int[] acknowledged = new int[0];
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
+  private int[] writesInRun = new int[0];
 
   CheckedTransaction(
-      Ship ship,
+      Edits edits,
       int run,
       Ledger ledger,
       Findings findings,
       Compute compute,
       RandomGenerator random) {
-    super(ship, run, ledger, findings, compute, random);
+    super(edits, run, ledger, findings, compute, random);
     int batch = Math.clamp(BATCH_BYTES / ship.objectBytes(), 1, Ship.SLOTS);
     objectBuffers = new byte[batch][ship.objectBytes()];
     planBuffers = new byte[1][ship.planBytes()];
@@ -63,6 +64,35 @@ final class CheckedTransaction extends CheckedJob {
     for (int visit = 0; visit < script.reads.visits(); visit++) {
       long objects = Long.bitCount(script.reads.mask(visit));
       bytes += objects * ship.objectBytesIn(script.reads.assembly(visit));
+    }
+    return bytes;
+  }
+
+  @Override
+  public boolean readsPlan() {
+    return script.reads.assembly(0) < ship.plans();
+  }
+
+  @Override
+  public long bytesNeeded(Holdings holdings) {
+    Footprint reads = script.reads;
+    long bytes = 0;
+    synchronized (holdings) {
+      for (int visit = 0, position = 0; visit < reads.visits(); visit++) {
+        int assembly = reads.assembly(visit);
+        int length = ship.objectBytesIn(assembly);
+        holdings.visit(assembly);
+        for (long left = reads.mask(visit); left != 0; left &= left - 1, position++) {
+          int slot = Long.numberOfTrailingZeros(left);
+          bytes +=
+              holdings.read(
+                  Ship.object(assembly, slot), slot, length, seen[position], writesInRun[position]);
+        }
+      }
+      for (int i = 0; i < script.writeCount; i++) {
+        holdings.visit(Ship.assemblyOf(script.writes[i]));
+        holdings.hold(Ship.slotOf(script.writes[i]), newVersion(i));
+      }
     }
     return bytes;
   }
@@ -98,6 +128,7 @@ final class CheckedTransaction extends CheckedJob {
       acknowledged = new int[room];
       witnessed = new int[room];
       seen = new int[room];
+      writesInRun = new int[room];
     }
     int position = 0;
     for (int visit = 0; visit < reads.visits(); visit++) {
@@ -116,7 +147,7 @@ final class CheckedTransaction extends CheckedJob {
     for (int visit = 0, position = 0; visit < reads.visits(); visit++) {
       position = readAssembly(reader, reads.assembly(visit), reads.mask(visit), position);
     }
-    if (script.reads.assembly(0) < ship.plans()) {
+    if (readsPlan()) {
       planLosses.onRun(seen, Math.min(2, ship.plans()), reads.objects());
     }
     int torn = firstOlderThan(witnessed);
@@ -158,6 +189,7 @@ final class CheckedTransaction extends CheckedJob {
       flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
     }
     seen[position] = Part.version(value);
+    writesInRun[position] = Part.writesInRun(value, run);
     int witnessVersion = Part.witnessVersion(value);
     int witness = witnessVersion == 0 ? -1 : script.position(Part.witness(value));
     if (witness >= 0) {
@@ -172,8 +204,8 @@ final class CheckedTransaction extends CheckedJob {
       int next = (i + 1) % script.writeCount;
       byte[] value = new byte[ship.objectBytesIn(Ship.assemblyOf(object))];
       writer.read(object, value);
-      int changed = script.kind == Kind.HOT_WRITE ? PLAN_CHANGE_BYTES : value.length;
-      Part.advance(value, object, run, script.writes[next], newVersion(next), changed, random);
+      edits.apply(value, object, random);
+      Part.advance(value, object, run, script.writes[next], newVersion(next));
       writer.write(object, value);
     }
   }

@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Head;
 import dev.keelson.bench.ship.Part;
@@ -25,7 +26,6 @@ final class CheckedWalk extends CheckedJob {
 
   private static final int MIN_PARTS = 48;
   private static final int BATCH = 16;
-  private static final int FIELD_BYTES = 8;
 
   final Walk walk = new Walk();
 
@@ -44,6 +44,8 @@ final class CheckedWalk extends CheckedJob {
   private int[] acknowledged = new int[0];
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
+  private int[] writesInRun = new int[0];
+  private int[] sizes = new int[0];
   private long[] ids = new long[0];
 
   /** The ids of the neighbours of each visit, by {@link Walk#link}. */
@@ -54,13 +56,13 @@ final class CheckedWalk extends CheckedJob {
   private long bytesUncached;
 
   CheckedWalk(
-      Ship ship,
+      Edits edits,
       int run,
       Ledger ledger,
       Findings findings,
       CheckedTransaction.Compute compute,
       RandomGenerator random) {
-    super(ship, run, ledger, findings, compute, random);
+    super(edits, run, ledger, findings, compute, random);
     graph = new Graph(ship);
   }
 
@@ -77,6 +79,39 @@ final class CheckedWalk extends CheckedJob {
   @Override
   public long bytesUncached() {
     return bytesUncached;
+  }
+
+  @Override
+  public boolean readsPlan() {
+    return walk.visits.getFirst().assembly() < ship.plans();
+  }
+
+  @Override
+  public long bytesNeeded(Holdings holdings) {
+    long bytes = 0;
+    synchronized (holdings) {
+      for (int visit = 0; visit < walk.visits.size(); visit++) {
+        int assembly = walk.visits.get(visit).assembly();
+        holdings.visit(assembly);
+        for (int slot = 0, position = visit * Graph.SLOTS; slot < Graph.SLOTS; slot++, position++) {
+          // A part that this transaction created has a version, and no size.
+          if (seen[position] != UNREAD && sizes[position] > 0) {
+            bytes +=
+                holdings.read(
+                    graph.object(assembly, slot),
+                    slot,
+                    sizes[position],
+                    seen[position],
+                    writesInRun[position]);
+          }
+        }
+      }
+      for (int position : written) {
+        holdings.visit(walk.visits.get(position / Graph.SLOTS).assembly());
+        holdings.hold(position % Graph.SLOTS, seen[position] + 1);
+      }
+    }
+    return bytes;
   }
 
   @Override
@@ -118,6 +153,8 @@ final class CheckedWalk extends CheckedJob {
     acknowledged = new int[visits * Graph.SLOTS];
     witnessed = new int[acknowledged.length];
     seen = new int[acknowledged.length];
+    writesInRun = new int[acknowledged.length];
+    sizes = new int[acknowledged.length];
     ids = new long[acknowledged.length];
     links = new long[visits * Graph.NEIGHBOURS];
     buffers = new byte[BATCH][graph.largestPart()];
@@ -135,7 +172,7 @@ final class CheckedWalk extends CheckedJob {
     for (int visit = 0; visit < walk.visits.size() && flaw == null; visit++) {
       read(navigator, visit);
     }
-    if (walk.visits.getFirst().assembly() < ship.plans()) {
+    if (readsPlan()) {
       planLosses.onRun(seen, Math.min(2, ship.plans()) * Graph.SLOTS, positions);
     }
     expectAtLeast(
@@ -203,6 +240,8 @@ final class CheckedWalk extends CheckedJob {
   private void note(int position, byte[] value, int length) {
     bytesRead += length;
     seen[position] = Part.version(value);
+    writesInRun[position] = Part.writesInRun(value, run);
+    sizes[position] = length;
     int witnessVersion = Part.witnessVersion(value);
     int visit = witnessVersion == 0 ? -1 : walk.visitOf(graph.assemblyOf(Part.witness(value)));
     if (visit >= 0) {
@@ -228,20 +267,20 @@ final class CheckedWalk extends CheckedJob {
         }
       }
     }
-    int edits = written.size();
+    int edited = written.size();
     if (walk.addsOrDeletes) {
       addOrDelete(navigator, drawHead(choices), choices);
     }
-    for (int write = 0; write < edits; write++) {
+    for (int write = 0; write < edited; write++) {
       long id = ids[written.get(write)];
       if (written.get(write) % Graph.SLOTS == 0) {
         navigator.readHead(id, head);
-        advanced(write, head.header, 0);
+        advanced(write, head.header);
         navigator.writeHead(id, head);
       } else {
         byte[] value = Arrays.copyOf(buffers[0], navigator.readPart(id, buffers[0]));
-        boolean replaces = choices.nextDouble() < walk.rewriteShare;
-        navigator.writePart(id, advanced(write, value, replaces ? value.length : FIELD_BYTES));
+        edits.apply(value, objectAt(written.get(write)), random);
+        navigator.writePart(id, advanced(write, value));
       }
     }
   }
@@ -257,13 +296,14 @@ final class CheckedWalk extends CheckedJob {
     if (head.partCount <= MIN_PARTS || (head.partCount < Head.MAX_PARTS && choices.nextBoolean())) {
       int slot = head.vacantSlot();
       seen[first + slot] = head.deletedVersion();
+      sizes[first + slot] = 0;
       written.add(first + slot);
       byte[] value = graph.newPart(objectAt(first + slot), head.deletedVersion(), choices);
-      head.add(slot, navigator.createPart(ids[first], slot, advanced(headWrite + 1, value, 0)));
+      head.add(slot, navigator.createPart(ids[first], slot, advanced(headWrite + 1, value)));
     } else {
       delete(navigator, first, choices.nextInt(head.partCount));
     }
-    advanced(headWrite, head.header, 0);
+    advanced(headWrite, head.header);
     navigator.writeHead(ids[first], head);
   }
 
@@ -285,10 +325,10 @@ final class CheckedWalk extends CheckedJob {
   }
 
   /** Turns a value into its next version, whose witness is the next write. */
-  private byte[] advanced(int write, byte[] value, int changedBytes) {
+  private byte[] advanced(int write, byte[] value) {
     int next = written.get((write + 1) % written.size());
     long object = objectAt(written.get(write));
-    Part.advance(value, object, run, objectAt(next), seen[next] + 1, changedBytes, random);
+    Part.advance(value, object, run, objectAt(next), seen[next] + 1);
     return value;
   }
 

@@ -27,11 +27,13 @@ public enum Count {
   BYTES_RECEIVED,
   /** Reads of the deck plan from a store that has no counter of them itself. */
   PLAN_FETCHES,
-  /** This and the next three count only the engineers' workstations. */
+  /** This and the next four count only the engineers' workstations. */
   FETCH_WAITS,
   BYTES_SHIPPED,
   BYTES_READ,
   BYTES_UNCACHED,
+  /** See {@link Holdings}. */
+  BYTES_NEEDED,
   NOTIFICATIONS,
   FROZEN_WORKSTATIONS,
   /** Transactions frozen in the middle of a rerun, which is when they hold a reservation. */

@@ -1,7 +1,7 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.load.Workstation.Role;
-import dev.keelson.bench.ship.Footprint;
+import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
@@ -24,10 +24,7 @@ import java.util.stream.Stream;
 
 /** The workstations of one process, which keep their caches from step to step. */
 public final class Crew implements AutoCloseable {
-  private static final long WARM_BATCH_BYTES = 4 << 20;
-  private static final int WARM_BATCH_COLD_PAGES = 4096;
 
-  private static final int WARM_BATCH_LINKED = 16;
   private static final long REVIEWER_CACHE_ASSEMBLIES = 2 * Walks.UNDER_REVIEW;
 
   private final Assignment assignment;
@@ -36,6 +33,8 @@ public final class Crew implements AutoCloseable {
   private final Traffic traffic;
   private final Scripts scripts;
   private final Walks walks;
+  private final Edits edits;
+  private final WarmUp warmUp;
   private final Ledger ledger;
   private final Freezer freezer;
   private final SplittableRandom seeds;
@@ -65,7 +64,9 @@ public final class Crew implements AutoCloseable {
     walks =
         new Walks(
             ship, traffic, (double) assignment.workstations().size() / traffic.workstations());
+    edits = new Edits(ship, traffic.rewriteShare());
     Caches caches = assignment.caches();
+    warmUp = new WarmUp(ship, traffic, caches, walks);
     var connected = new Workstation[assignment.late() ? 0 : assignment.workstations().size()];
     Parallel.run(
         connected.length,
@@ -77,7 +78,10 @@ public final class Crew implements AutoCloseable {
               traffic.upheaval().restart()
                   ? driver.connectWithFile(name, caches.bytesOf(number))
                   : driver.connect(name, caches.bytesOf(number));
-          connected[i] = new Workstation(number, client, traffic.lanes(), engineerRole(number));
+          var holdings = new Holdings(edits, caches.assembliesOf(number, ship));
+          warmUp.assemblies(number).forEach(holdings::warmed);
+          connected[i] =
+              new Workstation(number, client, traffic.lanes(), engineerRole(number), holdings);
         });
     engineers.addAll(List.of(connected));
     for (int i = 0; i < assignment.hotWriters(); i++) {
@@ -125,10 +129,10 @@ public final class Crew implements AutoCloseable {
     if (step.saturates()) {
       runner.closedLoop(working, (int) Math.ceil(share * step.concurrency()));
     } else {
-      runner.openLoop(working, share * step.rate(), !freezes, split());
+      runner.openLoop(working, share * step.rate(), traffic.burst(), !freezes, split());
     }
-    runner.openLoop(hotWriters, assignment.hotRate(), true, split());
-    runner.openLoop(reviewers, assignment.reviewRate(), true, split());
+    runner.openLoop(hotWriters, assignment.hotRate(), 1, true, split());
+    runner.openLoop(reviewers, assignment.reviewRate(), 1, true, split());
     runner.closedLoop(reporters, reporters.size());
 
     CompletableFuture<Void> upheaval =
@@ -167,9 +171,7 @@ public final class Crew implements AutoCloseable {
       return Role.scripted((script, random) -> scripts.engineer(script, home, random));
     }
     var model = new ModelCache(ship, assignment.caches().bytesOf(number));
-    for (int assembly : favourites(number)) {
-      model.read(assembly, -1L);
-    }
+    warmUp.favourites(number).forEach(assembly -> model.read(assembly, -1L));
     return Role.walking(
         (walk, random) -> {
           walks.engineer(walk, number, seconds(), random);
@@ -218,67 +220,12 @@ public final class Crew implements AutoCloseable {
     }
   }
 
-  /** Fetches the least valuable first, so that a cache that evicts keeps the best. */
   private long warm(Client client, int number) {
-    Caches caches = assignment.caches();
-    long bytes = 0;
-    if (caches.coldPages() > 0) {
-      int choices = ship.coldPages() - caches.coldPages() + 1;
-      int first = ship.firstColdPage() + Math.floorMod(Part.weight(number), choices);
-      bytes += fetch(client, first, caches.coldPages());
-    }
-    if (traffic.workload().isLinked()) {
-      bytes += fetchFavourites(client, number);
-    } else if (caches.warm() && number < traffic.working()) {
-      int room = caches.assembliesOf(number, ship);
-      int home = Math.min(room, ship.homeSize());
-      int catalogue = Math.min(room - home, ship.catalogue());
-      if (number < caches.full()) {
-        int more = Math.min(room - home - catalogue, ship.zones());
-        bytes += fetch(client, ship.firstColdPage() - more, more);
-      }
-      bytes += fetch(client, ship.firstOfCatalogue(), catalogue);
-      bytes += fetch(client, ship.home(number, traffic.workstations()), home);
-    }
-    bytes += fetch(client, 0, ship.plans());
+    long bytes = warmUp.fill(client, number);
     if (number < traffic.watchers()) {
       watchPlan(client);
     }
     return bytes;
-  }
-
-  /** The assemblies of a linked ship with which a workstation's cache starts. */
-  private int[] favourites(int number) {
-    Caches caches = assignment.caches();
-    return walks
-        .favourites(number)
-        .limit(caches.warm() ? caches.assembliesOf(number, ship) : 0)
-        .toArray();
-  }
-
-  /** Stops once a cacheful has come: with scattered parts, a store may ship far more than asked. */
-  private long fetchFavourites(Client client, int number) {
-    int[] assemblies = favourites(number);
-    long full = assignment.caches().bytesOf(number);
-    var batch = new Footprint();
-    int next = 0;
-    while (next < assemblies.length && client.stats().bytesReceived() < full) {
-      batch.clear();
-      while (next < assemblies.length && batch.visits() < WARM_BATCH_LINKED) {
-        batch.add(assemblies[next++], -1L);
-      }
-      client.warm(batch);
-    }
-    return next * ship.assemblyBytes();
-  }
-
-  private long fetch(Client client, int first, int assemblies) {
-    long assemblyBytes = (long) ship.objectsIn(first) * ship.objectBytesIn(first);
-    int batch = Math.clamp(WARM_BATCH_BYTES / assemblyBytes, 1, WARM_BATCH_COLD_PAGES);
-    for (int end = first + assemblies; end > first; end -= batch) {
-      client.warm(Footprint.whole(ship, Math.max(first, end - batch), end));
-    }
-    return assemblies * assemblyBytes;
   }
 
   private void watchPlan(Client client) {
@@ -300,7 +247,7 @@ public final class Crew implements AutoCloseable {
     long now = System.nanoTime();
     var tally = new Tally(now, 1);
     countUse(tally, 1);
-    tally.committed(Kind.HOT_WRITE, now, 0, 1);
+    tally.committed(Kind.HOT_WRITE, true, now, 0, 1);
   }
 
   /** Adds the running totals of this process to the tally, or takes them away. */
@@ -333,8 +280,8 @@ public final class Crew implements AutoCloseable {
 
   private Job.Blank newBlank() {
     return new Job.Blank(
-        new CheckedTransaction(ship, assignment.run(), ledger, findings, freezer, split()),
-        new CheckedWalk(ship, assignment.run(), ledger, findings, freezer, split()));
+        new CheckedTransaction(edits, assignment.run(), ledger, findings, freezer, split()),
+        new CheckedWalk(edits, assignment.run(), ledger, findings, freezer, split()));
   }
 
   private synchronized RandomGenerator split() {

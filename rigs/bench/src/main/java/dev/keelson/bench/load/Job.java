@@ -10,6 +10,8 @@ interface Job {
 
   Kind kind();
 
+  boolean readsPlan();
+
   /** Runs until it commits, or throws {@link StoreException}. */
   void execute(Client client);
 
@@ -23,6 +25,9 @@ interface Job {
 
   /** The bytes that the last run of the body read. */
   long bytesRead();
+
+  /** Tells the holdings what the committed run read and wrote, and returns the bytes needed. */
+  long bytesNeeded(Holdings holdings);
 
   /** How many of those a {@link ModelCache} lacked, if the workstation has one. */
   default long bytesUncached() {

@@ -8,7 +8,12 @@ public enum Kind {
   REVIEW(50_000),
   /** An engineer's update that also raises a counter. */
   COUNTER(50_000),
-  REPORT(Long.MAX_VALUE);
+  REPORT(Long.MAX_VALUE),
+  /**
+   * This and the next divide the latencies of {@link #UPDATE}, by whether the deck plan was read.
+   */
+  UPDATE_WITH_PLAN(Long.MAX_VALUE),
+  UPDATE_WITHOUT_PLAN(Long.MAX_VALUE);
 
   /** A transaction that takes longer, a report aside, is starved. */
   static final long STARVED_MICROS = 10_000_000;

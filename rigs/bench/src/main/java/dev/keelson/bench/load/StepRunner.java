@@ -50,22 +50,27 @@ final class StepRunner {
   /**
    * Starts random arrivals, spread evenly over the entries of the list.
    *
+   * @param burst the mean number of transactions that come together
    * @param catchesUp false to skip the arrivals that a frozen process has slept through
    */
   void openLoop(
-      List<Workstation> workstations, double rate, boolean catchesUp, RandomGenerator random) {
+      List<Workstation> workstations,
+      double rate,
+      double burst,
+      boolean catchesUp,
+      RandomGenerator random) {
     if (workstations.isEmpty() || rate == 0) {
       return;
     }
+    var arrivals =
+        new Arrivals(leadIn, at -> rate * shareAt(at), workstations.size(), burst, random);
     Runnable schedule =
         () -> {
-          for (long at = leadIn + gap(rate, random);
-              at - end < 0;
-              at += gap(rate * shareAt(at), random)) {
-            Freezer.sleepUntil(at);
-            Workstation workstation = workstations.get(random.nextInt(workstations.size()));
-            long scheduled = at;
-            if ((catchesUp || System.nanoTime() - at < 500 * MILLISECOND)
+          for (var next = arrivals.next(); next.nanos() - end < 0; next = arrivals.next()) {
+            long scheduled = next.nanos();
+            Freezer.sleepUntil(scheduled);
+            Workstation workstation = workstations.get(next.workstation());
+            if ((catchesUp || System.nanoTime() - scheduled < 500 * MILLISECOND)
                 && workstation.arrive(scheduled)) {
               lanes.execute(() -> serve(workstation, scheduled));
             }
@@ -103,11 +108,9 @@ final class StepRunner {
 
   /** The load rises through the first half of the lead-in, or cold code would leave a backlog. */
   private double shareAt(long nanos) {
-    return Math.min(1, FIRST_SHARE + 2.0 * (nanos - leadIn) / Math.max(1, start - leadIn));
-  }
-
-  private static long gap(double rate, RandomGenerator random) {
-    return (long) (random.nextExponential() * 1e9 / rate);
+    return start == leadIn
+        ? 1
+        : Math.min(1, FIRST_SHARE + 2.0 * (nanos - leadIn) / (start - leadIn));
   }
 
   private void serve(Workstation workstation, long first) {
@@ -122,17 +125,21 @@ final class StepRunner {
     Job.Blank blank = pooled != null ? pooled : factory.get();
     Job transaction = workstation.role.draw(blank);
     Kind kind = transaction.kind();
+    boolean readsPlan = transaction.readsPlan();
     try {
       if (System.nanoTime() - cutOff > 0) {
-        tally.unserved(kind, scheduled);
+        tally.unserved(kind, readsPlan, scheduled);
       } else {
         transaction.execute(workstation.client);
-        tally.committed(kind, scheduled, transaction.computedNanos(), transaction.attempts());
-        tally.read(kind, transaction.bytesRead(), transaction.bytesUncached());
+        tally.committed(
+            kind, readsPlan, scheduled, transaction.computedNanos(), transaction.attempts());
+        long needed =
+            workstation.holdings == null ? 0 : transaction.bytesNeeded(workstation.holdings);
+        tally.read(kind, transaction.bytesRead(), transaction.bytesUncached(), needed);
         tally.readPlan(kind, transaction.planLosses());
       }
     } catch (StoreException e) {
-      tally.failed(kind, scheduled, e);
+      tally.failed(kind, readsPlan, scheduled, e);
     } catch (RuntimeException | Error e) {
       var where = Arrays.stream(e.getStackTrace()).limit(4).toList();
       findings.violation("A transaction ended with " + e + " at " + where);

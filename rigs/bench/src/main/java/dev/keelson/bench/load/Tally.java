@@ -38,7 +38,7 @@ final class Tally {
   }
 
   /** Records a commit that was acknowledged just now. */
-  void committed(Kind kind, long scheduled, long computedNanos, int runs) {
+  void committed(Kind kind, boolean readsPlan, long scheduled, long computedNanos, int runs) {
     long now = System.nanoTime();
     if (isMeasuring(now) && kind != Kind.REPORT) {
       add(
@@ -53,17 +53,18 @@ final class Tally {
       }
     }
     if (isMeasuring(scheduled)) {
-      waited(kind, scheduled, now - computedNanos);
+      waited(kind, readsPlan, scheduled, now - computedNanos);
       record(attempts, kind, 2, runs);
     }
   }
 
   /** Records what a transaction that was acknowledged just now has read. */
-  void read(Kind kind, long bytes, long bytesUncached) {
+  void read(Kind kind, long bytes, long bytesUncached, long bytesNeeded) {
     if ((kind == Kind.READ || kind == Kind.UPDATE || kind == Kind.COUNTER)
         && isMeasuring(System.nanoTime())) {
       add(Count.BYTES_READ, bytes);
       add(Count.BYTES_UNCACHED, bytesUncached);
+      add(Count.BYTES_NEEDED, bytesNeeded);
     }
   }
 
@@ -74,7 +75,7 @@ final class Tally {
     }
   }
 
-  void failed(Kind kind, long scheduled, StoreException failure) {
+  void failed(Kind kind, boolean readsPlan, long scheduled, StoreException failure) {
     long now = System.nanoTime();
     if (now - start >= 0) {
       add(failure.isInDoubt() ? Count.IN_DOUBT : Count.REFUSED, 1);
@@ -83,15 +84,15 @@ final class Tally {
       }
     }
     if (isMeasuring(scheduled)) {
-      waited(kind, scheduled, now);
+      waited(kind, readsPlan, scheduled, now);
     }
   }
 
   /** Records an arrival that will never be run, with the time that it has waited so far. */
-  void unserved(Kind kind, long scheduled) {
+  void unserved(Kind kind, boolean readsPlan, long scheduled) {
     add(Count.UNSERVED, 1);
     if (isMeasuring(scheduled)) {
-      waited(kind, scheduled, System.nanoTime());
+      waited(kind, readsPlan, scheduled, System.nanoTime());
     }
   }
 
@@ -107,9 +108,12 @@ final class Tally {
     return time - start >= 0 && time - end < 0;
   }
 
-  private void waited(Kind kind, long scheduled, long until) {
+  private void waited(Kind kind, boolean readsPlan, long scheduled, long until) {
     long micros = Math.clamp((until - scheduled) / 1000, 0, HIGHEST);
     record(latencies, kind, 2, micros);
+    if (kind == Kind.UPDATE) {
+      record(latencies, readsPlan ? Kind.UPDATE_WITH_PLAN : Kind.UPDATE_WITHOUT_PLAN, 2, micros);
+    }
     record(timeline.get((int) ((scheduled - start) / SECOND)), kind, 1, micros);
     if (micros > Kind.STARVED_MICROS && kind != Kind.REPORT) {
       add(Count.STARVED, 1);

@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
  * What the workstations do, whatever the rate.
  *
  * @param lanes the most transactions that one workstation runs at once; further arrivals queue
+ * @param burst the mean number of transactions that arrive together at a workstation
  * @param perAssembly how many of an assembly's 64 objects a visit reads
  * @param strayShare the share of transactions with one more visit, to anywhere in the ship
  * @param anywhereShare the share of all visits that go anywhere in the ship
@@ -22,6 +23,7 @@ public record Traffic(
     Workload workload,
     int workstations,
     int lanes,
+    double burst,
     int minReads,
     int maxReads,
     int perAssembly,
@@ -38,6 +40,7 @@ public record Traffic(
     double reviewRate,
     double rewriteShare,
     Crowd crowd,
+    Swarm swarm,
     int watchers,
     int reports,
     int reportObjects,

@@ -39,9 +39,6 @@ final class Walk {
   /** Whether the heads of the {@link #edited} visits are written too. */
   boolean editsHeads;
 
-  /** The share of its writes that replace a part. The others change one field. */
-  double rewriteShare;
-
   /** Seeds the choice of what to write, which depends on the parts that are found. */
   long seed;
 

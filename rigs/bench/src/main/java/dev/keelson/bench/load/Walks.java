@@ -28,6 +28,8 @@ final class Walks {
   private final Zipf anywhere;
   private final Crowd crowd;
   private final Zipf counter;
+  private final boolean swarms;
+  private final BusyArea busyArea;
 
   /** How many zones the homes slide over. The common zone and the counters come after them. */
   private final int zones;
@@ -58,6 +60,8 @@ final class Walks {
     this.ship = ship;
     this.traffic = traffic;
     graph = new Graph(ship);
+    swarms = traffic.workload() == Workload.SWARM;
+    busyArea = new BusyArea(ship, traffic.swarm());
     catalogue = new Zipf(ship.catalogue(), traffic.catalogueSkew());
     home = new Zipf(ship.homeSize(), traffic.homeSkew());
     review = new Zipf(UNDER_REVIEW, traffic.catalogueSkew());
@@ -79,20 +83,13 @@ final class Walks {
       }
     }
     int homeStart = homeStart(workstation, seconds);
-    boolean readsCommonZone =
-        workstation < crowd.holders() && random.nextDouble() < crowd.readShare();
-    for (int left = random.nextInt(traffic.minReads(), traffic.maxReads() + 1); left > 0; ) {
-      long mask = traffic.drawMask(random);
-      // Bit 0 counts for the head, which is always read.
-      if (Long.bitCount(mask | 1) > left) {
-        mask = Long.expand((1L << left) - 1, mask | 1) & mask;
-      }
-      left -= Long.bitCount(mask | 1);
-      if (readsCommonZone && random.nextDouble() < COMMON_ZONE_VISITS) {
-        walk.visit(commonZone(random.nextInt(crowd.zone())), mask, Walk.NO_LINK);
-      } else {
-        visit(walk, mask, homeStart, seconds, random);
-      }
+    int objects = random.nextInt(traffic.minReads(), traffic.maxReads() + 1);
+    if (swarms) {
+      visitRuns(walk, objects, homeStart, seconds, random);
+    } else {
+      boolean readsCommonZone =
+          workstation < crowd.holders() && random.nextDouble() < crowd.readShare();
+      visitSingly(walk, objects, readsCommonZone, homeStart, seconds, random);
     }
     if (random.nextDouble() < traffic.strayShare()) {
       int stray = random.nextInt(ship.firstOfCatalogue(), ship.firstColdPage());
@@ -134,7 +131,7 @@ final class Walks {
         walk.edited.add(walk.visit(commonZone(random.nextInt(crowd.zone())), mask, Walk.NO_LINK));
       }
       walk.editsHeads = true;
-      walk.rewriteShare = traffic.rewriteShare();
+
       walk.seed = random.nextLong();
       return;
     }
@@ -151,9 +148,9 @@ final class Walks {
         crowd.zone() > 0
             ? IntStream.range(0, workstation < crowd.holders() ? crowd.zone() : 0)
                 .map(this::commonZone)
-            : IntStream.range(0, UNDER_REVIEW).map(rank -> underReview(rank, 0));
+            : IntStream.range(0, swarms ? 0 : UNDER_REVIEW).map(rank -> underReview(rank, 0));
     IntStream others =
-        traffic.anywhereShare() > 0
+        traffic.anywhereShare() > 0 && !swarms
             ? IntStream.of(byPopularity).map(i -> ship.firstOfCatalogue() + i)
             : IntStream.range(ship.firstOfCatalogue(), ship.firstOfZones());
     return IntStream.concat(IntStream.concat(own, reviewed), others).distinct();
@@ -167,7 +164,7 @@ final class Walks {
 
   /** Where a home starts among the zones. One that slides off the stern comes in at the bow. */
   private int homeStart(int workstation, double seconds) {
-    long slid = (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
+    long slid = swarms ? 0 : (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
     int first = ship.home(workstation, traffic.workstations()) - ship.firstOfZones();
     return (int) ((first + slid) % zones);
   }
@@ -183,6 +180,67 @@ final class Walks {
   private boolean isHome(int assembly, int homeStart) {
     int index = assembly - ship.firstOfZones();
     return index >= 0 && index < zones && Math.floorMod(index - homeStart, zones) < ship.homeSize();
+  }
+
+  private void visitSingly(
+      Walk walk,
+      int objects,
+      boolean readsCommonZone,
+      int homeStart,
+      double seconds,
+      RandomGenerator random) {
+    for (int left = objects; left > 0; ) {
+      long mask = traffic.drawMask(random);
+      // Bit 0 counts for the head, which is always read.
+      if (Long.bitCount(mask | 1) > left) {
+        mask = Long.expand((1L << left) - 1, mask | 1) & mask;
+      }
+      left -= Long.bitCount(mask | 1);
+      if (readsCommonZone && random.nextDouble() < COMMON_ZONE_VISITS) {
+        walk.visit(commonZone(random.nextInt(crowd.zone())), mask, Walk.NO_LINK);
+      } else {
+        visit(walk, mask, homeStart, seconds, random);
+      }
+    }
+  }
+
+  /** A swarm's visits. An update that writes in the busy area goes there first. */
+  private void visitRuns(
+      Walk walk, int objects, int homeStart, double seconds, RandomGenerator random) {
+    Swarm swarm = traffic.swarm();
+    boolean writesBusy = walk.kind == Kind.UPDATE && random.nextDouble() < swarm.updateShare();
+    int assemblies = Math.max(1, (objects + Ship.SLOTS / 2) / Ship.SLOTS);
+    for (int left = assemblies; left > 0; ) {
+      double where = random.nextDouble();
+      boolean writable = writesBusy && left == assemblies;
+      int first;
+      int end;
+      if (writable || where < swarm.visitShare()) {
+        first = busyArea.draw(seconds, random);
+        end = busyArea.end(seconds);
+      } else if (where < swarm.visitShare() + traffic.anywhereShare()) {
+        first = ship.firstOfCatalogue() + byPopularity[anywhere.draw(random)];
+        end = ship.firstColdPage();
+      } else if (random.nextDouble() < traffic.catalogueShare()) {
+        first = ship.firstOfCatalogue() + catalogue.draw(random);
+        end = ship.firstOfZones();
+      } else {
+        first = zone(homeStart + home.draw(random));
+        end = first + 1;
+        while (end < first + swarm.longestRun() && isHome(end, homeStart)) {
+          end++;
+        }
+        writable = !writesBusy;
+      }
+      int length = Math.min(random.nextInt(swarm.longestRun()) + 1, Math.min(left, end - first));
+      for (int next = first, link = Walk.NO_LINK; next < first + length; next++, left--) {
+        int visit = walk.visit(next, -1L, link);
+        link = Walk.link(visit, Graph.NEXT);
+        if (writable) {
+          walk.writable.add(visit);
+        }
+      }
+    }
   }
 
   private void visit(Walk walk, long mask, int homeStart, double seconds, RandomGenerator random) {
@@ -216,7 +274,7 @@ final class Walks {
 
   private void write(Walk walk, int parts, RandomGenerator random) {
     walk.writes = parts;
-    walk.rewriteShare = traffic.rewriteShare();
+
     walk.addsOrDeletes = random.nextDouble() < ADD_OR_DELETE_SHARE;
     walk.seed = random.nextLong();
   }

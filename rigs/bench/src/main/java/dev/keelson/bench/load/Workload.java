@@ -14,6 +14,7 @@ public enum Workload {
   SILENT(1000, 1, 1),
   DRIFT(200, 0.05, 0.2),
   CROWD(200, 0.05, 0.2),
+  SWARM(200, 0.05, 0.2),
   AGED(200, 0.05, 0.2),
   /** Has no ship and no traffic: one workstation times a list of operations. */
   OO7(1, 0, 0);
@@ -41,6 +42,29 @@ public enum Workload {
     return planShare;
   }
 
+  /** The share of visits that go anywhere in the ship. */
+  public double anywhereShare() {
+    return switch (this) {
+      case AGED -> 2.0 / 3;
+      case SWARM -> 0.03;
+      default -> 0;
+    };
+  }
+
+  /** Changes a second to assemblies under review, or to the common zone. */
+  public double reviewRate() {
+    return switch (this) {
+      case DRIFT, AGED -> 100;
+      case CROWD -> 10;
+      default -> 0;
+    };
+  }
+
+  /** The mean number of transactions that arrive together at a workstation. */
+  public double burst() {
+    return this == SWARM ? 4 : 1;
+  }
+
   /** Whether its transactions are the long ones: 2,000 reads, compute, 50 writes. */
   public boolean isSpiral() {
     return this == SPIRAL || this == SILENT;
@@ -48,7 +72,7 @@ public enum Workload {
 
   public Layout layout() {
     return switch (this) {
-      case DRIFT, CROWD -> Layout.LINKED;
+      case DRIFT, CROWD, SWARM -> Layout.LINKED;
       case AGED -> Layout.SCATTERED;
       default -> Layout.FLAT;
     };
@@ -78,7 +102,7 @@ public enum Workload {
   /** How many objects an updating transaction writes. */
   int drawWrites(RandomGenerator random) {
     return switch (this) {
-      case PEAK_A, STORM, DRIFT, CROWD, AGED, OO7 -> random.nextInt(5, 51);
+      case PEAK_A, STORM, DRIFT, CROWD, SWARM, AGED, OO7 -> random.nextInt(5, 51);
       case PEAK_B -> random.nextDouble() < 0.95 ? random.nextInt(3, 8) : random.nextInt(5, 51);
       case SPIRAL, SILENT -> 50;
     };

@@ -31,10 +31,18 @@ final class Workstation {
   final Client client;
   final Role role;
 
+  /** Only an engineer has them. */
+  final @Nullable Holdings holdings;
+
   private final ArrayDeque<Long> waiting = new ArrayDeque<>();
   private int freeLanes;
 
   Workstation(int number, Client client, int lanes, Role role) {
+    this(number, client, lanes, role, null);
+  }
+
+  Workstation(int number, Client client, int lanes, Role role, @Nullable Holdings holdings) {
+    this.holdings = holdings;
     this.number = number;
     this.client = client;
     this.role = role;

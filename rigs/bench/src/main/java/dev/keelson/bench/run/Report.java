@@ -171,12 +171,10 @@ public final class Report implements Figures {
         out,
         "workstations",
         "{hit_percent}% cache hits; {requests_per_tx} requests and {client_cpu_us_per_tx} us of CPU per tx");
-    if (run.workload().isLinked()) {
-      row(
-          out,
-          "shipping",
-          "{fetch_waits_per_tx} fetch waits and {shipped_bytes_per_tx} bytes per tx; {shipped_per_byte_read} per byte read, {shipped_per_uncached_byte} per uncached byte");
-    }
+    row(
+        out,
+        "shipping",
+        "{fetch_waits_per_tx} fetch waits and {shipped_bytes_per_tx} bytes per tx; {shipped_per_needed_byte} per needed byte; {changes_per_commit} changes sent per commit");
     if (result.count(FROZEN_WORKSTATIONS) > 0) {
       row(
           out,
@@ -292,6 +290,11 @@ public final class Report implements Figures {
     if (run.workload().isLinked()) {
       add("shipped_per_uncached_byte", ratio(shipped, (double) result.count(Count.BYTES_UNCACHED)));
     }
+    add("needed_bytes_per_tx", perTransaction(result.count(Count.BYTES_NEEDED)));
+    add("shipped_per_needed_byte", ratio(shipped, (double) result.count(Count.BYTES_NEEDED)));
+    long changes = nodes.getOrDefault("changes_sent", 0L);
+    add("changes_per_tx", perTransaction(changes));
+    add("changes_per_commit", ratio((double) changes, (double) nodes.getOrDefault("commits", 0L)));
     add("hit_percent", ratio(100.0 * result.count(HITS), (double) reads));
     Map<String, BigDecimal> cores = new TreeMap<>();
     run.servers()
@@ -330,7 +333,9 @@ public final class Report implements Figures {
   /** Columns with a value for each second. */
   private Map<String, List<BigDecimal>> timeline() {
     Map<String, List<BigDecimal>> columns = new LinkedHashMap<>();
-    for (Kind kind : new TreeSet<>(result.latencies().keySet())) {
+    var kinds = new TreeSet<Kind>();
+    result.timeline().forEach(second -> kinds.addAll(second.keySet()));
+    for (Kind kind : kinds) {
       columns.put(
           name(kind) + "_p99_ms",
           column(result.timeline(), second -> Result.millis(second, kind, 99)));
@@ -386,7 +391,7 @@ public final class Report implements Figures {
   }
 
   private void row(PrintWriter out, String label, String template) {
-    out.printf("  %-13s %s%n", label, fill(template));
+    out.printf("  %-19s %s%n", label, fill(template));
   }
 
   /** Replaces each {name} with that field. */

@@ -14,6 +14,9 @@ public record Graph(Ship ship) {
   public static final int SLOTS = 80;
   public static final int NEIGHBOURS = 6;
 
+  /** The direction of the neighbour with the next number. */
+  public static final int NEXT = 1;
+
   /** No neighbour's number is further away. */
   public static final int REACH = 25;
 
@@ -59,7 +62,7 @@ public record Graph(Ship ship) {
     double size = ship.objectBytes() * Math.exp(SIGMA * (random.nextGaussian() - SIGMA / 2));
     byte[] value = new byte[Part.roundedSize((int) Math.min(size + 4, largestPart()))];
     Part.setVersion(value, version);
-    Part.initialize(value, object, random);
+    Part.initialize(value, object, ship.compressible(), random);
     return value;
   }
 

@@ -25,7 +25,7 @@ public final class Part {
   private static final int WRITES_IN_RUN = 16;
   private static final int WITNESS_VERSION = 20;
   private static final int WITNESS = 24;
-  private static final int BODY = 32;
+  static final int BODY = 32;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -66,23 +66,12 @@ public final class Part {
     return (int) INT.get(value, WITNESS_VERSION);
   }
 
-  /** Turns a value into its next version, with {@code changedBytes} of it, at most, replaced. */
-  public static void advance(
-      byte[] value,
-      long object,
-      int run,
-      long witness,
-      int witnessVersion,
-      int changedBytes,
-      RandomGenerator random) {
+  /** Turns a value's header into that of its next version, and seals the value. */
+  public static void advance(byte[] value, long object, int run, long witness, int witnessVersion) {
     setVersion(value, version(value) + 1);
     countWrites(value, run, 1);
     INT.set(value, WITNESS_VERSION, witnessVersion);
     LONG.set(value, WITNESS, witness);
-    int words = (value.length - BODY) / Long.BYTES;
-    int changed = Math.min(words, Math.ceilDiv(changedBytes, Long.BYTES));
-    int from = BODY + random.nextInt(words - changed + 1) * Long.BYTES;
-    scramble(value, from, from + changed * Long.BYTES, random);
     seal(value, object);
   }
 
@@ -95,13 +84,24 @@ public final class Part {
     INT.set(value, VERSION, version);
   }
 
-  static void initialize(byte[] value, long object, RandomGenerator random) {
+  static void initialize(byte[] value, long object, boolean compressible, RandomGenerator random) {
     // While its version is 0 the witness means nothing, so it is as random as the body.
-    scramble(value, WITNESS, value.length, random);
+    scramble(value, WITNESS, BODY, random);
+    fillBody(value, compressible, random);
     seal(value, object);
   }
 
-  private static void scramble(byte[] value, int from, int to, RandomGenerator random) {
+  /** The second half of a compressible value repeats one word. */
+  static void fillBody(byte[] value, boolean compressible, RandomGenerator random) {
+    int repeatFrom = compressible ? Math.max(BODY, (value.length / 2) & -Long.BYTES) : value.length;
+    scramble(value, BODY, repeatFrom, random);
+    long word = compressible ? random.nextLong() : 0;
+    for (int at = repeatFrom; at < value.length; at += Long.BYTES) {
+      LONG.set(value, at, word);
+    }
+  }
+
+  static void scramble(byte[] value, int from, int to, RandomGenerator random) {
     for (int at = from; at < to; at += Long.BYTES) {
       LONG.set(value, at, random.nextLong());
     }

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
  * @param catalogue assemblies that all workstations read and none writes
  * @param zones assemblies from which the workstations' homes are cut
  * @param coldPages pages that workstations cache and never read, to load the servers' bookkeeping
+ * @param compressible whether half of each part compresses
  * @param typed whether a linked ship's heads and parts are records
  */
 public record Ship(
@@ -21,6 +22,7 @@ public record Ship(
     int zones,
     int coldPages,
     Layout layout,
+    boolean compressible,
     boolean typed) {
   public static final int SLOTS = 64;
   public static final int CATALOGUE = 1000;
@@ -48,12 +50,36 @@ public record Ship(
         assemblies - catalogue,
         coldPages,
         Layout.FLAT,
+        false,
         false);
   }
 
   public Ship storedAs(Layout layout, boolean typed) {
     return new Ship(
-        seed, plans, planBytes, objectBytes, catalogue, zones, coldPages, layout, typed);
+        seed,
+        plans,
+        planBytes,
+        objectBytes,
+        catalogue,
+        zones,
+        coldPages,
+        layout,
+        compressible,
+        typed);
+  }
+
+  public Ship withCompressible(boolean compressible) {
+    return new Ship(
+        seed,
+        plans,
+        planBytes,
+        objectBytes,
+        catalogue,
+        zones,
+        coldPages,
+        layout,
+        compressible,
+        typed);
   }
 
   /** Whether this is an assembly with a head, as {@link Graph} describes. */
@@ -128,7 +154,7 @@ public record Ship(
   /** What an object holds when it is loaded. */
   public byte[] initialValue(long object) {
     byte[] value = new byte[objectBytesIn(assemblyOf(object))];
-    Part.initialize(value, object, new SplittableRandom(Part.weight(object) ^ seed));
+    Part.initialize(value, object, false, new SplittableRandom(Part.weight(object) ^ seed));
     return value;
   }
 }

@@ -55,7 +55,7 @@ public interface Client extends AutoCloseable {
 
   /** Runs a transaction on a linked ship, until it commits. */
   default void navigate(boolean updates, Consumer<Navigator> body) {
-    throw new IllegalArgumentException("This store does not run drift or aged");
+    throw new IllegalArgumentException("This store does not run drift, crowd, swarm or aged");
   }
 
   /** Brings objects into the cache, in batches. */

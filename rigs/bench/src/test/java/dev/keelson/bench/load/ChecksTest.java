@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.bench.load.FakeStore.Flaw;
+import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
@@ -73,9 +74,11 @@ class ChecksTest {
     var findings = new Findings();
     var random = new SplittableRandom(run);
     var writer =
-        new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
+        new CheckedTransaction(
+            new Edits(SHIP, 1), run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
     var reader =
-        new CheckedTransaction(SHIP, run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
+        new CheckedTransaction(
+            new Edits(SHIP, 1), run, new Ledger(file, SHIP), findings, (_, _) -> {}, random);
     var updates = new Scripts(SHIP, Fixtures.traffic(Workload.PEAK_A, 2, 1));
     var reads = new Scripts(SHIP, Fixtures.traffic(Workload.PEAK_A, 2, 0));
     Client client = store.connect("workstation", 0);

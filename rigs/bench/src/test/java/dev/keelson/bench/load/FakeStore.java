@@ -8,6 +8,8 @@ import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,13 @@ final class FakeStore implements Driver {
     LOSES_A_COMMIT,
     /** Every fifth update is applied, and reported as refused. */
     APPLIES_REFUSED
+  }
+
+  /** Hears of the values that one client reads and writes. */
+  interface Observer {
+    default void read(long id, byte[] value) {}
+
+    default void wrote(long id, byte[] value) {}
   }
 
   private final Ship ship;
@@ -65,16 +74,24 @@ final class FakeStore implements Driver {
 
   @Override
   public Client connect(String name, long cacheBytes) {
+    return connect(name, new Observer() {});
+  }
+
+  Map<Long, byte[]> objects() {
+    return current;
+  }
+
+  Client connect(String name, Observer observer) {
     boolean auditor = name.startsWith("audit");
     return new Client() {
       @Override
       public void read(Footprint footprint, Consumer<Reader> body) {
-        transact(body::accept, auditor ? Flaw.NONE : flaw, true);
+        transact(body::accept, auditor ? Flaw.NONE : flaw, true, observer);
       }
 
       @Override
       public void update(Footprint footprint, Consumer<Writer> body) {
-        transact(body, flaw, false);
+        transact(body, flaw, false, observer);
       }
 
       @Override
@@ -82,7 +99,8 @@ final class FakeStore implements Driver {
         transact(
             writer -> body.accept(new FakeNavigator(writer, lastId)),
             auditor ? Flaw.NONE : flaw,
-            !updates);
+            !updates,
+            observer);
       }
 
       @Override
@@ -98,15 +116,18 @@ final class FakeStore implements Driver {
     };
   }
 
-  private synchronized void transact(Consumer<Client.Writer> body, Flaw flaw, boolean readOnly) {
+  private synchronized void transact(
+      Consumer<Client.Writer> body, Flaw flaw, boolean readOnly, Observer observer) {
     switch (flaw) {
-      case STALE_FIRST_RUN -> run(body, loaded::get);
-      case TORN_FIRST_RUN -> run(body, object -> (object % 2 == 0 ? current : loaded).get(object));
+      case STALE_FIRST_RUN -> run(body, observer, loaded::get);
+      case TORN_FIRST_RUN ->
+          run(body, observer, object -> (object % 2 == 0 ? current : loaded).get(object));
       default -> {}
     }
     Map<Long, byte[]> writes =
         run(
             body,
+            observer,
             object ->
                 switch (readOnly ? flaw : Flaw.NONE) {
                   case STALE_READS -> loaded.get(object);
@@ -134,7 +155,7 @@ final class FakeStore implements Driver {
   }
 
   private static Map<Long, byte[]> run(
-      Consumer<Client.Writer> body, Function<Long, byte[]> snapshot) {
+      Consumer<Client.Writer> body, Observer observer, Function<Long, byte[]> snapshot) {
     Map<Long, byte[]> writes = new HashMap<>();
     body.accept(
         new Client.Writer() {
@@ -144,12 +165,14 @@ final class FakeStore implements Driver {
             if (value == null || value.length == 0) {
               return -1;
             }
+            observer.read(object, value);
             System.arraycopy(value, 0, into, 0, Math.min(value.length, into.length));
             return value.length;
           }
 
           @Override
           public void write(long object, byte[] value) {
+            observer.wrote(object, value);
             writes.put(object, value);
           }
         });

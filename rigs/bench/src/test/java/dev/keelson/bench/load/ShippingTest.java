@@ -56,11 +56,18 @@ class ShippingTest {
   void theReportDividesWhatWasShipped() throws IOException {
     Map<Count, Long> counts =
         Map.of(
-            Count.COMMITTED, 10L,
-            Count.FETCH_WAITS, 25L,
-            Count.BYTES_SHIPPED, 600L,
-            Count.BYTES_READ, 1200L,
-            Count.BYTES_UNCACHED, 200L);
+            Count.COMMITTED,
+            10L,
+            Count.FETCH_WAITS,
+            25L,
+            Count.BYTES_SHIPPED,
+            600L,
+            Count.BYTES_READ,
+            1200L,
+            Count.BYTES_UNCACHED,
+            200L,
+            Count.BYTES_NEEDED,
+            150L);
     var result = new Result(counts, Map.of(), Map.of(), List.of(), List.of(), Evidence.NONE);
     var servers = new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of());
     var run =
@@ -72,6 +79,7 @@ class ShippingTest {
     assertThat(json.get("fetch_waits_per_tx").asDouble()).isEqualTo(2.5);
     assertThat(json.get("shipped_per_byte_read").asDouble()).isEqualTo(0.5);
     assertThat(json.get("shipped_per_uncached_byte").asDouble()).isEqualTo(3);
+    assertThat(json.get("shipped_per_needed_byte").asDouble()).isEqualTo(4);
   }
 
   private static Head readAssembly(Client client) {

@@ -3,6 +3,8 @@ package dev.keelson.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.bench.load.FakeStore.Flaw;
+import dev.keelson.bench.ship.Edits;
+import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Head;
 import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
@@ -16,22 +18,36 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** On a linked ship too, each check fails on a store that has its flaw, and on no other. */
+@ParameterizedClass
+@EnumSource(names = {"DRIFT", "SWARM"})
 class WalkChecksTest {
   private static final int RUN = 7;
-  private static final Ship SHIP = Ship.of(1, 2000, 64, 2, 512, 0).storedAs(Layout.LINKED, false);
-  private static final Traffic UPDATES = Fixtures.traffic(Workload.DRIFT, 2, 1);
+
+  private final Workload workload;
+  private final Ship ship;
+  private final Traffic traffic;
 
   @TempDir Path folder;
+
+  WalkChecksTest(Workload workload) {
+    this.workload = workload;
+    ship =
+        Ship.of(1, 2000, 64, 2, 512, 0)
+            .storedAs(Layout.LINKED, false)
+            .withCompressible(workload == Workload.SWARM);
+    traffic = Fixtures.traffic(workload, 2, 1);
+  }
 
   @ParameterizedTest
   @EnumSource(names = {"NONE", "STALE_FIRST_RUN", "DOUBTS"})
   void aRightStorePassesRunAfterRun(Flaw flaw) throws IOException {
-    var store = new FakeStore(SHIP, flaw);
+    var store = new FakeStore(ship, flaw);
     for (int run = RUN; run < RUN + 2; run++) {
       Evidence evidence = runAndAudit(store, run);
       assertThat(evidence.examples()).isEmpty();
@@ -49,7 +65,7 @@ class WalkChecksTest {
     "APPLIES_REFUSED, Unacknowledged write"
   })
   void aFlawIsNamed(Flaw flaw, String violation) throws IOException {
-    Evidence evidence = runAndAudit(new FakeStore(SHIP, flaw), RUN);
+    Evidence evidence = runAndAudit(new FakeStore(ship, flaw), RUN);
     assertThat(evidence.examples()).anyMatch(example -> example.startsWith(violation));
   }
 
@@ -60,25 +76,25 @@ class WalkChecksTest {
 
   @Test
   void aLinkToTheWrongAssemblyIsFound() throws IOException {
-    expectFound((_, head) -> head.neighbours[0] = head.neighbours[1]);
+    expectFound((_, head) -> head.neighbours[Graph.NEXT] = head.neighbours[0]);
   }
 
   /** Both a transaction and the audit must find the damage that is done to every assembly. */
   private void expectFound(BiConsumer<Navigator, Head> damage) throws IOException {
-    var store = new FakeStore(SHIP, Flaw.NONE);
+    var store = new FakeStore(ship, Flaw.NONE);
     var head = new Head();
     store
         .connect("vandal", 0)
         .navigate(
             true,
             navigator -> {
-              for (int assembly = SHIP.plans(); assembly < SHIP.assemblies(); assembly++) {
+              for (int assembly = ship.plans(); assembly < ship.assemblies(); assembly++) {
                 navigator.readHead(navigator.find(assembly), head);
                 damage.accept(navigator, head);
                 navigator.writeHead(navigator.find(assembly), head);
               }
             });
-    assertThat(Audit.check(store, SHIP, UPDATES, RUN, Evidence.NONE).examples())
+    assertThat(Audit.check(store, ship, traffic, RUN, Evidence.NONE).examples())
         .first()
         .asString()
         .startsWith("Wrong bytes: the audit");
@@ -90,15 +106,16 @@ class WalkChecksTest {
   }
 
   private Evidence runAndAudit(FakeStore store, int run) throws IOException {
-    var ledger = new Ledger(Files.createTempFile(folder, "ledger", ""), SHIP);
+    var ledger = new Ledger(Files.createTempFile(folder, "ledger", ""), ship);
     var findings = new Findings();
     var random = new SplittableRandom(run);
-    var transaction = new CheckedWalk(SHIP, run, ledger, findings, (_, _) -> {}, random);
-    var updates = new Walks(SHIP, UPDATES, 1);
-    var reads = new Walks(SHIP, Fixtures.traffic(Workload.DRIFT, 2, 0), 1);
+    var transaction =
+        new CheckedWalk(new Edits(ship, 0.25), run, ledger, findings, (_, _) -> {}, random);
+    var updates = new Walks(ship, traffic, 1);
+    var reads = new Walks(ship, Fixtures.traffic(workload, 2, 0), 1);
     Client client = store.connect("workstation", 0);
     for (int round = 0; round < 400; round++) {
-      if (round % 4 == 0) {
+      if (round % 4 == 0 && workload.reviewRate() > 0) {
         updates.reviewer(transaction.walk, round, random);
       } else {
         updates.engineer(transaction.walk, 0, round, random);
@@ -112,6 +129,6 @@ class WalkChecksTest {
       transaction.execute(client);
     }
     store.settle();
-    return Audit.check(store, SHIP, UPDATES, run, findings.evidence());
+    return Audit.check(store, ship, traffic, run, findings.evidence());
   }
 }
