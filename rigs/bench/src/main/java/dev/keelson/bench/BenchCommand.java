@@ -131,6 +131,9 @@ final class BenchCommand implements Callable<Integer> {
     int warmUpSeconds = trafficOptions.warmUpSeconds(store);
 
     NodeFault fault = serverOptions.fault();
+    Require.that(
+        traffic.farOffice().share() == 0 || (raise == Raise.RATE && !store.name().equals("ignite")),
+        "--far-share goes with neither --raise workstations nor --store ignite");
     Ship wanted = shipOptions.ship(size);
     // A dry run, so that a mistake in the options is named before anything starts.
     roster(wanted, traffic)

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.load.Crowd;
+import dev.keelson.bench.load.FarOffice;
 import dev.keelson.bench.load.Swarm;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
@@ -215,7 +216,22 @@ final class TrafficOptions {
       description = "A third of the way in, this many more connect at once and fill empty caches.")
   int latecomers;
 
+  @Option(
+      names = "--far-share",
+      paramLabel = "0..1",
+      description = "Engineers who work behind a long link. The deck plan's writers never do.")
+  double farShare;
+
+  @Option(
+      names = "--far-round-trip-ms",
+      paramLabel = "N",
+      description = "What that link adds to their round trips.")
+  double farRoundTripMillis;
+
   Traffic traffic(FleetSize size) {
+    Require.that(
+        (farShare == 0) == (farRoundTripMillis == 0),
+        "--far-share and --far-round-trip-ms go together");
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
     Require.that(
@@ -253,6 +269,9 @@ final class TrafficOptions {
         Require.within("--watchers", watchers, 0, size.workstations()),
         Require.within("--reports", reports, 0, 1000),
         Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),
+        new FarOffice(
+            share("--far-share", farShare),
+            Require.within("--far-round-trip-ms", farRoundTripMillis, 0, 2000)),
         new Upheaval(
             restart,
             Require.within("--latecomers", latecomers, 0, workload.working(size.workstations()))));

@@ -125,6 +125,25 @@ class BenchTest {
   }
 
   @Test
+  void farEngineersStayBehindTheirLinkWhenTheyMoveToAnotherNode() throws IOException {
+    JsonNode result =
+        keelson(
+                "bench --seconds 3 --objects 8000 --server-cores 0 --server-heap-mb 256 --far-share 0.5 --far-round-trip-ms 50 --restart-node 1 --down-seconds 0 --json"
+                    + SMALL
+                    + " --folder",
+                folder.toString())
+            .json();
+
+    assertThat(result.get("correct").asBoolean()).isTrue();
+    assertThat(result.get("far_read_p50_ms").asDouble()).isGreaterThanOrEqualTo(50);
+    assertThat(result.get("far_link_bytes_per_tx").asDouble() > 0)
+        .isEqualTo(result.get("far_committed_per_s").asDouble() > 0);
+    assertThat(result.fieldNames())
+        .toIterable()
+        .contains("far_read_p99_ms", "far_update_p50_ms", "far_update_p99_ms");
+  }
+
+  @Test
   void slicesJoinInOneMeasurement() throws IOException {
     try (TestDatabase database = TestDatabase.start()) {
       String join =
@@ -194,6 +213,8 @@ class BenchTest {
     "bench --processes 0, --processes must be",
     "bench --kill-node 4, --kill-node must be",
     "bench --typed, --typed needs",
+    "bench --far-share 0.5, go together",
+    "bench --far-share 2 --far-round-trip-ms 80, --far-share must be",
     "bench load, --cluster",
     "bench load --slice 2/2, --slice"
   })

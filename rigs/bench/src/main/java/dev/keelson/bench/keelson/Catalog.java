@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
   private static final long FORMAT = 3;
+  private static final List<Layout> LAYOUTS = List.of(Layout.FLAT, Layout.LINKED, Layout.SCATTERED);
 
   /** Some of a ship has been loaded, and some has not. */
   static final class IncompleteException extends IllegalStateException {
@@ -45,7 +46,7 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
 
     Piece(Ship ship, int from, int to) {
       root = prefix(ship.seed()) + "%010d".formatted(from);
-      words.add(FORMAT).add(List.of(Layout.values()).indexOf(ship.layout()));
+      words.add(FORMAT).add(LAYOUTS.indexOf(ship.layout()));
       words.add(ship.compressible() ? 1 : 0).add(ship.typed() ? 1 : 0);
       words.add(ship.plans()).add(ship.planBytes()).add(ship.objectBytes());
       words.add(ship.catalogue()).add(ship.zones()).add(ship.coldPages()).add(from).add(to);
@@ -133,7 +134,7 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
       throw new IllegalStateException(
           "Another version of bench loaded the ship of seed " + seed + ". Choose another --seed.");
     }
-    Layout layout = Layout.values()[(int) words.get()];
+    Layout layout = LAYOUTS.get((int) words.get());
     boolean compressible = words.get() == 1;
     boolean typed = words.get() == 1;
     int[] shape = new int[6];

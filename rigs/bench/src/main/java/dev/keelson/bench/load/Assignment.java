@@ -16,6 +16,7 @@ import java.util.List;
  * @param freezeMillis how long the process freezes in the measured step, or 0. The latencies of a
  *     process that freezes are not recorded; its answers are checked like any others.
  * @param late whether its workstations are latecomers, which only fill what their namesakes cache
+ * @param far whether it is behind the long link
  */
 public record Assignment(
     int run,
@@ -29,4 +30,5 @@ public record Assignment(
     int reviewers,
     int reports,
     long freezeMillis,
-    boolean late) {}
+    boolean late,
+    boolean far) {}

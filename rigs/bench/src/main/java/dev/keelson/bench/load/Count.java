@@ -4,6 +4,10 @@ package dev.keelson.bench.load;
 public enum Count {
   /** The engineers' transactions acknowledged while measuring. */
   COMMITTED,
+  /** Those of them that came from behind the long link. */
+  FAR_COMMITTED,
+  /** What crossed that link, in both directions. */
+  FAR_LINK_BYTES,
   /** Changes of the deck plan acknowledged while measuring. */
   HOT_WRITES,
   /** Changes of assemblies under review, or of the common zone, acknowledged while measuring. */

@@ -31,6 +31,7 @@ public final class Crew implements AutoCloseable {
   private final Driver driver;
   private final Ship ship;
   private final Traffic traffic;
+  private final FarOffice office;
   private final Scripts scripts;
   private final Walks walks;
   private final Edits edits;
@@ -58,6 +59,7 @@ public final class Crew implements AutoCloseable {
     this.ledger = ledger;
     ship = assignment.ship();
     traffic = assignment.traffic();
+    office = assignment.far() ? traffic.farOffice() : FarOffice.NONE;
     freezer = new Freezer(assignment.freezeMillis());
     seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
     scripts = new Scripts(ship, traffic);
@@ -81,7 +83,8 @@ public final class Crew implements AutoCloseable {
           var holdings = new Holdings(edits, caches.assembliesOf(number, ship));
           warmUp.assemblies(number).forEach(holdings::warmed);
           connected[i] =
-              new Workstation(number, client, traffic.lanes(), engineerRole(number), holdings);
+              new Workstation(
+                  number, client, office.lanes(traffic.lanes()), engineerRole(number), holdings);
         });
     engineers.addAll(List.of(connected));
     for (int i = 0; i < assignment.hotWriters(); i++) {
@@ -118,7 +121,7 @@ public final class Crew implements AutoCloseable {
   }
 
   public Result run(Step step) throws InterruptedException {
-    var runner = new StepRunner(step, this::newBlank, findings);
+    var runner = new StepRunner(step, office.roundTripMillis(), this::newBlank, findings);
     origin = runner.start - step.leadInMillis() * 1_000_000 - loadNanos;
     loadNanos = runner.end - origin;
     List<Workstation> working = weighted(step.working());
@@ -245,7 +248,7 @@ public final class Crew implements AutoCloseable {
   /** Or else a machine's hundred processes all load this code in the first measured second. */
   private void rehearseRecording() {
     long now = System.nanoTime();
-    var tally = new Tally(now, 1);
+    var tally = new Tally(now, 1, false);
     countUse(tally, 1);
     tally.committed(Kind.HOT_WRITE, true, now, 0, 1);
   }

@@ -65,6 +65,7 @@ final class Holdings {
   }
 
   /** Takes in a version that the workstation has, such as one that it wrote. */
+  @SuppressWarnings("ReferenceEquality")
   void hold(int slot, int version) {
     if (held == ALL_NEVER || held == ALL_WARMED) {
       held = held.clone();

@@ -13,7 +13,12 @@ public enum Kind {
    * This and the next divide the latencies of {@link #UPDATE}, by whether the deck plan was read.
    */
   UPDATE_WITH_PLAN(Long.MAX_VALUE),
-  UPDATE_WITHOUT_PLAN(Long.MAX_VALUE);
+  UPDATE_WITHOUT_PLAN(Long.MAX_VALUE),
+  /** This and the rest stand for the engineers' kinds behind the long link. */
+  FAR_READ(Long.MAX_VALUE),
+  FAR_UPDATE(Long.MAX_VALUE),
+  FAR_UPDATE_WITH_PLAN(Long.MAX_VALUE),
+  FAR_UPDATE_WITHOUT_PLAN(Long.MAX_VALUE);
 
   /** A transaction that takes longer, a report aside, is starved. */
   static final long STARVED_MICROS = 10_000_000;
@@ -31,5 +36,16 @@ public enum Kind {
 
   public long limitMicros(boolean farReads) {
     return this == READ && farReads ? FAR_READ_MICROS : limitMicros;
+  }
+
+  /** What an engineer's kind is recorded as behind the long link. */
+  Kind far() {
+    return switch (this) {
+      case READ -> FAR_READ;
+      case UPDATE, COUNTER -> FAR_UPDATE;
+      case UPDATE_WITH_PLAN -> FAR_UPDATE_WITH_PLAN;
+      case UPDATE_WITHOUT_PLAN -> FAR_UPDATE_WITHOUT_PLAN;
+      default -> this;
+    };
   }
 }

@@ -50,6 +50,12 @@ public record Result(
     return new Result(counts, latencies, attempts, timeline, examples, evidence);
   }
 
+  public Result with(Count count, long value) {
+    Map<Count, Long> all = new TreeMap<>(counts);
+    all.put(count, value);
+    return new Result(all, latencies, attempts, timeline, failures, evidence);
+  }
+
   public long count(Count count) {
     return counts.getOrDefault(count, 0L);
   }

@@ -28,6 +28,7 @@ final class StepRunner {
 
   private final long leadIn;
   private final long cutOff;
+  private final long linkRoundTripNanos;
   private final Supplier<Job.Blank> factory;
   private final Findings findings;
   private final ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
@@ -36,7 +37,10 @@ final class StepRunner {
   /** Last in, first out, so that the few in use stay in the processor's caches. */
   private final Deque<Job.Blank> spare = new ConcurrentLinkedDeque<>();
 
-  StepRunner(Step step, Supplier<Job.Blank> factory, Findings findings) {
+  /** The round trip is that of the long link, if the workstations are behind it, and else 0. */
+  StepRunner(
+      Step step, double linkRoundTripMillis, Supplier<Job.Blank> factory, Findings findings) {
+    linkRoundTripNanos = (long) (linkRoundTripMillis * MILLISECOND);
     this.factory = factory;
     this.findings = findings;
     long now = System.nanoTime();
@@ -44,7 +48,7 @@ final class StepRunner {
     end = start + step.seconds() * 1000L * MILLISECOND;
     leadIn = start - Math.clamp(start - now, 0, step.leadInMillis() * MILLISECOND);
     cutOff = end + (step.trial() ? 500 * MILLISECOND : Kind.STARVED_MICROS * 1000);
-    tally = new Tally(start, step.seconds());
+    tally = new Tally(start, step.seconds(), linkRoundTripNanos > 0);
   }
 
   /**
@@ -130,7 +134,12 @@ final class StepRunner {
       if (System.nanoTime() - cutOff > 0) {
         tally.unserved(kind, readsPlan, scheduled);
       } else {
+        long began = System.nanoTime();
         transaction.execute(workstation.client);
+        if (System.nanoTime() - began < linkRoundTripNanos) {
+          findings.violation(
+              "Too soon: a far workstation committed without a round trip on its link");
+        }
         tally.committed(
             kind, readsPlan, scheduled, transaction.computedNanos(), transaction.attempts());
         long needed =

@@ -18,13 +18,15 @@ final class Tally {
 
   private final long start;
   private final long end;
+  private final boolean far;
   private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
   private final Map<Kind, Histogram> latencies = new ConcurrentHashMap<>();
   private final Map<Kind, Histogram> attempts = new ConcurrentHashMap<>();
   private final List<Map<Kind, Histogram>> timeline = new ArrayList<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
-  Tally(long start, int seconds) {
+  Tally(long start, int seconds, boolean far) {
+    this.far = far;
     this.start = start;
     end = start + seconds * SECOND;
 
@@ -48,6 +50,9 @@ final class Tally {
             default -> Count.COMMITTED;
           },
           1);
+      if (far) {
+        add(Count.FAR_COMMITTED, 1);
+      }
       if (kind == Kind.COUNTER) {
         add(Count.COUNTER_RAISES, 1);
       }
@@ -120,7 +125,8 @@ final class Tally {
     }
   }
 
-  private static void record(Map<Kind, Histogram> histograms, Kind kind, int digits, long value) {
+  private void record(Map<Kind, Histogram> histograms, Kind near, int digits, long value) {
+    Kind kind = far ? near.far() : near;
     Histogram histogram = histograms.get(kind);
     if (histogram == null) {
       histogram = histograms.computeIfAbsent(kind, _ -> new AtomicHistogram(HIGHEST, digits));

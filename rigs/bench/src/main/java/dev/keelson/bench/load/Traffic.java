@@ -44,6 +44,7 @@ public record Traffic(
     int watchers,
     int reports,
     int reportObjects,
+    FarOffice farOffice,
     Upheaval upheaval) {
   public int working() {
     return workload.working(workstations);

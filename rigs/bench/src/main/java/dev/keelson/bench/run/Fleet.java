@@ -1,6 +1,8 @@
 package dev.keelson.bench.run;
 
+import dev.keelson.bench.link.LongLink;
 import dev.keelson.bench.load.Assignment;
+import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.store.Endpoint;
@@ -10,6 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** This machine's worker processes. */
 public final class Fleet implements AutoCloseable {
@@ -17,6 +23,12 @@ public final class Fleet implements AutoCloseable {
 
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Path ledger;
+
+  /** Only if some workstations are far. */
+  private volatile @Nullable LongLink link;
+
+  private double linkRoundTripMillis;
+  private CompletableFuture<Long> linkBytes = CompletableFuture.completedFuture(0L);
 
   public Fleet() throws IOException {
     // In memory where possible: writing the ledger back would compete with the servers' fsyncs.
@@ -37,7 +49,13 @@ public final class Fleet implements AutoCloseable {
     int coresEach = (int) Math.ceilDiv(cores, working);
     try {
       for (Assignment assignment : assignments) {
-        var worker = new WorkerProcess(WorkerJvm.options(assignment, coresEach, extra));
+        List<String> options = new ArrayList<>(WorkerJvm.options(assignment, coresEach, extra));
+        if (assignment.far()) {
+          link = Objects.requireNonNullElseGet(link, LongLink::new);
+          linkRoundTripMillis = assignment.traffic().farOffice().roundTripMillis();
+          options.addAll(link.jvmOptions());
+        }
+        var worker = new WorkerProcess(options);
         synchronized (workers) {
           workers.add(worker);
         }
@@ -63,12 +81,21 @@ public final class Fleet implements AutoCloseable {
 
   /** Starts a step, without waiting for it. */
   void begin(Step step) throws IOException {
+    if (link instanceof LongLink far) {
+      // Not before the first step, or filling the far caches would take minutes.
+      far.setRoundTrip(linkRoundTripMillis);
+      linkBytes =
+          bytesAt(far, step.startMillis())
+              .thenCombine(
+                  bytesAt(far, step.startMillis() + step.seconds() * 1000L),
+                  (first, last) -> last - first);
+    }
     send(step);
   }
 
   /** Waits for the step's end. */
   Result finish() throws IOException {
-    return Result.merge(receive(Result.class));
+    return Result.merge(receive(Result.class)).with(Count.FAR_LINK_BYTES, linkBytes.join());
   }
 
   @Override
@@ -77,7 +104,17 @@ public final class Fleet implements AutoCloseable {
       workers.forEach(WorkerProcess::dismiss);
       workers.forEach(WorkerProcess::awaitEnd);
     }
+    if (link instanceof LongLink far) {
+      far.close();
+    }
     Files.deleteIfExists(ledger);
+  }
+
+  private static CompletableFuture<Long> bytesAt(LongLink link, long millis) {
+    return CompletableFuture.supplyAsync(
+        link::bytes,
+        CompletableFuture.delayedExecutor(
+            millis - System.currentTimeMillis(), TimeUnit.MILLISECONDS));
   }
 
   private void send(Object order) throws IOException {

@@ -23,6 +23,7 @@ import dev.keelson.bench.floor.Outcome;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.FarOffice;
 import dev.keelson.bench.load.Kind;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Traffic;
@@ -78,6 +79,9 @@ public final class Report implements Figures {
       addThroughput();
       addLatencies();
       addCosts();
+      if (roster.traffic().farOffice().share() > 0) {
+        addFarOffice(roster.traffic().farOffice());
+      }
       if (!roster.traffic().upheaval().equals(Upheaval.NONE)) {
         addRecovery();
       }
@@ -175,6 +179,12 @@ public final class Report implements Figures {
         out,
         "shipping",
         "{fetch_waits_per_tx} fetch waits and {shipped_bytes_per_tx} bytes per tx; {shipped_per_needed_byte} per needed byte; {changes_per_commit} changes sent per commit");
+    if (fields.containsKey("far_share")) {
+      row(
+          out,
+          "far link",
+          "{far_committed_per_s} tx/s behind {far_round_trip_ms} ms; {far_link_bytes_per_tx} bytes per tx");
+    }
     if (result.count(FROZEN_WORKSTATIONS) > 0) {
       row(
           out,
@@ -259,6 +269,15 @@ public final class Report implements Figures {
     add(
         "plan_losses_per_update",
         (double) result.count(PLAN_LOSSES) / Math.max(1, result.count(PLAN_READERS)));
+  }
+
+  private void addFarOffice(FarOffice office) {
+    double committed = (double) result.count(Count.FAR_COMMITTED);
+    add("far_share", office.share());
+    add("far_round_trip_ms", office.roundTripMillis());
+    add("far_committed_per_s", committed / run.step().seconds());
+    add("far_link_bytes_per_tx", ratio((double) result.count(Count.FAR_LINK_BYTES), committed));
+    addAttempts("far_update_", Kind.FAR_UPDATE);
   }
 
   private void addAttempts(String prefix, Kind... kinds) {
@@ -391,7 +410,7 @@ public final class Report implements Figures {
   }
 
   private void row(PrintWriter out, String label, String template) {
-    out.printf("  %-19s %s%n", label, fill(template));
+    out.printf("  %-23s %s%n", label, fill(template));
   }
 
   /** Replaces each {name} with that field. */

@@ -5,8 +5,10 @@ import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.ship.Ship;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,9 +35,17 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
         workstations().stream()
             .collect(Collectors.partitioningBy(number -> freezeMillis > 0 && number % 10 == 9));
     List<Integer> frozen = byFreezing.getOrDefault(true, List.of());
-    List<Integer> others = byFreezing.getOrDefault(false, List.of());
+    List<Integer> awake = byFreezing.getOrDefault(false, List.of());
+    // The far office has adjoining homes: the last of each slice's.
+    int[] working = slice.of(0, traffic.working()).toArray();
+    double farShare = traffic.farOffice().share();
+    int near = working.length - (int) Math.round(farShare * working.length);
+    IntPredicate isFar = number -> Arrays.binarySearch(working, number) >= near;
+    List<Integer> far = awake.stream().filter(isFar::test).toList();
+    List<Integer> others = awake.stream().filter(number -> !isFar.test(number)).toList();
     int freezing = Math.min(frozen.size(), Math.ceilDiv(processes, 10));
-    int steady = Math.clamp(processes - freezing, 1, Math.max(1, others.size()));
+    int distant = Math.min(far.size(), (int) Math.ceil(farShare * processes));
+    int steady = Math.clamp(processes - freezing - distant, 1, Math.max(1, others.size()));
     // Every slice has a writer of the deck plan, so that each checks its readers against one.
     int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, slice.count());
     int reviewers = traffic.reviewRate() == 0 ? 0 : Math.ceilDiv(REVIEWERS, slice.count());
@@ -64,12 +74,19 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
               ownReviewers,
               ownReports,
               0,
+              false,
               false));
     }
     for (int process = 0; process < freezing; process++) {
       List<Integer> own = dealt(frozen, new Slice(process, freezing));
       assignments.add(
-          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, freezeMillis, false));
+          new Assignment(
+              run, ship, traffic, caches, own, 0, 0, 0, 0, 0, freezeMillis, false, false));
+    }
+    for (int process = 0; process < distant; process++) {
+      List<Integer> own = dealt(far, new Slice(process, distant));
+      assignments.add(
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, false, true));
     }
     // Apart too, or their work and their garbage would hold up the others in their process.
     List<Integer> late =
@@ -77,7 +94,8 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     int arriving = Math.min(late.size(), processes);
     for (int process = 0; process < arriving; process++) {
       List<Integer> own = dealt(late, new Slice(process, arriving));
-      assignments.add(new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, true));
+      assignments.add(
+          new Assignment(run, ship, traffic, caches, own, 0, 0, 0, 0, 0, 0, true, false));
     }
     return assignments;
   }

@@ -6,6 +6,11 @@ public final class Fixtures {
 
   /** A workload as its table has it, but for the share of updates. */
   public static Traffic traffic(Workload workload, int workstations, double updateShare) {
+    return traffic(workload, workstations, updateShare, FarOffice.NONE);
+  }
+
+  public static Traffic traffic(
+      Workload workload, int workstations, double updateShare, FarOffice farOffice) {
     int least = workload.isSpiral() ? 2000 : 200;
     return new Traffic(
         workload,
@@ -32,6 +37,7 @@ public final class Fixtures {
         0,
         0,
         1000,
+        farOffice,
         Upheaval.NONE);
   }
 }

@@ -12,7 +12,7 @@ class TallyTest {
   private static final long SECOND = 1_000_000_000;
 
   private final long start = System.nanoTime() - 1000 * SECOND;
-  private final Tally tally = new Tally(start, 2000);
+  private final Tally tally = new Tally(start, 2000, false);
 
   @Test
   void latencyRunsFromTheScheduledStartLessTheCompute() {
@@ -34,6 +34,19 @@ class TallyTest {
     assertThat(latencies.get(Kind.UPDATE).getTotalCount()).isEqualTo(2);
     assertThat(Result.millis(latencies, Kind.UPDATE_WITH_PLAN, 0)).isGreaterThan(390e3);
     assertThat(Result.millis(latencies, Kind.UPDATE_WITHOUT_PLAN, 100)).isLessThan(390e3);
+  }
+
+  @Test
+  void farLatenciesAreKeptApartAndHeldToNoPercentile() {
+    var far = new Tally(start, 2000, true);
+    far.committed(Kind.READ, false, start + 800 * SECOND, 0, 1);
+    far.committed(Kind.UPDATE, true, start + 800 * SECOND, 0, 1);
+
+    Result result = far.result(Evidence.NONE);
+
+    assertThat(result.latencies())
+        .containsOnlyKeys(Kind.FAR_READ, Kind.FAR_UPDATE, Kind.FAR_UPDATE_WITH_PLAN);
+    assertThat(result.missedLimits(false)).containsExactly("2 starved");
   }
 
   @Test

@@ -5,16 +5,32 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.keelson.bench.load.Assignment;
 import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.FarOffice;
 import dev.keelson.bench.load.Fixtures;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.ship.Ship;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RosterTest {
+  @Test
+  void aShareOfEachSliceIsFarInProcessesWithoutThePlansWriters() {
+    Ship ship = Ship.of(1, Ship.objectsFor(200), 400, 1, 4096, 0);
+    Traffic traffic = Fixtures.traffic(Workload.DRIFT, 200, 1, new FarOffice(0.25, 80));
+
+    List<Assignment> all =
+        new Roster(1, ship, traffic, new Slice(0, 2), 0).assign(1, new Caches(0, true, 0, 0));
+
+    assertThat(all).extracting(Assignment::far).containsExactly(false, true);
+    assertThat(all.getFirst().workstations()).isEqualTo(IntStream.range(0, 75).boxed().toList());
+    assertThat(all.getLast().workstations()).isEqualTo(IntStream.range(75, 100).boxed().toList());
+    assertThat(all.getLast().hotWriters() + all.getLast().reviewers()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"PEAK_A, 1, 4, 0", "PEAK_A, 1000, 3, 0", "STORM, 7, 5000, 0", "SILENT, 3, 1, 300"})
   void everyWorkstationRunsOnceAndThePlanKeepsItsRate(

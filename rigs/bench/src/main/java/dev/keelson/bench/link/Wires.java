@@ -1,4 +1,4 @@
-package dev.keelson.bench.keelson;
+package dev.keelson.bench.link;
 
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.MalformedException;
@@ -8,8 +8,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -21,7 +19,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -35,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class Wires implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
   private static final int THREADS = 4;
-
-  /** A connection whose bytes wait this long for their sender's link lets the others take turns. */
-  private static final long TURN_NANOS = 1_000_000;
 
   /** Enough for a preamble and a node's hello. */
   private static final int GREETING_BYTES = 512;
@@ -94,13 +88,13 @@ public final class Wires implements AutoCloseable {
     new Bootstrap()
         .group(front.eventLoop())
         .channel(EpollSocketChannel.class)
-        .handler(new Pipe(front, link))
+        .handler(new Pipe(front, new Sender(link)))
         .connect(LOOPBACK, port)
         .addListener(
             (ChannelFutureListener)
                 back -> {
                   if (back.isSuccess()) {
-                    front.pipeline().addLast(new Pipe(back.channel(), null));
+                    front.pipeline().addLast(new Pipe(back.channel(), new Sender(null)));
                     front.config().setAutoRead(true);
                   } else {
                     var _ = front.close();
@@ -109,51 +103,23 @@ public final class Wires implements AutoCloseable {
   }
 
   /** One direction of one connection. */
-  private final class Pipe extends ChannelInboundHandlerAdapter {
-    private final Channel sink;
-    private final ArrayDeque<ByteBuf> onTheWay = new ArrayDeque<>();
+  private final class Sender implements Pipe.Line {
     private final ByteBuffer greeting = ByteBuffer.allocate(GREETING_BYTES);
 
     /** Null for a workstation's bytes, and until the caller has said that it is a node. */
     private @Nullable AtomicLong link;
 
-    private long arrivalNanos = System.nanoTime();
-    private int holds;
-
-    Pipe(Channel sink, @Nullable AtomicLong link) {
-      this.sink = sink;
+    Sender(@Nullable AtomicLong link) {
       this.link = link;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext source, Object message) {
-      ByteBuf bytes = (ByteBuf) message;
-      long now = System.nanoTime();
-      long departure = departure(bytes, now);
-      if (departure - now > TURN_NANOS) {
-        hold(source, 1);
-        at(departure, () -> hold(source, -1));
-      }
-      arrivalNanos = departure + (long) (shape.roundTripMillis * 500_000);
-      onTheWay.add(bytes);
-      at(arrivalNanos, () -> deliver(source));
+    public long delayNanos() {
+      return (long) (shape.roundTripMillis * 500_000);
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext source) {
-      at(
-          arrivalNanos + TURN_NANOS,
-          () -> {
-            var _ = sink.close();
-          });
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext source, Throwable cause) {
-      var _ = source.close();
-    }
-
-    private long departure(ByteBuf bytes, long now) {
+    public long departure(ByteBuf bytes, long now) {
       if (shape.nodeMbit == 0) {
         return now;
       } else if (link == null && greeting.hasRemaining()) {
@@ -178,23 +144,6 @@ public final class Wires implements AutoCloseable {
       } catch (MalformedException notKeelson) {
         return null;
       }
-    }
-
-    private void deliver(ChannelHandlerContext source) {
-      var written = sink.writeAndFlush(onTheWay.remove());
-      if (!written.isDone()) {
-        hold(source, 1);
-        written.addListener(_ -> hold(source, -1));
-      }
-    }
-
-    private void hold(ChannelHandlerContext source, int more) {
-      holds += more;
-      source.channel().config().setAutoRead(holds == 0);
-    }
-
-    private void at(long nanos, Runnable task) {
-      var _ = sink.eventLoop().schedule(task, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -1,0 +1,5 @@
+/** Proxies on loopback that make links long or narrow. */
+@NullMarked
+package dev.keelson.bench.link;
+
+import org.jspecify.annotations.NullMarked;
