@@ -24,9 +24,9 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand extends Subcommand {
   @Parameters(
       paramLabel = "FILE",
-      defaultValue = "-",
+      defaultValue = FileOrStream.STREAM,
       description = "The file to make, gzipped if its name ends in .gz. Default: standard output.")
-  private Path file;
+  private FileOrStream target;
 
   @Option(names = "--force", description = "Replace the file if it exists.")
   private boolean force;
@@ -40,9 +40,9 @@ final class ExportCommand extends Subcommand {
     try (var job = new InterruptibleJob(progress())) {
       // Unlike System.out, this stream reports a full disk or a closed pipe.
       result =
-          file.toString().equals("-")
-              ? export(new FileOutputStream(FileDescriptor.out), job)
-              : exportToFile(job);
+          target.file() instanceof Path file
+              ? exportToFile(file, job)
+              : export(new FileOutputStream(FileDescriptor.out), job);
     }
     err()
         .printf(
@@ -58,7 +58,7 @@ final class ExportCommand extends Subcommand {
   }
 
   /** The file appears only once it is whole and on disk. */
-  private Exporter.Result exportToFile(Reporter reporter) throws IOException {
+  private Exporter.Result exportToFile(Path file, Reporter reporter) throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new CommandException(
           file + " is not a file. Leave it out to write to standard output.");

@@ -20,7 +20,7 @@ final class ImportCommand extends Subcommand {
   @Parameters(
       paramLabel = "FILE",
       description = "The file, gzipped if its name ends in .gz, or - for standard input.")
-  private Path file;
+  private FileOrStream source;
 
   @Option(names = "--replace-roots", description = "Take over the names of roots that exist.")
   private boolean replaceRoots;
@@ -30,12 +30,13 @@ final class ImportCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.isDirectory(file)) {
+    Path file = source.file();
+    if (file != null && Files.isDirectory(file)) {
       throw new CommandException(file + " is a folder. Give a JSON Lines file.");
     }
     try (var job = new InterruptibleJob(progress());
-        InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file);
-        InputStream text = TransferOptions.isGzip(file) ? gunzip(input) : input;
+        InputStream input = file == null ? System.in : Files.newInputStream(file);
+        InputStream text = file != null && TransferOptions.isGzip(file) ? gunzip(input) : input;
         Database database =
             Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
       for (ImportJournal other : ImportJournal.all(database)) {
@@ -71,7 +72,8 @@ final class ImportCommand extends Subcommand {
     String damage = cause instanceof EOFException ? "it ends early" : "it is damaged or unreadable";
     var error =
         new CommandException(
-            "%s is not a whole gzip file (%s). Nothing was imported.".formatted(file, damage));
+            "%s is not a whole gzip file (%s). Nothing was imported."
+                .formatted(source.file(), damage));
     error.initCause(cause);
     return error;
   }

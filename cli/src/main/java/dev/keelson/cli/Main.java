@@ -77,7 +77,7 @@ public final class Main {
   /** Another picocli command, with the same error messages and exit codes. */
   public static CommandLine commandLine(Object root) {
     StandardOutput out = new StandardOutput();
-    return new CommandLine(root)
+    return FileOrStream.applyTo(new CommandLine(root))
         .setOut(out)
         .setExecutionStrategy(parsed -> execute(parsed, out))
         .setExpandAtFiles(false)

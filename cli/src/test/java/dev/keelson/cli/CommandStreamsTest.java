@@ -54,6 +54,39 @@ class CommandStreamsTest {
   }
 
   @Test
+  void aDashIsRefusedWhereItCannotBeAStream() {
+    for (String line :
+        List.of(
+            "backup -",
+            "backup x --since -",
+            "backup verify -",
+            "restore -",
+            "salvage --out - x",
+            "salvage --out x -",
+            "export --scratch -",
+            "init --folder - 127.0.0.1:1",
+            "credentials issue --name ann --role reader --out -",
+            "node --config -",
+            "status --credentials -")) {
+      Run run = Run.keelson(List.of(line.split(" ", -1)));
+      assertThat(run.exitCode()).as(line).isEqualTo(2);
+      run.failsWith("cannot be standard input or output");
+    }
+    Run.keelson("restore", "x", "-").failsWith("'-'");
+  }
+
+  @Test
+  void anExportGoesThroughAPipeIntoAnImport() throws Exception {
+    database.connect().write(tx -> tx.setRoot("r", tx.create(new byte[1])));
+    File pipe = folder.resolve("pipe").toFile();
+    inProcessOfItsOwn(Redirect.to(pipe), List.of("export", "-", at)).succeeds();
+    inProcessOfItsOwn(
+            Redirect.from(pipe), Redirect.DISCARD, List.of("import", "-", "--replace-roots", at))
+        .succeeds();
+    assertThat(export().lines().filter(line -> line.contains("\"bytes\""))).hasSize(2);
+  }
+
+  @Test
   void aRootsNameSteersNoTerminal() {
     String name = "deck\u001b[2J\nhull";
     database.connect().write(tx -> tx.setRoot(name, tx.create(new byte[1])));
@@ -145,6 +178,11 @@ class CommandStreamsTest {
   }
 
   private Run inProcessOfItsOwn(Redirect output, List<String> arguments) throws Exception {
+    return inProcessOfItsOwn(Redirect.PIPE, output, arguments);
+  }
+
+  private Run inProcessOfItsOwn(Redirect input, Redirect output, List<String> arguments)
+      throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -158,7 +196,10 @@ class CommandStreamsTest {
     command.addAll(arguments);
     Path err = folder.resolve("err");
     ProcessBuilder builder =
-        new ProcessBuilder(command).redirectOutput(output).redirectError(err.toFile());
+        new ProcessBuilder(command)
+            .redirectInput(input)
+            .redirectOutput(output)
+            .redirectError(err.toFile());
     builder.environment().put("LC_ALL", "C");
     Process process = builder.start();
     try {
