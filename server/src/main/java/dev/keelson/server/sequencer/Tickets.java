@@ -40,9 +40,14 @@ final class Tickets {
             .allMatch(subject -> lastChange.get(subject) <= ticket.changes());
   }
 
-  /** A change counts even if it is refused or finds nothing to do, since its caller goes on. */
+  /**
+   * A change counts even if it is refused or finds nothing to do, since its caller goes on. A
+   * revocation does not: nothing can undo it, and one that must wait is asked for again and again.
+   */
   void onDeciding(String caller, Request.Sequenced request) {
-    subjectOf(caller, request).ifPresent(subject -> lastChange.put(subject, ++changes));
+    if (!(request instanceof Admin.Revoke)) {
+      subjectOf(caller, request).ifPresent(subject -> lastChange.put(subject, ++changes));
+    }
   }
 
   private static OptionalInt subjectOf(String caller, Request.Sequenced request) {

@@ -93,6 +93,20 @@ class AccessGuardsTest {
   }
 
   @Test
+  void revocationThatIsAskedForAgainAndAgainHoldsUpNoOtherChange() {
+    cluster.awaitSettled();
+    cluster.node(3).crash();
+    cluster.run(5000);
+    var ticket = (Reply.Ticket) admin.ask(new Request.Ticket());
+    assertRefused(admin.ask(new Admin.Revoke("node-2")), Reason.UNAVAILABLE);
+    assertThat(admin.ask(new Request.Ticketed(ticket, new Admin.AddNode(4, "four:7400", ""))))
+        .isEqualTo(Reply.DONE);
+    // A change that a late copy could undo still spends the ticket.
+    assertThat(admin.ask(new Request.Ticketed(ticket, new Admin.DrainNode(4))))
+        .isEqualTo(new Reply.Fenced());
+  }
+
+  @Test
   void nodeStoresARevocationAtOnce() {
     cluster.awaitSettled();
     cluster.awaitCheckpoint(3);
