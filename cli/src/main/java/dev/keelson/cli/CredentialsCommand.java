@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 final class CredentialsCommand {
   private CredentialsCommand() {}
 
-  /** Revokes a name, and notes that in the folder if it is this cluster's, and in the admin's. */
+  /** Revokes a name, and notes that in the given folder and in the admin's, if they take notes. */
   static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       Reply.Described database = admin.describe();
@@ -43,7 +43,7 @@ final class CredentialsCommand {
       Path own = cluster.credentials();
       if (own != null) {
         ClusterFolder home = ClusterFolder.around(own);
-        if (home.isWritable() && home.hasIssued(own) && home.isFor(database.identity())) {
+        if (home.isWritable() && takesNotes(home, cluster, database)) {
           home.noteRevoked(names);
         }
       }

@@ -72,6 +72,7 @@ final class InitCommand extends Subcommand {
     FoundingTicket ticket =
         earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
     long identity = ClusterFolder.newIdentity();
+    cluster.noteDatabase(identity);
     for (int i = 0; i < sites.size(); i++) {
       cluster.addNode(sites.get(i).config(ticket.nodes().get(i).id(), data, identity));
     }

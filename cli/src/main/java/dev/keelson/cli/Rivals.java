@@ -39,8 +39,7 @@ final class Rivals {
     Path own = cluster.credentials();
     List<String> addresses = new ArrayList<>();
     originals.forEach(original -> addresses.addAll(original.addresses()));
-    if (originals.stream().anyMatch(original -> folder.isFor(original.database()))
-        || (own != null && folder.hasIssued(own))) {
+    if (isOriginal(folder.database()) || (own != null && folder.hasIssued(own))) {
       addresses.addAll(folder.addresses());
       addresses.addAll(folder.kinsAddresses());
     }

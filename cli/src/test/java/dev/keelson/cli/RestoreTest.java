@@ -616,6 +616,35 @@ class RestoreTest {
   }
 
   @Test
+  void aRevocationIsNotedInAFolderWhoseNodesHaveMovedToTheirMachines() throws IOException {
+    Cluster live = cluster(1);
+    Cluster rehearsal = successor(live, addresses(1));
+    keelson("restore", backup(live), rehearsal.at()).succeeds();
+    // As a folder of 0.4.0, which leaves it to the nodes' settings to name the database.
+    Files.deleteIfExists(live.folder.path().resolve("authority/database"));
+    Files.move(live.folder.configFile(1), scratch.resolve("moved-1"));
+    Files.move(rehearsal.folder.configFile(2), scratch.resolve("moved-2"));
+
+    String elsewhere = "--folder=" + scratch.resolve("none");
+    keelson("credentials", "revoke", "ann", elsewhere, live.at()).succeeds();
+    keelson("credentials", "revoke", "bob", elsewhere, "--rehearsal", rehearsal.at()).succeeds();
+    assertThat(live.folder.revoked()).containsExactly("ann");
+    assertThat(rehearsal.folder.revoked()).containsExactly("bob");
+  }
+
+  @Test
+  void theFirstFolderLeadsToARestoreThatWasMadeFromALaterOne() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster second = successor(old, addresses(1));
+    Cluster third = successor(second, addresses(1));
+    keelson("restore", "--promote", file, third.at()).succeeds();
+    keelson("restore", "--promote", file, "--folder", old.folder.path(), second.at())
+        .failsWith(third.addresses.getFirst());
+  }
+
+  @Test
   void aRestoreThatTheFolderRulesOutLoadsNothing() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);

@@ -151,6 +151,24 @@ class SetupTest {
   }
 
   @Test
+  void credentialsAreIssuedThoughANodesSettingsAreDamaged() throws IOException {
+    Files.writeString(cluster.configFile(1), "node = ");
+    Path ann = scratch.resolve("ann");
+    keelson(
+            "credentials",
+            "issue",
+            "--folder",
+            cluster.path(),
+            "--name=ann",
+            "--role=reader",
+            "--out",
+            ann)
+        .succeeds();
+    assertThat(cluster.hasIssued(ann)).isTrue();
+    assertThat(cluster.addresses()).hasSize(2);
+  }
+
+  @Test
   void theTicketFoundsOnce() throws IOException {
     NodeConfig config = cluster.config(1);
     FoundingTicket.redeem(cluster.configFile(1), config, Instant.now());

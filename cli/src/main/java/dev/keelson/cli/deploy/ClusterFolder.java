@@ -2,6 +2,7 @@ package dev.keelson.cli.deploy;
 
 import dev.keelson.protocol.Credentials;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,9 +22,9 @@ import java.util.stream.Stream;
  * The folder from which a cluster is set up.
  *
  * <pre>
- * authority/   the certificate authority, the names that were issued and revoked, and the node
- *              numbers and addresses that other clusters with this authority have taken, and the
- *              paths of the folders that the authority came through
+ * authority/   the certificate authority, the database's identity, the names that were issued and
+ *              revoked, the node numbers and addresses that other clusters with this authority
+ *              have taken, and the paths of the folders that the authority came through
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -61,7 +63,7 @@ public record ClusterFolder(Path path) {
   public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
     earlier.authority().writeTo(authorityFolder());
     noteRevoked(earlier.revoked());
-    noteKinAt(earlier.kinsAddresses());
+    PrivateFiles.append(kinFile(), earlier.kinsAddresses());
     PrivateFiles.append(
         forerunnersFile(),
         earlier.withForerunners().stream()
@@ -99,15 +101,22 @@ public record ClusterFolder(Path path) {
     return Files.isWritable(authorityFolder());
   }
 
-  /** Notes where another cluster with this one's authority runs, or is to run. */
+  /** Notes, here and in the forerunners, where another cluster with this authority is to run. */
   public void noteKinAt(List<String> addresses) throws IOException {
-    if (isWritable()) {
-      PrivateFiles.append(kinFile(), addresses);
+    for (ClusterFolder one : withForerunners()) {
+      if (one.isWritable()) {
+        PrivateFiles.append(one.kinFile(), addresses);
+      }
     }
   }
 
+  /** Where other clusters with this authority run, as far as it and its forerunners know. */
   public List<String> kinsAddresses() throws IOException {
-    return lines(kinFile());
+    Set<String> addresses = new LinkedHashSet<>();
+    for (ClusterFolder one : withForerunners()) {
+      addresses.addAll(lines(one.kinFile()));
+    }
+    return List.copyOf(addresses);
   }
 
   private void issueAdmin(String name) throws IOException {
@@ -260,19 +269,44 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  /** The database that it was made for, or 0 if no node's folder that is still here says. */
-  public long database() {
-    List<Integer> nodes = nodes();
-    return nodes.isEmpty() ? 0 : config(nodes.getFirst()).database();
+  /** Notes whose folder this is, since the nodes' settings may move to their machines. */
+  public void noteDatabase(long identity) throws IOException {
+    PrivateFiles.append(databaseFile(), List.of(HexFormat.of().toHexDigits(identity)));
   }
 
-  public boolean isFor(long database) {
+  /**
+   * The database that it was made for, or 0 if nothing here says. In a folder without TLS, or of
+   * 0.4.0 or earlier, only the nodes' settings do.
+   */
+  public long database() throws IOException {
+    return lines(databaseFile()).stream()
+        .filter(line -> line.matches("\\p{XDigit}{16}"))
+        .map(HexFormat::fromHexDigitsToLong)
+        .findFirst()
+        .or(() -> readableConfigs().map(NodeConfig::database).findFirst())
+        .orElse(0L);
+  }
+
+  public boolean isFor(long database) throws IOException {
     return database != 0 && database() == database;
   }
 
-  /** The addresses of the nodes that have a folder here. */
+  /** The addresses of the nodes whose settings are here and can be read. */
   public List<String> addresses() {
-    return nodes().stream().map(node -> config(node).advertise()).toList();
+    return readableConfigs().map(NodeConfig::advertise).toList();
+  }
+
+  /** These are only copies of what the nodes run with, so a damaged one holds up nothing. */
+  private Stream<NodeConfig> readableConfigs() {
+    return nodes().stream()
+        .flatMap(
+            node -> {
+              try {
+                return Stream.of(config(node));
+              } catch (StartupException damaged) {
+                return Stream.empty();
+              }
+            });
   }
 
   /** Deletes a node's folder, with any data in it. */
@@ -299,6 +333,10 @@ public record ClusterFolder(Path path) {
         Files.delete(path);
       }
     }
+  }
+
+  private Path databaseFile() {
+    return authorityFolder().resolve("database");
   }
 
   private Path issuedFile() {
