@@ -7,7 +7,10 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,12 +19,13 @@ import picocli.CommandLine.Option;
     name = "promote",
     description = "Let workstations use a restored database.",
     footer =
-        "%nYou declare that it replaces the original, whose nodes are stopped for good."
-            + " It is refused while one of them answers, and cannot be undone."
+        "%nIt first retires every node of the original that it reaches: they stop, and never start"
+            + " again. This cannot be undone."
             + " Give the original's --folder, so that the names that it has revoked stay out.")
 final class PromoteCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;
+  @Mixin PromotionOptions declared;
 
   @Option(
       names = "--keep-changes",
@@ -39,7 +43,7 @@ final class PromoteCommand extends Subcommand {
                 .formatted(target.identity()));
       }
     }
-    out().println(promote(cluster, folder.get(), keepChanges));
+    promote(cluster, folder.get(), declared, keepChanges, out());
     return 0;
   }
 
@@ -64,21 +68,47 @@ final class PromoteCommand extends Subcommand {
                 .contains(meant));
   }
 
-  /** Promotes a restored database, and returns what to tell the operator. It may be repeated. */
-  static String promote(ClientOptions cluster, ClusterFolder folder, boolean keepChanges)
+  /** Promotes a restored database. It may be repeated. */
+  static void promote(
+      ClientOptions cluster,
+      ClusterFolder folder,
+      PromotionOptions declared,
+      boolean keepChanges,
+      PrintWriter out)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
-      Reply.Described target = admin.describe();
-      if (target.rehearsal()) {
-        new Rivals(cluster, target).requireStopped(folder);
-      }
+      // All that can refuse the promotion comes before the original is retired.
       RestoredNames.share(cluster, folder, 0);
+      Reply.Described target = admin.describe();
+      if (target.restoring()) {
+        throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
+      } else if (target.rehearsal()) {
+        if (!keepChanges && admin.database().read(View::commitNumber) != target.restoredAt()) {
+          throw new CommandException(
+              "The rehearsal has changed since its restore. Restore into a new cluster, or run"
+                  + " `keelson promote --keep-changes` while nothing writes.");
+        }
+        try (Retirement retirement = new Retirement(cluster, target)) {
+          retirement.carryOut(addressesIn(folder, cluster), declared, out);
+        }
+      }
       admin.promote(keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt());
-      return "Database %016x %s serves workstations, in place of %s."
-          .formatted(
-              target.identity(),
-              target.rehearsal() ? "now" : "was promoted earlier and",
-              target.source());
+      out.printf(
+          "Database %016x %s serves workstations, in place of %s.%n",
+          target.identity(),
+          target.rehearsal() ? "now" : "was promoted earlier and",
+          target.source());
     }
+  }
+
+  /** Where the given folder, and the one that holds the credentials, know of nodes. */
+  private static List<String> addressesIn(ClusterFolder folder, ClientOptions cluster)
+      throws IOException {
+    List<String> addresses = new ArrayList<>(folder.addresses());
+    addresses.addAll(folder.kinsAddresses());
+    if (cluster.credentials() instanceof Path own) {
+      addresses.addAll(ClusterFolder.around(own).kinsAddresses());
+    }
+    return addresses;
   }
 }

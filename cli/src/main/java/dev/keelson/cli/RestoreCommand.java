@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;
+  @Mixin PromotionOptions declared;
 
   @Parameters(
       arity = "1..*",
@@ -30,13 +31,16 @@ final class RestoreCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    if (!promote && (declared.unreachedAreGone || declared.abandonLaterCommits)) {
+      throw misuse("--unreached-are-gone and --abandon-later-commits need --promote");
+    }
     ClientOptions cluster = connection.clientOptions();
     Restore restore = Restore.of(files, progress().meter("Checked"));
     boolean rehearsal = restore.into(cluster, folder.get(), progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
     RestoredNames.share(cluster, folder.get(), restore.highestNode());
     if (promote) {
-      out().println(PromoteCommand.promote(cluster, folder.get(), false));
+      PromoteCommand.promote(cluster, folder.get(), declared, false, out());
     } else if (rehearsal) {
       out()
           .println(

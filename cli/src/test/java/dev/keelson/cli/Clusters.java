@@ -16,6 +16,9 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 final class Clusters {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** What a promotion needs once the original is stopped. */
+  static final String GONE = "--unreached-are-gone";
+
   private Clusters() {}
 
   /** Processes that start quickly, even on two cores. */

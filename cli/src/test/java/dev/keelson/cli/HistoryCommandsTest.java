@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -103,7 +104,7 @@ class HistoryCommandsTest {
       keelson("restore", first, at(target)).failsWith("builds on");
       keelson("restore", full, second, at(target)).failsWith("does not build on");
       source.stopNode(1);
-      keelson("restore", "--promote", full, first, second, at(target)).succeeds();
+      keelson("restore", "--promote", GONE, full, first, second, at(target)).succeeds();
       source.startNode(1);
       Database restored = target.connect();
       assertThat(everything(restored)).isEqualTo(everything(database));
@@ -150,7 +151,7 @@ class HistoryCommandsTest {
     assertThat(folder.toFile().list()).containsExactly("backup");
     try (TestDatabase target = TestDatabase.start()) {
       source.stopNode(1);
-      keelson("restore", "--promote", file, at(target)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(target)).succeeds();
       assertThat(everything(target.connect())).isEqualTo(before);
     }
   }

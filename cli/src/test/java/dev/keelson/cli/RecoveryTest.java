@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Impatience.assertThrownWithin;
@@ -62,7 +63,7 @@ class RecoveryTest {
     assertThat(keelson("backup", "verify", file).succeeds()).contains("65 objects", "65 roots");
 
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         // Commit numbers overtake those that the old cache knows, with its objects untouched.
         for (long number = 0; number <= counter; ) {
@@ -117,17 +118,17 @@ class RecoveryTest {
       assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
       assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
-      keelson("promote", at(fresh)).failsWith("unfinished");
+      keelson("promote", GONE, at(fresh)).failsWith("unfinished");
       keelson("backup", "--rehearsal", scratch.resolve("partial"), at(fresh))
           .failsWith("partly restored");
 
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       assertThat(everything(database)).isEqualTo(objects);
       assertThat(database.read(View::roots)).isEqualTo(roots);
 
       // As if it had been killed just after its last commit.
       operator.beginRestore(database.read(View::commitNumber), operator.describe().source());
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       for (int i = 0; i < 200; i++) {
         assertThat(database.<Long>update(tx -> tx.createApart(new byte[0]))).isNotEqualTo(deleted);
       }
@@ -150,7 +151,7 @@ class RecoveryTest {
       keelson("salvage", "--out", file, old.dataFolder(3)).succeeds();
     }
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(database.read(Bank::audit)).isGreaterThanOrEqualTo(transfers);
       }
@@ -189,7 +190,7 @@ class RecoveryTest {
     assertThat(hashes(data)).isEqualTo(before);
     sound.remove(lost);
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(everything(database)).isEqualTo(sound);
       }
@@ -220,7 +221,7 @@ class RecoveryTest {
         .contains("MIXED", "Shard 1 was on nodes");
     objects.keySet().removeIf(id -> Ids.shard(id) == 1);
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(everything(database)).isEqualTo(objects);
         assertThat(database.read(View::roots)).containsOnlyKeys("shard 0", "shard 1");

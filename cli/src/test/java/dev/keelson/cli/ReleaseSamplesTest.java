@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -148,7 +149,7 @@ class ReleaseSamplesTest {
     unpackCluster(Release.FOURTH);
     Path backup = folder.resolve("salvaged.backup");
     keelson("salvage", "--out", backup, folder.resolve("node-2/data")).succeeds();
-    assertLoadedWhole(Release.FOURTH, List.of("restore", "--promote"), List.of(backup));
+    assertLoadedWhole(Release.FOURTH, List.of("restore", "--promote", GONE), List.of(backup));
   }
 
   @Test
@@ -160,7 +161,7 @@ class ReleaseSamplesTest {
           try (Keelson db = Keelson.connect(options.withRehearsal(true))) {
             db.write(tx -> assertWhole(release, tx));
           }
-          keelson("promote", "--cluster=" + options.addresses().getFirst()).succeeds();
+          keelson("promote", GONE, "--cluster=" + options.addresses().getFirst()).succeeds();
           try (Keelson db = Keelson.connect(options)) {
             assertWholeAndWritable(release, db);
           }
@@ -196,7 +197,7 @@ class ReleaseSamplesTest {
   void backupsAreRestoredWhole(Release release) throws IOException {
     List<Path> chain = release.backups.stream().map(release::sample).toList();
     chain.forEach(backup -> keelson("backup", "verify", backup).succeeds());
-    assertLoadedWhole(release, List.of("restore", "--promote"), chain);
+    assertLoadedWhole(release, List.of("restore", "--promote", GONE), chain);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Clusters.at;
 import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
@@ -85,7 +86,7 @@ class RestoreResumingTest {
 
       AtomicInteger repeated = new AtomicInteger();
       restore.into(fresh.clientOptions(), (_, _) -> repeated.incrementAndGet());
-      keelson("promote", at(fresh)).succeeds();
+      keelson("promote", GONE, at(fresh)).succeeds();
       assertThat(repeated.get()).isBetween(1, batches.get() - 1);
       assertThat(valueOf(db, ids[0])).containsExactly(1);
       assertThat(valueOf(db, ids[1])).isNull();
@@ -137,7 +138,7 @@ class RestoreResumingTest {
     }
     Path file = withRoots(roots);
     try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
-      keelson("restore", "--promote", file, at(fresh)).succeeds();
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       try (Database db = Database.connect(fresh.clientOptions())) {
         assertThat(db.read(View::roots).equals(roots)).isTrue();
       }

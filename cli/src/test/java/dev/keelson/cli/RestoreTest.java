@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Impatience.assertThrownWithin;
 import static dev.keelson.cli.Run.keelson;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,8 +10,6 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Section;
-import dev.keelson.cli.deploy.ClusterFolder;
-import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.AccessDeniedException;
@@ -28,24 +27,14 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
 import dev.keelson.protocol.Credentials;
-import dev.keelson.protocol.Wire;
 import dev.keelson.protocol.Write;
-import dev.keelson.server.host.Tuning;
-import dev.keelson.server.node.Node;
-import dev.keelson.server.node.NodeConfig;
-import dev.keelson.server.node.net.Addresses;
-import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,48 +42,15 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What references, running clients and revocations become across a restore. */
 @Timeout(180)
-class RestoreTest {
-  private static final byte[] VALUE = {1};
-  private static final Duration BRIEF = Duration.ofSeconds(2);
-
-  @TempDir Path scratch;
-  private final List<AutoCloseable> opened = new ArrayList<>();
-
-  /** A secured cluster from {@code keelson init}, whose nodes run in this process. */
-  private record Cluster(ClusterFolder folder, List<String> addresses, List<Node> nodes) {
-    ClientOptions options() {
-      return ClientOptions.of(addresses.toArray(String[]::new))
-          .withCredentials(folder.admin())
-          .withCacheBytes(16 << 20);
-    }
-
-    List<String> at() {
-      return List.of("--cluster=" + String.join(",", addresses), "--credentials=" + folder.admin());
-    }
-
-    void stop() {
-      nodes.forEach(Node::close);
-    }
-  }
-
-  @AfterEach
-  void closeAll() throws Exception {
-    for (AutoCloseable one : opened.reversed()) {
-      one.close();
-    }
-  }
-
+class RestoreTest extends RestoreFixture {
   @Test
   void idsDeletedBeforeABackupLeadNowhereAfterItsRestore() throws IOException {
     Cluster old = cluster(1);
@@ -135,8 +91,8 @@ class RestoreTest {
     Cluster real = cluster(3);
     long home = connect(real.options()).update(tx -> tx.createApart(VALUE));
     Path file = backup(real);
-    real.nodes.getLast().close();
-    Cluster rehearsal = successor(real, List.of(real.addresses.getLast()));
+    real.nodes().getLast().close();
+    Cluster rehearsal = successor(real, List.of(real.addresses().getLast()));
     keelson("restore", file, rehearsal.at()).succeeds();
     Database observer = connect(rehearsal.options().withRehearsal(true));
     long restored = observer.read(View::commitNumber);
@@ -146,7 +102,7 @@ class RestoreTest {
       clients.add(connect(real.options()));
       clients.getLast().write(tx -> tx.create(VALUE, home));
     }
-    real.nodes.get(1).close();
+    real.nodes().get(1).close();
     assertThatThrownBy(() -> connect(real.options().withTimeout(Duration.ofSeconds(8))))
         .as("a new client, while the one real node that is up has no quorum")
         .isInstanceOf(UnavailableException.class);
@@ -170,7 +126,7 @@ class RestoreTest {
     }
     Path file = backup(real);
     real.stop();
-    Cluster rehearsal = successor(real, real.addresses);
+    Cluster rehearsal = successor(real, real.addresses());
     keelson("restore", file, rehearsal.at()).succeeds();
 
     for (ClientOptions options : List.of(cached, real.options())) {
@@ -183,8 +139,8 @@ class RestoreTest {
     keelson("backup", scratch.resolve("nightly"), "--timeout=2s", rehearsal.at()).exitsWith(1);
     assertThat(keelson("status", rehearsal.at()).succeeds()).contains("rehearsal");
     keelson("get", id, "--rehearsal", rehearsal.at()).succeeds();
-    keelson("promote", rehearsal.at()).succeeds();
-    keelson("promote", rehearsal.at()).succeeds();
+    keelson("promote", GONE, rehearsal.at()).succeeds();
+    keelson("promote", GONE, rehearsal.at()).succeeds();
     connect(real.options()).write(tx -> tx.put(id, VALUE));
   }
 
@@ -198,7 +154,7 @@ class RestoreTest {
     try (var tx = db.begin()) {
       tx.overwrite(pipe, new Pipe("from the lost history"));
       old.stop();
-      keelson("restore", "--promote", file, successor(old, old.addresses).at()).succeeds();
+      keelson("restore", "--promote", GONE, file, successor(old, old.addresses()).at()).succeeds();
       assertThatThrownBy(tx::commit).isInstanceOf(DatabaseReplacedException.class);
     }
     assertThat(db.<Pipe>read(view -> view.get(pipe)).name()).isEqualTo("backed up");
@@ -256,14 +212,14 @@ class RestoreTest {
     Database client = connect(old.options());
     long id = client.update(tx -> tx.createApart(VALUE));
     Path file = backup(old);
-    keelson("promote", old.at()).failsWith("no rehearsal");
+    keelson("promote", GONE, old.at()).failsWith("no rehearsal");
     old.stop();
-    Cluster target = successor(old, old.addresses);
+    Cluster target = successor(old, old.addresses());
     keelson("restore", file, target.at()).succeeds();
     restart(target);
     assertThrownWithin(Duration.ofSeconds(4), () -> client.read(view -> view.get(id)))
         .isInstanceOf(UnavailableException.class);
-    keelson("promote", target.at()).succeeds();
+    keelson("promote", GONE, target.at()).succeeds();
     restart(target);
     assertThat(client.<byte[]>read(view -> view.get(id))).isEqualTo(VALUE);
   }
@@ -282,8 +238,8 @@ class RestoreTest {
     assertThat(cache).doesNotExist();
 
     real.stop();
-    keelson("promote", rehearsal.at()).failsWith("--keep-changes");
-    keelson("promote", "--keep-changes", rehearsal.at()).succeeds();
+    keelson("promote", GONE, rehearsal.at()).failsWith("--keep-changes");
+    keelson("promote", GONE, "--keep-changes", rehearsal.at()).succeeds();
     assertThrownWithin(BRIEF, () -> trial.write(tx -> tx.put(id, new byte[] {3})))
         .isInstanceOf(KeelsonException.class);
     assertThat(connect(rehearsal.options()).<byte[]>read(view -> view.get(id))).containsExactly(2);
@@ -308,12 +264,13 @@ class RestoreTest {
     List<Long> numbers = new ArrayList<>();
     for (int i = 0; i < 2; i++) {
       Cluster target = successor(old, addresses(1));
-      keelson("restore", "--promote", full, changes, target.at()).succeeds();
+      keelson("restore", "--promote", GONE, full, changes, target.at()).succeeds();
       Database database = connect(target.options());
       numbers.add(database.read(view -> view.version(kept)));
       numbers.add(database.read(view -> view.version(gone)));
       numbers.add(database.write(tx -> tx.put(kept, VALUE)));
       keelson("get", gone, target.at()).failsWith("deleted before the history begins");
+      target.stop();
     }
     assertThat(numbers).doesNotHaveDuplicates();
     assertThat(Collections.min(numbers)).isGreaterThan(last);
@@ -334,7 +291,7 @@ class RestoreTest {
     keelson("restore", file, target.at()).succeeds();
     keelson("restore", file, target.at()).succeeds();
     keelson("restore", later, target.at()).failsWith("not empty");
-    keelson("restore", "--promote", file, target.at()).succeeds();
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
     keelson("restore", file, target.at()).succeeds();
     connect(target.options()).write(tx -> tx.delete(id));
     keelson("restore", file, target.at()).failsWith("not empty");
@@ -358,8 +315,9 @@ class RestoreTest {
   void addressesAtWhichNothingListensDoNotKeepANewClientOut() throws IOException {
     Cluster real = cluster(1);
     List<String> dead = addresses(2);
-    ClientOptions options = ClientOptions.of(dead.get(0), real.addresses.getFirst(), dead.get(1));
-    assertThat(connect(options.withCredentials(real.folder.admin())).<Long>read(View::commitNumber))
+    ClientOptions options = ClientOptions.of(dead.get(0), real.addresses().getFirst(), dead.get(1));
+    assertThat(
+            connect(options.withCredentials(real.folder().admin())).<Long>read(View::commitNumber))
         .isZero();
   }
 
@@ -376,7 +334,7 @@ class RestoreTest {
     }
     client.read(View::commitNumber);
     real.stop();
-    keelson("restore", "--promote", file, successor(real, real.addresses).at()).succeeds();
+    keelson("restore", "--promote", GONE, file, successor(real, real.addresses()).at()).succeeds();
     assertThrownWithin(BRIEF, () -> client.write(tx -> tx.create(VALUE)))
         .isInstanceOf(UnavailableException.class);
   }
@@ -394,12 +352,12 @@ class RestoreTest {
     open.put(id, new byte[] {2});
 
     old.stop();
-    Cluster target = successor(old, old.addresses);
+    Cluster target = successor(old, old.addresses());
     assertThrownWithin(BRIEF, () -> impatient.read(view -> view.get(id)))
         .isInstanceOf(UnavailableException.class);
     assertThatThrownBy(() -> connect(old.options().withTimeout(BRIEF)))
         .isInstanceOf(UnavailableException.class);
-    keelson("restore", "--promote", file, target.at()).succeeds();
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
 
     assertThat(changes.take()).map(Watch.Change::value).containsExactly(VALUE);
     assertThatThrownBy(open::commit)
@@ -414,7 +372,7 @@ class RestoreTest {
     Database client = connect(old.options());
     long id = client.update(tx -> tx.createApart(VALUE));
     old.stop();
-    Cluster empty = start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
+    Cluster empty = start(old.addresses(), "--authority-from=" + old.folder().path(), "--empty");
     assertThat(connect(empty.options()).<Long>read(View::commitNumber)).isZero();
     assertThrownWithin(BRIEF, () -> client.read(view -> view.get(id)))
         .isInstanceOf(UnavailableException.class);
@@ -423,7 +381,7 @@ class RestoreTest {
   @Test
   void whatWasRevokedStaysOutAndNodeNumbersDoNotRepeat() throws IOException {
     Cluster old = cluster(1);
-    String folder = "--folder=" + old.folder.path();
+    String folder = "--folder=" + old.folder().path();
     for (String name : List.of("ann", "bob", "eve")) {
       keelson(
               "credentials",
@@ -448,7 +406,7 @@ class RestoreTest {
             folder,
             "admin",
             "--cluster",
-            old.addresses.getFirst(),
+            old.addresses().getFirst(),
             "--credentials",
             scratch.resolve("ann"))
         .succeeds();
@@ -456,18 +414,18 @@ class RestoreTest {
     Cluster first = restored(old, file);
     connect(first.options().withCredentials(scratch.resolve("ann")));
     for (Path revoked :
-        List.of(scratch.resolve("bob"), scratch.resolve("eve"), old.folder.admin())) {
+        List.of(scratch.resolve("bob"), scratch.resolve("eve"), old.folder().admin())) {
       assertThatThrownBy(() -> connect(first.options().withCredentials(revoked)))
           .isInstanceOf(AccessDeniedException.class);
     }
-    assertThat(first.folder.nodes()).containsExactly(2);
-    assertThat(restored(old, file).folder.nodes()).containsExactly(3);
+    assertThat(first.folder().nodes()).containsExactly(2);
+    assertThat(restored(old, file).folder().nodes()).containsExactly(3);
   }
 
   @Test
   void whatTheOriginalsFolderHasRevokedSinceTheTargetWasMadeStaysOut() throws IOException {
     Cluster old = cluster(1);
-    String folder = "--folder=" + old.folder.path();
+    String folder = "--folder=" + old.folder().path();
     Path file = backup(old);
     Cluster target = successor(old, addresses(1));
     ClientOptions ann = target.options().withCredentials(issue(old, "ann", "ann"));
@@ -480,28 +438,28 @@ class RestoreTest {
 
     keelson("credentials", "revoke", "bob", folder, old.at()).succeeds();
     old.stop();
-    keelson("promote", folder, target.at()).succeeds();
+    keelson("promote", GONE, folder, target.at()).succeeds();
     assertThatThrownBy(() -> connect(bob)).isInstanceOf(AccessDeniedException.class);
-    assertThat(target.folder.revoked()).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(target.folder().revoked()).containsExactlyInAnyOrder("ann", "bob");
   }
 
   @Test
   void aTargetWhoseNodeTheOriginalsFolderHasSinceRevokedIsRefused() throws IOException {
     Cluster old = cluster(1);
-    String folder = "--folder=" + old.folder.path();
+    String folder = "--folder=" + old.folder().path();
     Path file = backup(old);
     old.stop();
     Cluster target = successor(old, addresses(1));
-    old.folder.noteRevoked(List.of("node-2", "node-7"));
+    old.folder().noteRevoked(List.of("node-2", "node-7"));
 
     keelson("restore", file, folder, target.at()).failsWith("--first-node 8");
-    keelson("promote", folder, target.at()).failsWith("--first-node 8");
+    keelson("promote", GONE, folder, target.at()).failsWith("--first-node 8");
     try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
       assertThat(admin.describe().revoked()).isEmpty();
       assertThat(admin.describe().rehearsal()).isTrue();
     }
-    Cluster next = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
-    keelson("restore", "--promote", file, folder, next.at()).succeeds();
+    Cluster next = start(addresses(1), "--authority-from=" + old.folder().path(), "--first-node=8");
+    keelson("restore", "--promote", GONE, file, folder, next.at()).succeeds();
   }
 
   @Test
@@ -509,15 +467,15 @@ class RestoreTest {
     Cluster old = cluster(1);
     Path file = backup(old);
     old.stop();
-    Cluster target = successor(old, old.addresses);
-    keelson("restore", "--promote", file, target.at()).succeeds();
-    keelson("drain-node", 1, "--folder", old.folder.path(), target.at()).failsWith("no node 1");
+    Cluster target = successor(old, old.addresses());
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
+    keelson("drain-node", 1, "--folder", old.folder().path(), target.at()).failsWith("no node 1");
   }
 
   @Test
   void nodesThatAnotherAuthorityRevokedAreNotTakenForTheNewOnes() throws IOException {
     Cluster old = cluster(1);
-    old.folder.noteRevoked(List.of("node-1"));
+    old.folder().noteRevoked(List.of("node-1"));
     Path ann = issue(old, "ann", "ann");
     Cluster fresh = cluster(1);
     Path renewed = issue(fresh, "ann", "renewed");
@@ -527,14 +485,6 @@ class RestoreTest {
     connect(fresh.options().withCredentials(ann));
     // It replaces a list of 0.3.0's, which names no authority.
     assertThat(renewed.resolve(Credentials.REVOKED_FILE)).exists();
-  }
-
-  private Path issue(Cluster cluster, String name, String folder) {
-    Path out = scratch.resolve(folder);
-    String issuer = "--folder=" + cluster.folder.path();
-    keelson("credentials", "issue", issuer, "--name", name, "--role=writer", "--out", out)
-        .succeeds();
-    return out;
   }
 
   @Test
@@ -547,8 +497,9 @@ class RestoreTest {
     Path file = backup(old);
     old.stop();
     keelson("restore", file, successor(old, addresses(1)).at()).failsWith("--first-node 8");
-    Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=8");
-    keelson("restore", "--promote", file, target.at()).succeeds();
+    Cluster target =
+        start(addresses(1), "--authority-from=" + old.folder().path(), "--first-node=8");
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
   }
 
   @Test
@@ -560,15 +511,15 @@ class RestoreTest {
     Path file = backup(old);
     old.stop();
     Cluster target = successor(old, addresses(1));
-    keelson("restore", "--promote", file, target.at()).succeeds();
+    keelson("restore", "--promote", GONE, file, target.at()).succeeds();
 
     try (Admin admin = Admin.connect(target.options())) {
       assertThatThrownBy(() -> admin.addNode(7, addresses(1).getFirst(), ""))
           .hasMessageContaining("revoked");
     }
-    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder.path(), target.at())
+    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder().path(), target.at())
         .succeeds();
-    assertThat(target.folder.nodes()).containsExactly(2, 8);
+    assertThat(target.folder().nodes()).containsExactly(2, 8);
   }
 
   @Test
@@ -576,15 +527,15 @@ class RestoreTest {
     Cluster old = cluster(1);
     Path file = backup(old);
     Cluster target = successor(old, addresses(1));
-    String original = "--folder=" + old.folder.path();
+    String original = "--folder=" + old.folder().path();
     keelson("add-node", addresses(1), "--no-wait", original, old.at()).succeeds();
     old.stop();
-    keelson("restore", "--promote", file, original, target.at()).succeeds();
+    keelson("restore", "--promote", GONE, file, original, target.at()).succeeds();
 
-    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder.path(), target.at())
+    keelson("add-node", addresses(1), "--no-wait", "--folder", target.folder().path(), target.at())
         .succeeds();
-    assertThat(old.folder.nodes()).containsExactly(1, 3);
-    assertThat(target.folder.nodes()).containsExactly(2, 4);
+    assertThat(old.folder().nodes()).containsExactly(1, 3);
+    assertThat(target.folder().nodes()).containsExactly(2, 4);
   }
 
   @Test
@@ -595,14 +546,14 @@ class RestoreTest {
     Cluster second = successor(first, addresses(1));
     for (Cluster standby : List.of(first, second)) {
       keelson("restore", file, standby.at()).succeeds();
-      String own = "--folder=" + standby.folder.path();
+      String own = "--folder=" + standby.folder().path();
       keelson("add-node", addresses(1), "--no-wait", "--rehearsal", own, standby.at()).succeeds();
     }
-    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder.path(), live.at())
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder().path(), live.at())
         .succeeds();
-    assertThat(first.folder.nodes()).containsExactly(2, 4);
-    assertThat(second.folder.nodes()).containsExactly(3, 5);
-    assertThat(live.folder.nodes()).containsExactly(1, 6);
+    assertThat(first.folder().nodes()).containsExactly(2, 4);
+    assertThat(second.folder().nodes()).containsExactly(3, 5);
+    assertThat(live.folder().nodes()).containsExactly(1, 6);
   }
 
   @Test
@@ -610,9 +561,9 @@ class RestoreTest {
     Cluster old = cluster(1);
     issue(old, "ann", "ann");
     Cluster live = restored(old, backup(old));
-    keelson("credentials", "revoke", "ann", "--folder", old.folder.path(), live.at()).succeeds();
-    assertThat(old.folder.revoked()).containsExactly("ann");
-    assertThat(live.folder.revoked()).containsExactly("ann");
+    keelson("credentials", "revoke", "ann", "--folder", old.folder().path(), live.at()).succeeds();
+    assertThat(old.folder().revoked()).containsExactly("ann");
+    assertThat(live.folder().revoked()).containsExactly("ann");
   }
 
   @Test
@@ -621,27 +572,15 @@ class RestoreTest {
     Cluster rehearsal = successor(live, addresses(1));
     keelson("restore", backup(live), rehearsal.at()).succeeds();
     // As a folder of 0.4.0, which leaves it to the nodes' settings to name the database.
-    Files.deleteIfExists(live.folder.path().resolve("authority/database"));
-    Files.move(live.folder.configFile(1), scratch.resolve("moved-1"));
-    Files.move(rehearsal.folder.configFile(2), scratch.resolve("moved-2"));
+    Files.deleteIfExists(live.folder().path().resolve("authority/database"));
+    Files.move(live.folder().configFile(1), scratch.resolve("moved-1"));
+    Files.move(rehearsal.folder().configFile(2), scratch.resolve("moved-2"));
 
     String elsewhere = "--folder=" + scratch.resolve("none");
     keelson("credentials", "revoke", "ann", elsewhere, live.at()).succeeds();
     keelson("credentials", "revoke", "bob", elsewhere, "--rehearsal", rehearsal.at()).succeeds();
-    assertThat(live.folder.revoked()).containsExactly("ann");
-    assertThat(rehearsal.folder.revoked()).containsExactly("bob");
-  }
-
-  @Test
-  void theFirstFolderLeadsToARestoreThatWasMadeFromALaterOne() throws IOException {
-    Cluster old = cluster(1);
-    Path file = backup(old);
-    old.stop();
-    Cluster second = successor(old, addresses(1));
-    Cluster third = successor(second, addresses(1));
-    keelson("restore", "--promote", file, third.at()).succeeds();
-    keelson("restore", "--promote", file, "--folder", old.folder.path(), second.at())
-        .failsWith(third.addresses.getFirst());
+    assertThat(live.folder().revoked()).containsExactly("ann");
+    assertThat(rehearsal.folder().revoked()).containsExactly("bob");
   }
 
   @Test
@@ -649,8 +588,8 @@ class RestoreTest {
     Cluster old = cluster(1);
     Path file = backup(old);
     Cluster target = successor(old, addresses(1));
-    old.folder.noteRevoked(List.of("admin-2"));
-    keelson("restore", file, "--folder", old.folder.path(), target.at())
+    old.folder().noteRevoked(List.of("admin-2"));
+    keelson("restore", file, "--folder", old.folder().path(), target.at())
         .failsWith("has revoked admin-2");
     try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
       assertThat(admin.describe().restoring()).isTrue();
@@ -662,7 +601,7 @@ class RestoreTest {
   void aBackupThatNamesNoNodesRulesOutEveryNumberUpToARevokedOne() throws IOException {
     Cluster old = cluster(1);
     Path file = scratch.resolve("backup");
-    var header = new Section.Header(old.folder.config(1).database(), 0, 0, List.of(2L));
+    var header = new Section.Header(old.folder().config(1).database(), 0, 0, List.of(2L));
     try (BackupWriter writer = new BackupWriter(file, header, List.of("node-7"), (_, _) -> {})) {
       writer.finish(Map.of());
     }
@@ -677,7 +616,7 @@ class RestoreTest {
       admin.revoke("node-3");
     }
     keelson("restore", backup(old), standby.at()).succeeds();
-    assertThat(standby.folder.highestNode()).isEqualTo(3);
+    assertThat(standby.folder().highestNode()).isEqualTo(3);
   }
 
   @Test
@@ -686,9 +625,9 @@ class RestoreTest {
     try (Admin admin = Admin.connect(live.options())) {
       admin.revoke("node-2");
     }
-    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder.path(), live.at())
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder().path(), live.at())
         .succeeds();
-    assertThat(live.folder.nodes()).containsExactly(1, 3);
+    assertThat(live.folder().nodes()).containsExactly(1, 3);
   }
 
   @Test
@@ -704,99 +643,16 @@ class RestoreTest {
   void aStandbyTakesTheBackupOfAClusterThatHasGrownPastItsNumbers() throws IOException {
     Cluster old = cluster(1);
     Cluster standby = successor(old, addresses(1));
-    keelson("add-node", addresses(1), "--no-wait", "--folder", old.folder.path(), old.at())
+    keelson("add-node", addresses(1), "--no-wait", "--folder", old.folder().path(), old.at())
         .succeeds();
     keelson("restore", backup(old), standby.at()).succeeds();
-    assertThat(standby.folder.highestNode()).isEqualTo(3);
+    assertThat(standby.folder().highestNode()).isEqualTo(3);
   }
 
   @Test
   void numbersUnderAnotherAuthorityDoNotClash() throws IOException {
     Cluster old = cluster(3);
     keelson("restore", backup(old), successor(cluster(1), addresses(1)).at()).succeeds();
-  }
-
-  @Test
-  void aRestoreIsNotPromotedWhileItsOriginalAnswers() throws IOException {
-    Cluster old = cluster(3);
-    Cluster target = successor(old, addresses(1));
-    keelson("restore", "--promote", backup(old), target.at()).failsWith("original still runs");
-    old.nodes.subList(0, 2).forEach(Node::close);
-    keelson("promote", target.at()).failsWith("still runs at " + old.addresses.getLast() + ".");
-    connect(target.options().withRehearsal(true));
-    old.stop();
-    keelson("promote", target.at()).succeeds();
-  }
-
-  @Test
-  void aRehearsalsBackupIsNotPromotedWhileTheLiveDatabaseAnswers() throws IOException {
-    Cluster live = cluster(1);
-    Path file = backup(live);
-    for (int i = 0; i < 2; i++) {
-      Cluster rehearsal = successor(live, addresses(1));
-      keelson("restore", file, rehearsal.at()).succeeds();
-      file = scratch.resolve("rehearsed-" + i);
-      keelson("backup", "--rehearsal", file, rehearsal.at()).succeeds();
-      rehearsal.stop();
-    }
-    Cluster target = successor(live, addresses(1));
-    keelson("restore", "--promote", file, target.at())
-        .failsWith("still runs at " + live.addresses.getFirst());
-    live.stop();
-    keelson("restore", "--promote", file, target.at()).succeeds();
-  }
-
-  @Test
-  void whatIsSalvagedOfARehearsalIsNotPromotedWhileTheLiveDatabaseAnswers() throws IOException {
-    Cluster live = cluster(1);
-    Cluster rehearsal = successor(live, addresses(1));
-    keelson("restore", backup(live), rehearsal.at()).succeeds();
-    rehearsal.stop();
-    Path file = scratch.resolve("salvaged");
-    keelson("salvage", "--out", file, rehearsal.folder.config(2).data()).succeeds();
-    keelson("restore", "--promote", file, successor(live, addresses(1)).at())
-        .failsWith("still runs at " + live.addresses.getFirst());
-  }
-
-  @Test
-  void aRestoreIsNotPromotedWhileAnotherServesAtTheOriginalsAddress() throws IOException {
-    Cluster old = cluster(1);
-    Path file = backup(old);
-    replace(old, file);
-    keelson("restore", "--promote", file, successor(old, addresses(1)).at())
-        .failsWith("still runs at " + old.addresses.getFirst());
-  }
-
-  @Test
-  void theFolderLeadsToARestoreThatWasPromotedElsewhere() throws IOException {
-    Cluster old = cluster(1);
-    String folder = "--folder=" + old.folder.path();
-    Path file = backup(old);
-    old.stop();
-    start(old.addresses, "--authority-from=" + old.folder.path(), "--empty");
-    Cluster first = successor(old, addresses(1));
-    Cluster second = successor(old, addresses(1));
-    keelson("restore", file, second.at()).succeeds();
-    // Neither another rehearsal nor an unrelated database stands in the way.
-    keelson("restore", "--promote", file, folder, first.at()).succeeds();
-
-    keelson("promote", folder, second.at()).failsWith("runs at " + first.addresses.getFirst());
-    first.stop();
-    keelson("promote", folder, second.at()).succeeds();
-  }
-
-  @Test
-  void promotingALiveRestoreInPlaceOfItsRehearsalFails() throws IOException {
-    Cluster old = cluster(1);
-    Cluster live = restored(old, backup(old));
-    connect(live.options()).write(tx -> tx.create(VALUE));
-    Cluster meant = successor(live, addresses(1));
-    String atLive = "--cluster=" + live.addresses.getFirst();
-    keelson("promote", atLive, "--credentials", meant.folder.admin()).failsWith("no rehearsal");
-    for (Cluster own : List.of(live, old)) {
-      assertThat(keelson("promote", atLive, "--credentials", own.folder.admin()).succeeds())
-          .contains("was promoted earlier");
-    }
   }
 
   @Test
@@ -824,75 +680,9 @@ class RestoreTest {
     }
     Path file = backup(old);
     keelson("restore", file, successor(old, addresses(3)).at()).failsWith("--first-node 5");
-    Cluster target = start(addresses(1), "--authority-from=" + old.folder.path(), "--first-node=5");
+    Cluster target =
+        start(addresses(1), "--authority-from=" + old.folder().path(), "--first-node=5");
     keelson("restore", file, target.at()).succeeds();
-  }
-
-  @Test
-  void anOriginalThatSpeaksAnotherVersionStopsAPromotion() throws Exception {
-    Cluster old = cluster(1);
-    Cluster target = successor(old, addresses(1));
-    keelson("restore", backup(old), target.at()).succeeds();
-    old.stop();
-    byte[] preamble = Wire.preamble().clone();
-    preamble[Wire.MAGIC_BYTES - 1]--;
-    Credentials node = Credentials.load(old.folder.config(1).credentials());
-    try (ServerSocket older = node.context().getServerSocketFactory().createServerSocket()) {
-      older.bind(Addresses.resolve(old.addresses.getFirst()));
-      Thread.startVirtualThread(() -> greetAll(older, preamble));
-      keelson("promote", target.at()).failsWith("original still runs");
-    }
-  }
-
-  private static void greetAll(ServerSocket server, byte[] preamble) {
-    while (!server.isClosed()) {
-      try (Socket caller = server.accept()) {
-        caller.getOutputStream().write(preamble);
-        caller.getInputStream().readAllBytes();
-      } catch (IOException hungUp) {
-        // The next caller is served.
-      }
-    }
-  }
-
-  @Test
-  void anOriginalThatHasRevokedTheAdminStopsAPromotion() throws IOException {
-    Cluster old = cluster(1);
-    Cluster target = successor(old, addresses(1));
-    keelson("restore", backup(old), target.at()).succeeds();
-    try (Admin admin = Admin.connect(old.options())) {
-      admin.revoke("admin-2");
-    }
-    keelson("promote", target.at()).failsWith("original still runs");
-  }
-
-  @Test
-  void theFolderLeadsToTheOriginalOfABackupThatNamesNoNodes() throws IOException {
-    Cluster old = cluster(1);
-    Path file = scratch.resolve("backup");
-    var header = new Section.Header(old.folder.config(1).database(), 0, 0, List.of(2L));
-    try (BackupWriter writer = new BackupWriter(file, header, List.of(), (_, _) -> {})) {
-      writer.finish(Map.of());
-    }
-    Cluster target = successor(old, addresses(1));
-    keelson("restore", "--promote", file, "--folder", old.folder.path(), target.at())
-        .failsWith("original still runs");
-  }
-
-  @Test
-  void aLaterFolderLeadsToTheRestoresThatWereMadeBeforeIt() throws IOException {
-    Cluster old = cluster(1);
-    Path file = backup(old);
-    Cluster promoted = restored(old, file);
-    Cluster later = successor(old, addresses(1));
-    Cluster target = successor(later, addresses(1));
-    keelson("restore", file, target.at()).succeeds();
-    keelson("promote", "--folder", later.folder.path(), target.at())
-        .failsWith("original still runs at " + promoted.addresses.getFirst());
-
-    promoted.stop();
-    later.stop();
-    keelson("promote", "--folder", later.folder.path(), target.at()).succeeds();
   }
 
   @Test
@@ -906,11 +696,11 @@ class RestoreTest {
   @Test
   void aRehearsalLeavesTheLiveClustersFolderAlone() throws IOException {
     Cluster live = cluster(1);
-    String folder = "--folder=" + live.folder.path();
+    String folder = "--folder=" + live.folder().path();
     Cluster rehearsal = successor(live, addresses(1));
     keelson("restore", backup(live), rehearsal.at()).succeeds();
     keelson("credentials", "revoke", "admin", "--rehearsal", folder, rehearsal.at()).succeeds();
-    assertThat(live.folder.revoked()).isEmpty();
+    assertThat(live.folder().revoked()).isEmpty();
     keelson("add-node", addresses(1), "--no-wait", "--rehearsal", folder, rehearsal.at())
         .failsWith("is not the folder");
   }
@@ -920,15 +710,15 @@ class RestoreTest {
     Cluster live = cluster(1);
     Cluster rehearsal = successor(live, addresses(1));
     keelson("restore", backup(live), rehearsal.at()).succeeds();
-    ClientOptions trial = rehearsal.options().withCredentials(live.folder.admin());
+    ClientOptions trial = rehearsal.options().withCredentials(live.folder().admin());
     try (Admin admin = Admin.connect(trial.withRehearsal(true))) {
       admin.revoke("node-1");
     }
     connect(trial.withRehearsal(true));
     ClientOptions both =
-        ClientOptions.of(rehearsal.addresses.getFirst(), live.addresses.getFirst());
-    try (Admin admin = Admin.connect(both.withCredentials(live.folder.admin()))) {
-      assertThat(admin.status(live.addresses.getFirst()).node()).isOne();
+        ClientOptions.of(rehearsal.addresses().getFirst(), live.addresses().getFirst());
+    try (Admin admin = Admin.connect(both.withCredentials(live.folder().admin()))) {
+      assertThat(admin.status(live.addresses().getFirst()).node()).isOne();
     }
     connect(live.options()).write(tx -> tx.create(VALUE));
   }
@@ -942,7 +732,7 @@ class RestoreTest {
     }
     Path file = backup(old);
     keelson("restore", file, successor(old, addresses(1)).at()).failsWith("has revoked admin-2");
-    String folder = "--folder=" + restored(old, file).folder.path();
+    String folder = "--folder=" + restored(old, file).folder().path();
     keelson(
             "credentials",
             "issue",
@@ -966,68 +756,5 @@ class RestoreTest {
   private static void assertLeadNowhere(Database database, long home, long[] ids) {
     assertThat(create(database, home)).doesNotContain(ids);
     assertThat(database.<List<byte[]>>read(view -> view.getMany(ids))).containsOnlyNulls();
-  }
-
-  private Database connect(ClientOptions options) {
-    Database database = Database.connect(options);
-    opened.add(database);
-    return database;
-  }
-
-  private Path backup(Cluster cluster) {
-    Path file = scratch.resolve("backup");
-    keelson("backup", file, cluster.at()).succeeds();
-    return file;
-  }
-
-  private Cluster cluster(int nodes) throws IOException {
-    return start(addresses(nodes));
-  }
-
-  private Cluster restored(Cluster earlier, Path file) throws IOException {
-    earlier.stop();
-    Cluster target = successor(earlier, addresses(1));
-    keelson("restore", "--promote", file, target.at()).succeeds();
-    return target;
-  }
-
-  /** Stops a cluster, and restores a backup at its addresses. */
-  private void replace(Cluster old, Path file) {
-    old.stop();
-    try {
-      keelson("restore", "--promote", file, successor(old, old.addresses).at()).succeeds();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private Cluster successor(Cluster earlier, List<String> addresses) throws IOException {
-    return start(addresses, "--authority-from=" + earlier.folder.path());
-  }
-
-  private Cluster start(List<String> addresses, String... options) throws IOException {
-    ClusterFolder folder = new ClusterFolder(scratch.resolve("cluster-" + opened.size()));
-    keelson("init", "--folder", folder.path(), List.of(options), addresses).succeeds();
-    Cluster cluster = new Cluster(folder, addresses, new ArrayList<>());
-    opened.add(cluster::stop);
-    for (int node : folder.nodes()) {
-      NodeConfig config = folder.config(node);
-      FoundingTicket.redeem(folder.configFile(node), config, Instant.now());
-      cluster.nodes.add(Node.start(config, Tuning.forHeap(256 << 20)));
-    }
-    keelson("status", "--wait", cluster.at()).succeeds();
-    return cluster;
-  }
-
-  private static void restart(Cluster cluster) throws IOException {
-    cluster.stop();
-    for (int node : cluster.folder.nodes()) {
-      cluster.nodes.add(Node.start(cluster.folder.config(node), Tuning.forHeap(256 << 20)));
-    }
-    keelson("status", "--wait", cluster.at()).succeeds();
-  }
-
-  private static List<String> addresses(int count) {
-    return Stream.generate(LoopbackPorts::reserve).limit(count).toList();
   }
 }

@@ -433,6 +433,19 @@ public sealed interface Request {
     @Tag(31)
     record Vouch() implements Local {}
 
+    /** Answered {@link Reply.Described}, as far as this node has applied the log. */
+    @Tag(36)
+    record DescribeOwn() implements Local {}
+
+    /**
+     * Has this node note on its disk that its database is replaced. It then halts, and never starts
+     * on that disk again.
+     *
+     * @param database it is refused if the node belongs to another
+     */
+    @Tag(37)
+    record Retire(long database, long successor) implements Local {}
+
     /** Adds a node, or changes its address or zone and ends its draining. */
     @Tag(32)
     record AddNode(int node, String address, String zone) implements Change {}

@@ -12,11 +12,13 @@ import java.util.stream.Stream;
  * A database that a restored one came from: the one that was backed up, the one that this was
  * restored from, and so on. The restored one keeps them as its source, in words for the operator.
  *
+ * @param commitNumber its last commit that the backup holds
  * @param addresses where its nodes ran at the backup, if the backup says
  */
-public record Original(long database, List<String> addresses) {
+public record Original(long database, long commitNumber, List<String> addresses) {
   private static final Pattern TEXT =
-      Pattern.compile("database (\\p{XDigit}{16}) as of .*?(?:, which ran at (.*))?");
+      Pattern.compile(
+          "database (\\p{XDigit}{16}) as of commit (\\d{1,18}).*?(?:, which ran at (.*))?");
 
   private static final String EARLIER = "; that was restored from ";
 
@@ -51,7 +53,8 @@ public record Original(long database, List<String> addresses) {
             text ->
                 new Original(
                     HexFormat.fromHexDigitsToLong(text.group(1)),
-                    text.group(2) == null ? List.of() : List.of(text.group(2).split(", "))))
+                    Long.parseLong(text.group(2)),
+                    text.group(3) == null ? List.of() : List.of(text.group(3).split(", "))))
         .toList();
   }
 }

@@ -162,6 +162,16 @@ public final class AdminClient implements Admin {
     return call(new Request.Describe(), Reply.Described.class);
   }
 
+  /** What one node's ledger holds. It needs no quorum, and so may be out of date. */
+  public Reply.Described describe(String address) {
+    return Caller.expect(ask(address, new Request.Admin.DescribeOwn()), Reply.Described.class);
+  }
+
+  /** Stops one node of this database for good. It needs no quorum. */
+  public void retire(String address, long database, long successor) {
+    Caller.expect(ask(address, new Request.Admin.Retire(database, successor)), Reply.Done.class);
+  }
+
   /** Where the history begins on the nodes that answer. */
   public long oldestInReach() {
     PastReads reads = new PastReads(client.session, client.fetcher, client.cache());

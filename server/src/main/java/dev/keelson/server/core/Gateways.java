@@ -2,6 +2,7 @@ package dev.keelson.server.core;
 
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.GatewayContext;
@@ -211,6 +212,8 @@ final class Gateways implements LedgerView.Listener {
                 () -> mailbox.send(new ToGateway.Present(ticket, quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
         case ToCore.Vouch(long call, String admin) -> answer(call, vouch(admin));
+        case ToCore.Retire(long call, String admin, Request.Admin.Retire request) ->
+            answer(call, retire(admin, request));
         case ToCore.AskOwner(long call, long client) ->
             answer(
                 call,
@@ -227,9 +230,26 @@ final class Gateways implements LedgerView.Listener {
     }
 
     /** With no leader, the node cannot tell which of its last entries count. So all of them do. */
+    private boolean mayBeRevoked(String admin) {
+      return feed.ledger().isRevoked(admin)
+          || raft.unapplied().anyMatch(entry -> Feed.revokes(entry, admin));
+    }
+
+    private Reply retire(String admin, Request.Admin.Retire request) {
+      if (mayBeRevoked(admin)) {
+        return Ledger.refusalOfRevoked(admin);
+      } else if (request.database() == 0 || request.database() != feed.ledger().identity()) {
+        return new Reply.Refused(Reply.Reason.INVALID, "This node belongs to another database");
+      }
+      return context.host().retire(request.successor())
+          ? Reply.DONE
+          : new Reply.Refused(
+              Reply.Reason.INVALID,
+              "Node " + context.node() + " cannot write that it is retired. Its log says why");
+    }
+
     private Reply vouch(String admin) {
-      if (feed.ledger().isRevoked(admin)
-          || raft.unapplied().anyMatch(entry -> Feed.revokes(entry, admin))) {
+      if (mayBeRevoked(admin)) {
         return Ledger.refusalOfRevoked(admin);
       }
       return raft.vouch()

@@ -303,6 +303,11 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           core.ask(
               asked -> new ToCore.Vouch(asked, session.name),
               reply -> sessions.answer(session, call, reply));
+      case Admin.DescribeOwn _ -> sessions.answer(session, call, openings.describe());
+      case Admin.Retire retire ->
+          core.ask(
+              asked -> new ToCore.Retire(asked, session.name, retire),
+              reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> openings.open(session, call, open);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
 
@@ -20,6 +21,9 @@ public sealed interface ToCore {
    * PeerMessage.CommitResult}.
    */
   record Vouch(long call, String admin) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record Retire(long call, String admin, Request.Admin.Retire request) implements ToCore {}
 
   /**
    * Asks under which name a client incarnation was issued. Answered {@link

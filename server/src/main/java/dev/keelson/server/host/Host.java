@@ -82,6 +82,16 @@ public interface Host {
    */
   default void useVersion(FormatVersion cluster) {}
 
+  /**
+   * Makes sure that no node starts on this disk again, and soon halts this one. It waits for the
+   * disk, and returns false if that has failed.
+   *
+   * @param successor the database that replaces this node's
+   */
+  default boolean retire(long successor) {
+    return false;
+  }
+
   /** Whether nodes are known by their certificates. */
   default boolean usesTls() {
     return false;

@@ -44,10 +44,14 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The host of a real node. Only its clock may be used by any agent but the core. */
 final class RealHost implements Host, Closeable {
   private static final long STATUS_CHECK_MICROS = 250_000;
+
+  /** For a retired node to say that it is. */
+  private static final long LAST_ANSWER_NANOS = 250_000_000;
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Scheduler scheduler;
@@ -141,6 +145,18 @@ final class RealHost implements Host, Closeable {
   public void useVersion(FormatVersion cluster) {
     disk.useVersion(cluster);
     network.useVersion(cluster);
+  }
+
+  @Override
+  public boolean retire(long successor) {
+    try {
+      UnusableFolderException reason = disk.retire(successor);
+      core.schedule(() -> halt.accept(reason), LAST_ANSWER_NANOS);
+      return true;
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RealHost.class).error("Cannot retire this node: {}", e.toString());
+      return false;
+    }
   }
 
   @Override

@@ -5,7 +5,9 @@ import dev.keelson.bugs.Rig;
 import dev.keelson.objects.Keelson;
 import java.util.List;
 
-/** A database and the restore that has replaced it do not both take commits. */
+/**
+ * A database that was declared gone, and the restore that replaced it, do not both take commits.
+ */
 final class OriginalReturnsAfterPromotion {
   public static void main(String[] args) {
     Rig.run(
@@ -14,7 +16,7 @@ final class OriginalReturnsAfterPromotion {
           original.must("$K backup a.backup && $K local stop");
           Cluster restored =
               Cluster.init("b", List.of("127.0.0.1:" + Rig.freePort()), "--authority-from", "a");
-          restored.start().cli("restore", "--promote", "a.backup");
+          restored.start().cli("restore", "--promote", "--unreached-are-gone", "a.backup");
           Rig.cell(Keelson.connect(restored.via(2)), "in the restore");
 
           Object got = Rig.outcome(() -> Rig.cell(original.start().connect(), "in the original"));

@@ -102,6 +102,7 @@ public final class RestoreDrill {
     keelson(
         List.of(
             "promote",
+            "--unreached-are-gone",
             "--cluster=" + String.join(",", successor.addresses()),
             "--credentials=" + successor.credentials()));
     register.onRestored(backupBegan, backupEnded, lostAt);

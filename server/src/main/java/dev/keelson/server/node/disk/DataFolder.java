@@ -147,6 +147,27 @@ final class DataFolder implements Closeable {
     }
   }
 
+  /**
+   * Keeps nodes from opening the folder again, and returns what they are told. Salvage still can.
+   */
+  UnusableFolderException retire(long successor) throws IOException {
+    DurableFiles.replace(
+        retiredNote(),
+        "replaced by database %016x\n".formatted(successor).getBytes(StandardCharsets.ISO_8859_1));
+    return retired();
+  }
+
+  private Path retiredNote() {
+    return path.resolve("retired");
+  }
+
+  private UnusableFolderException retired() {
+    return new UnusableFolderException(
+        path
+            + " is retired: `keelson promote` has replaced its database with a restored one."
+            + " No node runs on it again. `keelson salvage` can still read it");
+  }
+
   @Override
   public void close() throws IOException {
     try {
@@ -172,7 +193,9 @@ final class DataFolder implements Closeable {
       }
     }
     takeLock();
-    if (isUsed(path)) {
+    if (Files.exists(retiredNote())) {
+      throw retired();
+    } else if (isUsed(path)) {
       DurableFiles.sync(path); // The marker's name, if only the process crashed.
       checkMarker();
       return;

@@ -217,6 +217,11 @@ public final class Disk implements Closeable {
     joinedDatabase = database;
   }
 
+  /** Keeps the folder from being opened again, durably, and returns the refusal. It waits. */
+  public UnusableFolderException retire(long successor) throws IOException {
+    return folder.retire(successor);
+  }
+
   /** Says whether some commits are on no other node, as is assumed until then. */
   public void setOnlyCopy(boolean isOnlyCopy) {
     log.setOnlyCopy(isOnlyCopy);

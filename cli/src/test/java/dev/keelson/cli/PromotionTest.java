@@ -1,0 +1,273 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.backup.BackupWriter;
+import dev.keelson.cli.backup.Section;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Admin;
+import dev.keelson.client.Database;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Wire;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A promotion retires the nodes of the original that it reaches, and asks about the rest. */
+@Timeout(180)
+class PromotionTest extends RestoreFixture {
+  private static final String ABANDON = "--abandon-later-commits";
+
+  @Test
+  void theOriginalStopsForGoodAndCanStillBeSalvaged() throws IOException {
+    Cluster old = cluster(3);
+    long id = connect(old.options()).update(tx -> tx.createApart(VALUE));
+    Cluster target = rehearsalOf(old, backup(old));
+    assertThat(keelson("promote", target.at()).succeeds()).contains(old.addresses());
+    assertRetired(old);
+    connect(target.options()).write(tx -> tx.put(id, VALUE));
+    List<Path> disks = Stream.of(1, 2, 3).map(node -> old.folder().config(node).data()).toList();
+    keelson("salvage", "--out", scratch.resolve("salvaged"), disks).succeeds();
+  }
+
+  @Test
+  void nodesThatAreOutOfReachNeedTheOperatorsWord() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    old.nodes().getFirst().close();
+    keelson("promote", target.at()).failsWith("retired: " + old.addresses().getFirst() + " (");
+    connect(old.options()).read(View::commitNumber);
+    connect(target.options().withRehearsal(true));
+
+    // The last node has no majority, and the others might return to it.
+    old.nodes().get(1).close();
+    keelson("promote", GONE, target.at()).succeeds();
+    assertRetired(old, 2);
+  }
+
+  @Test
+  void aNodeThatJoinedAfterTheBackupIsAccountedFor() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    String added = addresses(1).getFirst();
+    keelson("add-node", added, "--no-wait", "--folder", old.folder().path(), old.at()).succeeds();
+    keelson("promote", target.at()).failsWith("retired: " + added + " (");
+
+    old.nodes().add(Node.start(old.folder().config(3), Tuning.forHeap(256 << 20)));
+    keelson("status", "--wait", old.at()).exitsWith(3);
+    keelson("promote", target.at()).succeeds();
+    assertRetired(old);
+  }
+
+  @Test
+  void aRefusedPromotionLeavesTheOriginalServing() throws IOException {
+    Cluster old = cluster(1);
+    Database original = connect(old.options());
+    Path file = backup(old);
+    Cluster target = successor(old, addresses(1));
+    keelson("promote", GONE, ABANDON, target.at()).failsWith("unfinished");
+    keelson("restore", GONE, file, target.at()).failsWith("need --promote");
+    original.write(tx -> tx.create(VALUE));
+    keelson("restore", "--promote", GONE, file, target.at()).failsWith(ABANDON);
+    connect(target.options().withRehearsal(true)).write(tx -> tx.create(VALUE));
+    keelson("promote", ABANDON, target.at()).failsWith("--keep-changes");
+
+    original.write(tx -> tx.create(VALUE));
+    keelson("promote", ABANDON, "--keep-changes", target.at()).succeeds();
+    assertRetired(old);
+  }
+
+  @Test
+  void aNodeThatCannotNoteItsRetirementStopsThePromotion() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    Files.createDirectories(old.folder().config(1).data().resolve("retired/in-the-way"));
+    keelson("promote", GONE, target.at()).failsWith("cannot write that it is retired");
+    connect(target.options().withRehearsal(true));
+  }
+
+  @Test
+  void onlyAnAdminRetiresANodeAndOnlyOfTheDatabaseThatIsMeant() throws IOException {
+    Cluster live = cluster(1);
+    String node = live.addresses().getFirst();
+    long identity = live.folder().database();
+    Path ann = issue(live, "ann", "ann");
+    try (AdminClient writer = AdminClient.connect(live.options().withCredentials(ann));
+        AdminClient admin = AdminClient.connect(live.options())) {
+      assertThatThrownBy(() -> writer.retire(node, identity, 7))
+          .isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7))
+          .hasMessageContaining("another database");
+    }
+    restart(live);
+  }
+
+  @Test
+  void theLiveDatabaseBehindARehearsalIsAnOriginalToo() throws IOException {
+    Cluster live = cluster(1);
+    Cluster first = rehearsalOf(live, backup(live));
+    Path rehearsed = scratch.resolve("rehearsed");
+    keelson("backup", "--rehearsal", rehearsed, first.at()).succeeds();
+    Cluster second = rehearsalOf(live, rehearsed);
+    second.stop();
+    Path salvaged = scratch.resolve("salvaged");
+    keelson("salvage", "--out", salvaged, second.folder().config(3).data()).succeeds();
+    restart(second);
+
+    Cluster target = rehearsalOf(live, salvaged);
+    live.stop();
+    keelson("promote", target.at()).failsWith("retired: " + live.addresses().getFirst() + " (");
+    restart(live);
+    keelson("promote", target.at()).succeeds();
+    List.of(live, first, second).forEach(PromotionTest::assertRetired);
+  }
+
+  @Test
+  void whatAnEarlierPromotionReplacedNeedsNoSecondWord() throws IOException {
+    Cluster old = cluster(1);
+    Cluster live = restored(old, backup(old));
+    Path file = scratch.resolve("later");
+    keelson("backup", file, live.at()).succeeds();
+    keelson("promote", rehearsalOf(live, file).at()).succeeds();
+    assertRetired(live);
+  }
+
+  @Test
+  void aPromotedRestoreAtTheOriginalsAddressCountsAsTheOriginal() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    replace(old, file);
+    keelson("promote", GONE, rehearsalOf(old, file).at())
+        .failsWith("still runs at " + old.addresses().getFirst());
+  }
+
+  @Test
+  void theFoldersLeadToAPromotedRestoreOfAnyGeneration() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster unrelated =
+        start(old.addresses(), "--authority-from=" + old.folder().path(), "--empty");
+    Cluster child = rehearsalOf(old, file);
+    Cluster earlier = rehearsalOf(old, file);
+    Cluster promoted = rehearsalOf(child, file);
+    // Neither another rehearsal nor an unrelated database stands in the way.
+    keelson("promote", GONE, promoted.at()).succeeds();
+    Cluster later = rehearsalOf(earlier, file);
+
+    String runs = "still runs at " + promoted.addresses().getFirst();
+    for (Cluster other : List.of(child, earlier, later)) {
+      keelson("promote", GONE, other.at()).failsWith(runs);
+    }
+    String elsewhere =
+        "--credentials=" + Files.move(later.folder().admin(), scratch.resolve("own"));
+    List<String> at = List.of(later.at().getFirst(), elsewhere, "--folder=" + old.folder().path());
+    keelson("promote", GONE, at).failsWith(runs);
+    keelson("promote", GONE, ABANDON, at).succeeds();
+    assertRetired(promoted);
+    connect(unrelated.options()).write(tx -> tx.create(VALUE));
+    connect(child.options().withRehearsal(true)).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void theFolderLeadsToTheOriginalOfABackupThatNamesNoNodes() throws IOException {
+    Cluster old = cluster(1);
+    Path file = scratch.resolve("backup");
+    var header = new Section.Header(old.folder().database(), 0, 0, List.of(2L));
+    try (BackupWriter writer = new BackupWriter(file, header, List.of(), (_, _) -> {})) {
+      writer.finish(Map.of());
+    }
+    Cluster target = rehearsalOf(old, file);
+    keelson("promote", target.at()).failsWith("which the backup does not name");
+    keelson("promote", "--folder", old.folder().path(), target.at()).succeeds();
+    assertRetired(old);
+  }
+
+  @Test
+  void anOriginalThatHasRevokedTheAdminStopsAPromotion() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("admin-2");
+    }
+    keelson("promote", target.at()).failsWith("revoked");
+    connect(old.options()).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void anOriginalThatSpeaksAnotherVersionStopsAPromotion() throws Exception {
+    Cluster old = cluster(1);
+    Cluster target = successor(old, addresses(1));
+    keelson("restore", backup(old), target.at()).succeeds();
+    old.stop();
+    byte[] preamble = Wire.preamble().clone();
+    preamble[Wire.MAGIC_BYTES - 1]--;
+    Credentials node = Credentials.load(old.folder().config(1).credentials());
+    try (ServerSocket older = node.context().getServerSocketFactory().createServerSocket()) {
+      older.bind(Addresses.resolve(old.addresses().getFirst()));
+      Thread.startVirtualThread(() -> greetAll(older, preamble));
+      keelson("promote", target.at()).failsWith("protocol version");
+    }
+  }
+
+  @Test
+  void promotingALiveRestoreInPlaceOfItsRehearsalFails() throws IOException {
+    Cluster old = cluster(1);
+    Cluster live = restored(old, backup(old));
+    connect(live.options()).write(tx -> tx.create(VALUE));
+    Cluster meant = successor(live, addresses(1));
+    String atLive = "--cluster=" + live.addresses().getFirst();
+    keelson("promote", GONE, atLive, "--credentials", meant.folder().admin())
+        .failsWith("no rehearsal");
+    for (Cluster own : List.of(live, old)) {
+      assertThat(keelson("promote", GONE, atLive, "--credentials", own.folder().admin()).succeeds())
+          .contains("was promoted earlier");
+    }
+  }
+
+  private static void greetAll(ServerSocket server, byte[] preamble) {
+    while (!server.isClosed()) {
+      try (Socket caller = server.accept()) {
+        caller.getOutputStream().write(preamble);
+        caller.getInputStream().readAllBytes();
+      } catch (IOException hungUp) {
+        // The next caller is served.
+      }
+    }
+  }
+
+  private Cluster rehearsalOf(Cluster earlier, Path file) throws IOException {
+    Cluster target = successor(earlier, addresses(1));
+    keelson("restore", file, target.at()).succeeds();
+    return target;
+  }
+
+  private static void assertRetired(Cluster cluster) {
+    IntStream.range(0, cluster.nodes().size()).forEach(index -> assertRetired(cluster, index));
+  }
+
+  private static void assertRetired(Cluster cluster, int index) {
+    assertThat(cluster.nodes().get(index).awaitStop().orElseThrow())
+        .hasMessageContaining("retired");
+    NodeConfig config = cluster.folder().config(cluster.folder().nodes().get(index));
+    assertThatThrownBy(() -> Node.start(config, Tuning.forHeap(256 << 20)))
+        .hasMessageContaining("is retired");
+  }
+}

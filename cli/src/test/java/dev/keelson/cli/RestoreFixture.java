@@ -1,0 +1,128 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.LoopbackPorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Makes secured clusters in this process, and their backups and successors. */
+abstract class RestoreFixture {
+  static final byte[] VALUE = {1};
+  static final Duration BRIEF = Duration.ofSeconds(2);
+
+  @TempDir Path scratch;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  /** A secured cluster from {@code keelson init}, whose nodes run in this process. */
+  record Cluster(ClusterFolder folder, List<String> addresses, List<Node> nodes) {
+    ClientOptions options() {
+      return ClientOptions.of(addresses.toArray(String[]::new))
+          .withCredentials(folder.admin())
+          .withCacheBytes(16 << 20);
+    }
+
+    List<String> at() {
+      return List.of("--cluster=" + String.join(",", addresses), "--credentials=" + folder.admin());
+    }
+
+    void stop() {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable one : opened.reversed()) {
+      one.close();
+    }
+  }
+
+  Database connect(ClientOptions options) {
+    Database database = Database.connect(options);
+    opened.add(database);
+    return database;
+  }
+
+  Path issue(Cluster cluster, String name, String folder) {
+    Path out = scratch.resolve(folder);
+    String issuer = "--folder=" + cluster.folder.path();
+    keelson("credentials", "issue", issuer, "--name", name, "--role=writer", "--out", out)
+        .succeeds();
+    return out;
+  }
+
+  Path backup(Cluster cluster) {
+    Path file = scratch.resolve("backup");
+    keelson("backup", file, cluster.at()).succeeds();
+    return file;
+  }
+
+  Cluster cluster(int nodes) throws IOException {
+    return start(addresses(nodes));
+  }
+
+  Cluster restored(Cluster earlier, Path file) throws IOException {
+    earlier.stop();
+    Cluster target = successor(earlier, addresses(1));
+    keelson("restore", "--promote", GONE, "--abandon-later-commits", file, target.at()).succeeds();
+    return target;
+  }
+
+  /** Stops a cluster, and restores a backup at its addresses. */
+  void replace(Cluster old, Path file) {
+    old.stop();
+    try {
+      keelson("restore", "--promote", GONE, file, successor(old, old.addresses).at()).succeeds();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Cluster successor(Cluster earlier, List<String> addresses) throws IOException {
+    return start(addresses, "--authority-from=" + earlier.folder.path());
+  }
+
+  Cluster start(List<String> addresses, String... options) throws IOException {
+    ClusterFolder folder = new ClusterFolder(scratch.resolve("cluster-" + opened.size()));
+    keelson("init", "--folder", folder.path(), List.of(options), addresses).succeeds();
+    Cluster cluster = new Cluster(folder, addresses, new ArrayList<>());
+    opened.add(cluster::stop);
+    for (int node : folder.nodes()) {
+      NodeConfig config = folder.config(node);
+      FoundingTicket.redeem(folder.configFile(node), config, Instant.now());
+      cluster.nodes.add(Node.start(config, Tuning.forHeap(256 << 20)));
+    }
+    keelson("status", "--wait", cluster.at()).succeeds();
+    return cluster;
+  }
+
+  static void restart(Cluster cluster) throws IOException {
+    cluster.stop();
+    cluster.nodes.clear();
+    for (int node : cluster.folder.nodes()) {
+      cluster.nodes.add(Node.start(cluster.folder.config(node), Tuning.forHeap(256 << 20)));
+    }
+    keelson("status", "--wait", cluster.at()).succeeds();
+  }
+
+  static List<String> addresses(int count) {
+    return Stream.generate(LoopbackPorts::reserve).limit(count).toList();
+  }
+}
