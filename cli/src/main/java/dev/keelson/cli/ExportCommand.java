@@ -39,10 +39,11 @@ final class ExportCommand extends Subcommand {
     Exporter.Result result;
     try (var job = new InterruptibleJob(progress())) {
       // Unlike System.out, this stream reports a full disk or a closed pipe.
+      Path file = target.file();
       result =
-          target.file() instanceof Path file
-              ? exportToFile(file, job)
-              : export(new FileOutputStream(FileDescriptor.out), job);
+          file == null
+              ? export(new FileOutputStream(FileDescriptor.out), job)
+              : exportToFile(file, job);
     }
     err()
         .printf(

@@ -26,10 +26,10 @@ record FileOrStream(@Nullable Path file) {
   }
 
   private static Path requireFile(String argument) {
-    if (parse(argument).file instanceof Path path) {
-      return path;
+    if (argument.equals(STREAM)) {
+      throw new TypeConversionException(
+          "this cannot be standard input or output (-). Name a file or folder");
     }
-    throw new TypeConversionException(
-        "this cannot be standard input or output (-). Name a file or folder");
+    return Path.of(argument);
   }
 }

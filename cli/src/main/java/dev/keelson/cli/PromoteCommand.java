@@ -106,7 +106,8 @@ final class PromoteCommand extends Subcommand {
       throws IOException {
     List<String> addresses = new ArrayList<>(folder.addresses());
     addresses.addAll(folder.kinsAddresses());
-    if (cluster.credentials() instanceof Path own) {
+    Path own = cluster.credentials();
+    if (own != null) {
       addresses.addAll(ClusterFolder.around(own).kinsAddresses());
     }
     return addresses;
