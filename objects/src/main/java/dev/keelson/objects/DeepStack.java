@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /**
  * Gives the work on a deeply nested value a stack that is certain to hold it. A caller's stack may
- * not: a merge takes several frames for each of up to {@link Document#MAX_DEPTH} levels.
+ * not: a read takes several frames for each of up to {@link Document#MAX_DEPTH} levels.
  */
 final class DeepStack extends Thread {
   /** How deep a value may nest and still be handled on the caller's stack. */

@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
@@ -12,8 +13,15 @@ import java.util.function.LongUnaryOperator;
  * A typed object as it is stored, for tools that lack the application's classes.
  *
  * <p>The bytes are one CBOR item: tag 0x4B45 on the array {@code [format version, type, fields]}. A
- * reference is tag 39 on an object id. The version is 2 if the fields hold an {@linkplain
- * #emptyNumber empty number}, and otherwise 1.
+ * reference is tag 39 on an object id. An array is a {@linkplain #list list}, a {@linkplain #set
+ * set}, or does not say which. An object has the lowest version that can hold it:
+ *
+ * <ul>
+ *   <li>3 if it has a list or a set. A list has no tag, a set has tag 258, and an array that does
+ *       not say has tag 0x4B46.
+ *   <li>2 if it has an {@linkplain #emptyNumber empty number}, and otherwise 1. Their arrays have
+ *       no tag, and do not say.
+ * </ul>
  *
  * @param type a name to compare with the one that a reader expects; it never selects a class to
  *     load
@@ -25,12 +33,14 @@ public record Document(String type, ObjectNode fields) {
 
   static final int FIRST_VERSION = 1;
   static final int EMPTY_NUMBERS_VERSION = 2;
+  static final int LISTS_AND_SETS_VERSION = 3;
 
   /** The document's tag and the head of its array. */
   private static final byte[] MAGIC = {(byte) 0xD9, 0x4B, 0x45, (byte) 0x83};
 
   private static final Literal START = start(FIRST_VERSION);
   private static final Literal START_WITH_EMPTY_NUMBERS = start(EMPTY_NUMBERS_VERSION);
+  private static final Literal START_WITH_LISTS_AND_SETS = start(LISTS_AND_SETS_VERSION);
 
   private record Target(long id) {}
 
@@ -59,6 +69,26 @@ public record Document(String type, ObjectNode fields) {
     return node instanceof EmptyNumber;
   }
 
+  /** A new, empty array whose order is data. A plain {@link ArrayNode} does not say. */
+  public static ArrayNode list() {
+    return ArrayKind.LIST.newNode();
+  }
+
+  /** A new, empty array whose order means nothing: a set, or the pairs of a map. */
+  public static ArrayNode set() {
+    return ArrayKind.SET.newNode();
+  }
+
+  /** Whether this value is an array that says that it is a list. */
+  public static boolean isList(JsonNode node) {
+    return ArrayKind.of(node) == ArrayKind.LIST;
+  }
+
+  /** Whether this value is an array that says that it is a set. */
+  public static boolean isSet(JsonNode node) {
+    return ArrayKind.of(node) == ArrayKind.SET;
+  }
+
   /** Whether these bytes begin as a document does, in any version of the format. */
   public static boolean isDocument(byte[] bytes) {
     return bytes.length > MAGIC.length
@@ -71,15 +101,6 @@ public record Document(String type, ObjectNode fields) {
    * @throws WrongTypeException if they are not a document that this library can read
    */
   public static Document decode(byte[] bytes) {
-    return decode(bytes, false);
-  }
-
-  /** The same, but refuses what storing the result would drop. */
-  static Document decodeToReplace(byte[] bytes) {
-    return decode(bytes, true);
-  }
-
-  private static Document decode(byte[] bytes, boolean toReplace) {
     if (!isDocument(bytes)) {
       throw new WrongTypeException("it holds plain bytes, not a typed object");
     }
@@ -87,17 +108,13 @@ public record Document(String type, ObjectNode fields) {
     try {
       if (takeStart(in)
           && in.node() instanceof TextNode type
-          && in.node(offset -> null, 1) instanceof ObjectNode fields) {
+          && in.node(1) instanceof ObjectNode fields) {
         return new Document(type.textValue(), fields);
       }
     } catch (CborInput.Irregular e) {
       // Another program wrote it, or it is damaged.
     }
-    Document document = ForeignCbor.document(bytes);
-    if (toReplace) {
-      ForeignCbor.refuseUnknownTags(bytes);
-    }
-    return document;
+    return ForeignCbor.document(bytes);
   }
 
   /** The bytes to store. */
@@ -107,27 +124,24 @@ public record Document(String type, ObjectNode fields) {
 
   /** The bytes to store, with the id in each reference replaced. */
   public byte[] encode(LongUnaryOperator ids) {
-    return stamp(write(ids).toArray());
-  }
-
-  /** The bytes to store, if they would also fit with any other ids, such as an import gives. */
-  byte[] encodePortably() {
-    return stamp(write(LongUnaryOperator.identity()).toPortableArray(type));
-  }
-
-  private CborOutput write(LongUnaryOperator ids) {
     CborOutput out = new CborOutput(256);
-    out.put(START);
+    boolean hasListOrSet = ArrayKind.isStatedIn(fields);
+    out.bareArray = hasListOrSet ? ArrayKind.LIST : ArrayKind.UNSTATED;
+    out.put(START_WITH_LISTS_AND_SETS);
     out.descend();
     out.text(type);
     out.node(fields, ids);
-    return out;
+    byte[] written = out.toArray();
+    if (!hasListOrSet) {
+      written[MAGIC.length] = earlierVersion(survey(written));
+    }
+    return written;
   }
 
   /** All that comes before the fields of an object of this type. */
   static Literal head(String type) {
     CborOutput out = new CborOutput(type.length());
-    out.put(START);
+    out.put(START_WITH_LISTS_AND_SETS);
     out.text(type);
     return Literal.of(out.toArray());
   }
@@ -138,18 +152,33 @@ public record Document(String type, ObjectNode fields) {
 
   /** Steps over all that comes before the type, if the version is known. */
   static boolean takeStart(CborInput in) {
-    return in.take(START) || in.take(START_WITH_EMPTY_NUMBERS);
+    boolean isNewest = in.take(START_WITH_LISTS_AND_SETS);
+    in.bareArray = isNewest ? ArrayKind.LIST : ArrayKind.UNSTATED;
+    return isNewest || in.take(START) || in.take(START_WITH_EMPTY_NUMBERS);
   }
 
-  /** Gives an object that has just been written the version that its fields need. */
+  /** An object that was written in the newest format, in the lowest that can hold it. */
   static byte[] stamp(byte[] written) {
+    CborInput in = survey(written);
+    if (in.hasSkippedListOrSet) {
+      return written;
+    } else if (in.hasSkippedUnstatedArray) {
+      return decode(written).encode();
+    }
+    byte[] earlier = written.clone();
+    earlier[MAGIC.length] = earlierVersion(in);
+    return earlier;
+  }
+
+  private static CborInput survey(byte[] written) {
     CborInput in = new CborInput(written, START.length());
     in.skip();
     in.skip();
-    if (in.hasSkippedEmptyNumber) {
-      written[MAGIC.length] = EMPTY_NUMBERS_VERSION;
-    }
-    return written;
+    return in;
+  }
+
+  private static byte earlierVersion(CborInput surveyed) {
+    return (byte) (surveyed.hasSkippedEmptyNumber ? EMPTY_NUMBERS_VERSION : FIRST_VERSION);
   }
 
   static byte[] bytesOf(JsonNode binary) {

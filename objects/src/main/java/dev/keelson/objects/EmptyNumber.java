@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.node.NullNode;
  * What a field holds whose number, flag or character is null or an empty {@code Optional}. It is
  * stored as CBOR's {@code undefined}, and is a null to all but a primitive, which refuses it.
  *
- * <p>A plain null in such a field says that the record has not got the field yet, and reads as an
- * absent one does. See {@link Merge}.
+ * <p>A plain null in such a field comes from an earlier release or an import. It counts as absent
+ * where the field may be absent.
  */
 @SuppressWarnings("serial")
 final class EmptyNumber extends NullNode {

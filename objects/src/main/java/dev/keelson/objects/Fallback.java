@@ -9,8 +9,8 @@ import java.lang.annotation.Target;
  * Marks the enum constant, or the record of a sealed interface, that a stored one which this
  * program lacks reads as. Such a record gets those of the stored fields that it declares.
  *
- * <p>It only stands in: a write keeps what was stored, as it keeps unknown fields. A write that
- * would store the fallback itself is refused, so declare one that has no other meaning.
+ * <p>It is for reading. An object that reads with a fallback cannot be changed or deleted by this
+ * program, and the fallback itself is never stored, so declare one that has no other meaning.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.FIELD, ElementType.TYPE})

@@ -18,15 +18,25 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactoryBuilder;
 import com.fasterxml.jackson.dataformat.cbor.CBORParser;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every form of CBOR, with Jackson: other programs may write documents too. */
 final class ForeignCbor {
+  /** Jackson has this from 2.20 on. Without it, a negative big number is read as one too large. */
+  private static final Optional<CBORParser.Feature> STANDARD_NEGATIVES =
+      Stream.of(CBORParser.Feature.values())
+          .filter(
+              feature -> feature.name().equals("DECODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING"))
+          .findAny();
+
   private static final CBORFactory CBOR =
-      CBORFactory.builder()
-          .enable(CBORParser.Feature.DECODE_USING_STANDARD_NEGATIVE_BIGINT_ENCODING)
+      builder()
           // Field names include the keys of users' maps, which would overflow a shared table.
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
@@ -43,18 +53,37 @@ final class ForeignCbor {
 
   private ForeignCbor() {}
 
+  private static CBORFactoryBuilder builder() {
+    CBORFactoryBuilder builder = CBORFactory.builder();
+    STANDARD_NEGATIVES.ifPresent(builder::enable);
+    return builder;
+  }
+
+  /** Refuses a number that an older Jackson may have misread. */
+  private static JsonNode checked(JsonNode big) {
+    if (STANDARD_NEGATIVES.isEmpty() && big.decimalValue().signum() <= 0) {
+      throw new WrongTypeException(
+          "another program wrote it, with a decimal or big number that is not positive. Reading that needs"
+              + " Jackson 2.20 or later, and this program has "
+              + CBOR.version());
+    }
+    return big;
+  }
+
   /** A whole object, which begins as a document does. */
   static Document document(byte[] bytes) {
     try (CBORParser in = CBOR.createParser(bytes)) {
       next(in);
       next(in);
       int version = in.getIntValue();
-      if (version < Document.FIRST_VERSION || version > Document.EMPTY_NUMBERS_VERSION) {
+      if (version < Document.FIRST_VERSION || version > Document.LISTS_AND_SETS_VERSION) {
         throw new WrongTypeException(
             "it is in format version " + in.getText() + ", which needs a newer Keelson library");
       }
-      if (read(in, next(in)) instanceof TextNode type
-          && read(in, next(in)) instanceof ObjectNode fields) {
+      ArrayKind bare =
+          version == Document.LISTS_AND_SETS_VERSION ? ArrayKind.LIST : ArrayKind.UNSTATED;
+      if (read(in, next(in), bare) instanceof TextNode type
+          && read(in, next(in), bare) instanceof ObjectNode fields) {
         return new Document(type.textValue(), fields);
       }
       throw new JsonParseException(in, "no type and fields");
@@ -63,8 +92,8 @@ final class ForeignCbor {
     }
   }
 
-  /** Refuses a document with a tag whose meaning a tree does not hold. */
-  static void refuseUnknownTags(byte[] bytes) {
+  /** The first tag in a document whose meaning a tree does not hold. */
+  static @Nullable Loss unknownTag(byte[] bytes) {
     try (CBORParser in = CBOR.createParser(bytes)) {
       next(in);
       while (!in.getParsingContext().inRoot()) {
@@ -74,23 +103,18 @@ final class ForeignCbor {
             token.isNumeric()
                 && (tag == Cbor.REFERENCE_TAG
                     || (tag >= Cbor.POSITIVE_BIG_TAG && tag <= Cbor.DECIMAL_TAG));
+        boolean isKind =
+            token == JsonToken.START_ARRAY
+                && (tag == ArrayKind.SET_TAG || tag == ArrayKind.UNSTATED_TAG);
         if ((token.isScalarValue() || token.isStructStart())
             && tag >= 0
             && tag != SELF_DESCRIBED
-            && !isNumber) {
-          throw new WrongTypeException(
-              "its field %.200s has the CBOR tag %d of another program, which a typed write would drop"
-                  .formatted(in.currentName(), tag));
+            && !isNumber
+            && !isKind) {
+          return new Loss(Loss.Kind.TAG, String.valueOf(in.currentName()), tag);
         }
       }
-    } catch (IOException e) {
-      throw malformed(e);
-    }
-  }
-
-  static JsonNode item(byte[] bytes, int from, int to) {
-    try (CBORParser in = CBOR.createParser(bytes, from, to - from)) {
-      return read(in, next(in));
+      return null;
     } catch (IOException e) {
       throw malformed(e);
     }
@@ -108,19 +132,24 @@ final class ForeignCbor {
     return token;
   }
 
-  private static JsonNode read(CBORParser in, JsonToken token) throws IOException {
+  private static JsonNode read(CBORParser in, JsonToken token, ArrayKind bare) throws IOException {
     return switch (token) {
       case START_OBJECT -> {
         ObjectNode object = JsonNodeFactory.instance.objectNode();
         while (next(in) == JsonToken.FIELD_NAME) {
-          object.set(in.currentName(), read(in, next(in)));
+          object.set(in.currentName(), read(in, next(in), bare));
         }
         yield object;
       }
       case START_ARRAY -> {
-        ArrayNode array = JsonNodeFactory.instance.arrayNode();
+        ArrayNode array =
+            switch (in.getCurrentTag()) {
+              case ArrayKind.SET_TAG -> ArrayKind.SET.newNode();
+              case ArrayKind.UNSTATED_TAG -> ArrayKind.UNSTATED.newNode();
+              default -> bare.newNode();
+            };
         for (JsonToken item = next(in); item != JsonToken.END_ARRAY; item = next(in)) {
-          array.add(read(in, item));
+          array.add(read(in, item, bare));
         }
         yield array;
       }
@@ -129,12 +158,12 @@ final class ForeignCbor {
           yield Document.reference(in.getLongValue());
         }
         yield in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-            ? BigIntegerNode.valueOf(in.getBigIntegerValue())
+            ? checked(BigIntegerNode.valueOf(in.getBigIntegerValue()))
             : LongNode.valueOf(in.getLongValue());
       }
       case VALUE_NUMBER_FLOAT ->
           in.getNumberType() == JsonParser.NumberType.BIG_DECIMAL
-              ? DecimalNode.valueOf(in.getDecimalValue())
+              ? checked(DecimalNode.valueOf(in.getDecimalValue()))
               : DoubleNode.valueOf(in.getDoubleValue());
       case VALUE_STRING -> TextNode.valueOf(in.getText());
       case VALUE_EMBEDDED_OBJECT -> BinaryNode.valueOf(in.getBinaryValue());

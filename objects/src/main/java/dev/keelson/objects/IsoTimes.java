@@ -57,15 +57,10 @@ final class IsoTimes {
     return local.concat(local.length() < SECONDS.length() ? ":00Z" : "Z");
   }
 
-  /** Whether {@link #format} gives this very text for the instant that it stands for, if any. */
-  static boolean isFormatted(String text) {
-    int length = text.length() - 1;
-    int fraction = length - SECONDS.length() - 1;
-    return text.endsWith("Z")
-        && isDateTime(text, length)
-        && (fraction < 0 || (fraction % 3 == 0 && !text.endsWith("000Z")))
-        && digits(text, 11, 13) < 24
-        && digits(text, 17, 19) < 60;
+  /** Whether the text of an instant has no offset or leap second, which parsing drops. */
+  static boolean isWholeInstant(String text) {
+    return (text.endsWith("Z") || text.endsWith("z") || text.endsWith("+00:00"))
+        && !text.contains(":60");
   }
 
   private static boolean isDateTime(String text, int length) {

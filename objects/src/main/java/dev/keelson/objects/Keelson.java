@@ -55,7 +55,7 @@ public final class Keelson implements AutoCloseable {
 
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
-    return database.<T>update(raw -> ObjectTransaction.<T>apply(database, raw, body));
+    return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
   }
 
   /**
@@ -63,7 +63,7 @@ public final class Keelson implements AutoCloseable {
    * nothing.
    */
   public long write(Consumer<ObjectTransaction> body) {
-    return database.write(raw -> ObjectTransaction.run(database, raw, body));
+    return database.write(raw -> ObjectTransaction.run(raw, body));
   }
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */

@@ -6,12 +6,12 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Says that stored records may lack this field, and that it is none of their other fields under a
- * new name.
+ * Lets stored records lack this field, which then reads as its default: 0, false, an empty
+ * collection, or else null. Without the mark they are refused, unless the field is an {@code
+ * Optional}.
  *
- * <p>It is needed only where a stored record lacks the field and also has one of the same kind,
- * such as a number, a text or a list, that your record lacks. That looks like a rename without
- * {@link StoredAs}, and is otherwise refused.
+ * <p>A field of the object itself stays absent for as long as it is written as its default. In a
+ * nested record, the mark agrees to storing the default.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

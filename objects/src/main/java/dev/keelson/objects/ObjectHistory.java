@@ -85,15 +85,16 @@ public final class ObjectHistory {
   }
 
   /**
-   * What a commit did to objects of this type, in order of id. Others are left out. A list that is
-   * {@linkplain History#changes(long) too large to hold} is fetched and decoded as it is read.
+   * What a commit did to objects of this type, in order of id. That includes all that {@link
+   * ObjectView#get} would read as its {@link Fallback}. A list that is {@linkplain
+   * History#changes(long) too large to hold} is fetched and decoded as it is read.
    */
   public <T> List<Difference<T>> changes(long commit, Class<T> type) {
     ObjectCodec<T> codec = ObjectCodec.of(type);
     Predicate<History.Change> isOfType =
         raw ->
-            (raw.after() != null ? raw.after() : raw.before()) instanceof byte[] known
-                && codec.isTypeOf(known);
+            (raw.after() instanceof byte[] after && codec.isTypeOf(after))
+                || (raw.before() instanceof byte[] before && codec.isTypeOf(before));
     List<History.Change> changes = history.changes(commit, isOfType);
     List<Difference<T>> differences =
         new AbstractList<>() {

@@ -34,6 +34,7 @@ final class RecordAccess {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
   private final Constructor<?> constructor;
+  private final RecordBinding binding;
   private final List<RecordField> fields;
 
   // Races on these only repeat or delay work.
@@ -42,8 +43,9 @@ final class RecordAccess {
   private @Nullable MethodHandle reader;
   private @Nullable MethodHandle writer;
 
-  RecordAccess(Class<?> type, List<RecordField> fields) {
-    this.fields = fields;
+  RecordAccess(Class<?> type, RecordBinding binding) {
+    this.binding = binding;
+    fields = binding.fields();
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -75,9 +77,12 @@ final class RecordAccess {
     if (fields.size() <= MOST_FIELDS && ++reads > USES_BY_REFLECTION) {
       reader = makeReader();
     }
-    @Nullable Object[] values = new Object[fields.size()];
-    for (int i = 0; i < values.length; i++) {
+    @Nullable Object[] values = new Object[constructor.getParameterCount()];
+    for (int i = 0; i < fields.size(); i++) {
       values[i] = fields.get(i).readObject(in);
+    }
+    if (binding.carries()) {
+      values[fields.size()] = binding.readUnknownFields(in);
     }
     try {
       return constructor.newInstance(values);
@@ -105,7 +110,13 @@ final class RecordAccess {
     for (RecordField field : fields) {
       readers.add(method(field, "read", carrier(field), Decoding.class));
     }
-    List<Class<?>> types = fields.stream().<Class<?>>map(RecordAccess::carrier).toList();
+    if (binding.carries()) {
+      readers.add(
+          LOOKUP.bind(
+              binding, "readUnknownFields", methodType(UnknownFields.class, Decoding.class)));
+    }
+    List<Class<?>> types =
+        readers.stream().<Class<?>>map(read -> read.type().returnType()).toList();
     MethodHandle construct =
         LOOKUP.unreflectConstructor(constructor).asType(methodType(Object.class, types));
     return MethodHandles.permuteArguments(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -16,28 +15,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A value is not changed on its way to the database or back. */
 @SuppressWarnings("SameNameButDifferent") // Several versions of each record.
-class FaithfulWritesTest {
+class FaithfulWritesTest extends SharedObjects {
   interface Equipment {}
 
   record Pump(String tag) implements Equipment {}
 
   record Room(List<Ref<Equipment>> items) {}
-
-  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
-  @AutoClose final Keelson db = Keelson.of(DATABASE.connect());
-
-  private <T> Ref<T> store(T value) {
-    return db.update(tx -> tx.create(value));
-  }
-
-  private <T> T read(Ref<?> ref, Class<T> type) {
-    return db.read(tx -> tx.get(ref.as(type)));
-  }
 
   private void save(Ref<?> ref, Class<?> type) {
     db.write(tx -> tx.modify(ref.as(type), value -> value));
@@ -47,7 +34,7 @@ class FaithfulWritesTest {
   void whatAConstructorConvertedIsReadBack() {
     @StoredAs("Pipe")
     record InInches(double bore) {}
-    record Pipe(double bore, String unit) {
+    record Pipe(double bore, @MayBeAbsent String unit) {
       Pipe {
         if (unit == null) {
           bore *= 25.4;
@@ -139,43 +126,20 @@ class FaithfulWritesTest {
     @StoredAs("Plate")
     record Renamed(String name, double weightKg, boolean primed) {}
     @StoredAs("Plate")
-    record Boxed(String name, Optional<Long> weightKg) {}
+    record Boxed(String name, Long weightKg) {}
     @StoredAs("Plate")
     record Flag(String name, double weight, boolean painted) {}
     Ref<Plate> plate = store(new Plate("P", 12, true));
     for (Class<?> type : List.of(Renamed.class, Boxed.class)) {
       assertThatThrownBy(() -> read(plate, type))
           .isInstanceOf(WrongTypeException.class)
-          .hasMessageContainingAll("weightKg", "@StoredAs(\"weight\")", "@MayBeAbsent");
+          .hasMessageContainingAll("weightKg", "@StoredAs", "@MayBeAbsent");
     }
-    assertThatThrownBy(() -> read(plate, Flag.class)).hasMessageContainingAll("painted", "primed");
+    assertThatThrownBy(() -> read(plate, Flag.class)).hasMessageContaining("no field painted");
     assertThatThrownBy(
             () -> db.write(tx -> tx.put(plate.as(Renamed.class), new Renamed("Q", 1, true))))
         .isInstanceOf(WrongTypeException.class);
     assertThat(read(plate, Plate.class)).isEqualTo(new Plate("P", 12, true));
-  }
-
-  @Test
-  void aFieldThatIsDeclaredAbsentReadsAsZero() {
-    record Plate(String name, double weight) {}
-    @StoredAs("Plate")
-    record Newer(String name, @MayBeAbsent int coats) {}
-    Ref<Plate> plate = store(new Plate("P", 12));
-    assertThat(read(plate, Newer.class)).isEqualTo(new Newer("P", 0));
-    db.write(tx -> tx.put(plate.as(Newer.class), new Newer("P", 2)));
-    assertThat(read(plate, Plate.class)).isEqualTo(new Plate("P", 12));
-  }
-
-  @Test
-  void numbersThatAreAddedOneAfterAnotherAreNotTakenForARename() {
-    record Plate(String name) {}
-    @StoredAs("Plate")
-    record Second(String name, int coats) {}
-    @StoredAs("Plate")
-    record Third(String name, int coats, int holes) {}
-    Ref<Plate> plate = store(new Plate("P"));
-    db.write(tx -> tx.put(plate.as(Third.class), new Third("P", 0, 4)));
-    assertThat(read(plate, Second.class)).isEqualTo(new Second("P", 0));
   }
 
   @Test
@@ -255,92 +219,6 @@ class FaithfulWritesTest {
 
     Ref<Panel> repeats = store(new Panel(List.of(new Bar(10, 200), new Bar(10, 200)), gaps));
     assertThat(read(repeats, Sorted.class).bars()).hasSize(1);
-  }
-
-  @Test
-  void aRenamedFieldOfAnyKindIsAnErrorAndNotEmpty() {
-    record Pipe(int bore, String name, List<String> notes, Pump pump, Ref<Pump> spare, Blob scan) {}
-    @StoredAs("Pipe")
-    record Text(int bore, Optional<String> title) {}
-    @StoredAs("Pipe")
-    record Listed(int bore, List<String> remarks) {}
-    @StoredAs("Pipe")
-    record Nested(int bore, Pump driver) {}
-    @StoredAs("Pipe")
-    record Linked(int bore, Ref<Pump> standby) {}
-    @StoredAs("Pipe")
-    record Bytes(int bore, byte[] image) {}
-    @StoredAs("Pipe")
-    record Another(int bore, @MayBeAbsent String title) {}
-    Pump pump = new Pump("P1");
-    Ref<Pipe> pipe =
-        store(new Pipe(50, "bilge", List.of("a"), pump, store(pump), Blob.of(new byte[1])));
-    Map.of(
-            Text.class,
-            "name",
-            Listed.class,
-            "notes",
-            Nested.class,
-            "pump",
-            Linked.class,
-            "spare",
-            Bytes.class,
-            "scan")
-        .forEach(
-            (type, field) ->
-                assertThatThrownBy(() -> read(pipe, type))
-                    .hasMessageContaining("@StoredAs(\"" + field + "\")"));
-    assertThat(read(pipe, Another.class)).isEqualTo(new Another(50, null));
-  }
-
-  @Test
-  void fieldsThatAreAddedTogetherAreNotTakenForARenameAndStayAbsent() {
-    record Plate(String name) {}
-    @StoredAs("Plate")
-    record Second(String name, String note, List<String> tags, int coats) {}
-    @StoredAs("Plate")
-    record Third(
-        String name, String note, List<String> tags, int coats, String maker, List<String> marks) {}
-    @StoredAs("Plate")
-    record Wrapped(String name, Optional<Integer> coats) {}
-    Ref<Plate> plate = store(new Plate("P"));
-    db.write(
-        tx ->
-            tx.put(plate.as(Third.class), new Third("P", null, List.of(), 0, "Ada", List.of("m"))));
-    assertThat(read(plate, Second.class)).isEqualTo(new Second("P", null, List.of(), 0));
-    assertThat(read(plate, Wrapped.class).coats()).isEmpty();
-    save(plate, Wrapped.class);
-    assertThat(read(plate, Second.class).coats()).isZero();
-    db.write(tx -> tx.put(plate.as(Wrapped.class), new Wrapped("Q", Optional.empty())));
-    assertThat(read(plate, Second.class).coats()).isZero();
-  }
-
-  @Test
-  void aFieldThatNobodySetStaysAbsentInElementsThatAreRebuilt() {
-    record Point(int x) {}
-    record Route(List<Point> points) {}
-    @StoredAs("Point")
-    record Loaded(int x, int load) {}
-    @StoredAs("Route")
-    record Primitive(List<Loaded> points) {}
-    @StoredAs("Point")
-    record MaybeLoaded(int x, Optional<Integer> load) {}
-    @StoredAs("Route")
-    record Wrapped(List<MaybeLoaded> points) {}
-    Ref<Route> route = store(new Route(List.of(new Point(1), new Point(2))));
-
-    var shifted = new Primitive(List.of(new Loaded(11, 0), new Loaded(12, 5)));
-    db.write(tx -> tx.put(route.as(Primitive.class), shifted));
-    assertThat(read(route, Primitive.class)).isEqualTo(shifted);
-    assertThat(read(route, Wrapped.class).points())
-        .extracting(MaybeLoaded::load)
-        .containsExactly(Optional.empty(), Optional.of(5));
-
-    var again = List.of(new MaybeLoaded(21, Optional.empty()), new MaybeLoaded(22, Optional.of(0)));
-    db.write(tx -> tx.put(route.as(Wrapped.class), new Wrapped(again)));
-    assertThat(read(route, Wrapped.class).points()).isEqualTo(again);
-    assertThat(read(route, Primitive.class).points())
-        .containsExactly(new Loaded(21, 0), new Loaded(22, 0));
   }
 
   @Test

@@ -33,7 +33,7 @@ final class GeneratedRecords {
     }
   }
 
-  private record Shape(String name, boolean keyed, List<Field> fields) {}
+  private record Shape(String name, boolean carries, List<Field> fields) {}
 
   private static final int LEVELS = 3;
 
@@ -104,9 +104,9 @@ final class GeneratedRecords {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     List<Shape> shapes = new ArrayList<>();
     for (int level = 0; level < LEVELS; level++) {
-      shapes.add(new Shape("R" + level, random.nextBoolean(), fields(level, random)));
+      shapes.add(new Shape("R" + level, random.nextInt(5) > 0, fields(level, random)));
     }
-    var source = new StringBuilder("import java.util.*;\nimport dev.keelson.objects.Key;\n");
+    var source = new StringBuilder("import java.util.*;\nimport dev.keelson.objects.*;\n");
     source.append("class F").append(seed).append(" {\n  enum Colour { RED, GREEN }\n");
     for (String version : List.of("Old", "OldBusy", "New", "NewBusy")) {
       source.append("  interface ").append(version).append(" {\n");
@@ -150,12 +150,14 @@ final class GeneratedRecords {
     List<Field> fields = shape.fields.stream().filter(f -> newer || !f.isAdded()).toList();
     return """
         sealed interface Any%1$s {}
-        record %1$s(%2$sint id%3$s) implements Any%1$s { public %1$s { %4$s } }
+        record %1$s(int id%3$s%2$s) implements Any%1$s { public %1$s { %4$s } }
     """
         .formatted(
             shape.name,
-            shape.keyed ? "@Key " : "",
-            fields.stream().map(f -> ", " + f.type + " " + f.name).collect(joining()),
+            shape.carries ? ", UnknownFields rest" : "",
+            fields.stream()
+                .map(f -> (f.isAdded() ? ", @MayBeAbsent " : ", ") + f.type + " " + f.name)
+                .collect(joining()),
             busy ? fields.stream().map(Field::statement).collect(joining(" ")) : "");
   }
 }

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.testkit.TestDatabase;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -29,14 +27,6 @@ class GeometryTest {
   }
 
   record Point(double x, double y, double z) {}
-
-  record Curve(List<Point> points) {}
-
-  @StoredAs("Point")
-  record FloatPoint(float x, float y, float z) {}
-
-  @StoredAs("Curve")
-  record FloatCurve(List<FloatPoint> points) {}
 
   record Surface(
       double[] knots,
@@ -127,7 +117,7 @@ class GeometryTest {
   void aListCanBecomeAnArrayAndAnAddedArrayIsEmpty() {
     record Line(List<Double> xs, String note) {}
     @StoredAs("Line")
-    record Packed(float[] xs, int[] marks) {}
+    record Packed(float[] xs, @MayBeAbsent int[] marks, UnknownFields rest) {}
     Ref<Line> line = store(new Line(List.of(0.1, 0.2, 0.3), "kept"));
     db.write(
         tx ->
@@ -166,56 +156,26 @@ class GeometryTest {
   }
 
   @Test
-  void aToolWithFloatsDropsOnePointOfACurveAndMovesAnother() {
-    for (int seed = 0; seed < 100; seed++) {
-      Random random = new Random(seed);
-      double station = random.nextDouble(300);
-      // A closed section in one plane, with the noise that a calculation leaves.
-      List<Point> points = new ArrayList<>();
-      for (int i = random.nextInt(3, 12); i > 0; i--) {
-        double x = station + random.nextInt(3) * 1e-12;
-        points.add(new Point(x, random.nextDouble(20), random.nextDouble(30)));
-      }
-      Point first = points.getFirst();
-      points.add(new Point(first.x(), first.y() + 1e-12, first.z()));
-      Ref<Curve> curve = store(new Curve(points));
-      int dropped = random.nextInt(points.size());
-      int moved = random.nextInt(1, points.size() - 2);
-      db.write(
-          tx -> {
-            List<FloatPoint> rest = new ArrayList<>(tx.get(curve.as(FloatCurve.class)).points());
-            rest.remove(dropped);
-            // In one put, the moved point's x could be that of either.
-            tx.put(curve.as(FloatCurve.class), new FloatCurve(rest));
-            List<FloatPoint> seen = new ArrayList<>(rest);
-            seen.set(moved, new FloatPoint(seen.get(moved).x(), 50, seen.get(moved).z()));
-            tx.put(curve.as(FloatCurve.class), new FloatCurve(seen));
-          });
-      points.remove(dropped);
-      points.set(moved, new Point(points.get(moved).x(), 50, points.get(moved).z()));
-      assertThat(read(curve).points()).as("seed %d", seed).isEqualTo(points);
-    }
-  }
-
-  @Test
   void aRecordAtTheNestingLimitIsReplacedByAnyVersionOnASmallStack() {
-    record Link(@Key int level, String tag, Link next) {}
+    record Link(int level, String tag, Link next, UnknownFields rest) {}
     @StoredAs("Link")
-    record Newer(int level, String tag, String note, Newer next) {}
+    record Newer(int level, String tag, @MayBeAbsent String note, Newer next) {}
     Runnable edits =
         () -> {
           Link old = null;
-          Link edited = null;
           Newer newer = null;
           for (int level = 1; level < Document.MAX_DEPTH; level++) {
-            old = new Link(level, "old", old);
-            edited = new Link(level, "edited", edited);
+            old = new Link(level, "old", old, UnknownFields.NONE);
             newer = new Newer(level, "new", "kept", newer);
           }
           Ref<Link> ref = store(old);
           Newer second = newer;
-          Link third = edited;
           db.write(tx -> tx.put(ref.as(Newer.class), second));
+          Link edited = null;
+          for (Link link : Stream.iterate(read(ref), n -> n != null, Link::next).toList()) {
+            edited = new Link(link.level(), "edited", edited, link.rest());
+          }
+          Link third = edited;
           db.write(tx -> tx.put(ref, third));
           assertThat(Stream.iterate(read(ref.as(Newer.class)), n -> n != null, Newer::next))
               .map(link -> link.tag() + " " + link.note())

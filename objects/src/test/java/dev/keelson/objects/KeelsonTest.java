@@ -22,7 +22,7 @@ class KeelsonTest {
   record Pipe(String name, int bore) {}
 
   @StoredAs("Pipe")
-  record OldPipe(String name) {}
+  record OldPipe(String name, UnknownFields rest) {}
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson alice = Keelson.of(DATABASE.connect());
@@ -58,7 +58,7 @@ class KeelsonTest {
   }
 
   @Test
-  void deletingWhatWasNotReadFetchesNothingHoweverMuchElseWasRead() {
+  void forceDeletingWhatWasNotReadFetchesNothingHoweverMuchElseWasRead() {
     List<Ref<Pipe>> small = createPipes(20_000, "small");
     List<Ref<Pipe>> large = createPipes(50, "x".repeat(100_000));
     bob.read(tx -> tx.getAll(small));
@@ -66,7 +66,7 @@ class KeelsonTest {
     bob.write(
         tx -> {
           tx.getAll(small);
-          large.forEach(tx::delete);
+          large.forEach(tx::forceDelete);
         });
     assertThat(bob.stats().bytesReceived() - before).isLessThan(100_000);
   }
@@ -85,7 +85,7 @@ class KeelsonTest {
 
   @Test
   void anOlderToolKeepsWhatItDoesNotKnow() {
-    bob.write(tx -> tx.put(pipe.as(OldPipe.class), new OldPipe("renamed")));
+    bob.write(tx -> tx.modify(pipe.as(OldPipe.class), old -> new OldPipe("renamed", old.rest())));
     assertThat(read(alice)).isEqualTo(new Pipe("renamed", 50));
   }
 

@@ -170,8 +170,8 @@ class ObjectCodecTest {
   @Test
   void aNewerFormatIsRefused() {
     byte[] bytes = encode(new Bend(1));
-    bytes[4] = 3;
-    assertThatThrownBy(() -> decode(Bend.class, bytes)).hasMessageContaining("format version 3");
+    bytes[4] = 4;
+    assertThatThrownBy(() -> decode(Bend.class, bytes)).hasMessageContaining("format version 4");
   }
 
   @Test
@@ -182,6 +182,33 @@ class ObjectCodecTest {
     assertThat(decode(Gauge.class, empty)).isEqualTo(new Gauge(null));
     assertThat(Document.decode(empty).encode()).isEqualTo(empty);
     assertThat(HexFormat.of().formatHex(encode(new Gauge(0xF7)))).startsWith("d94b4583" + "01");
+  }
+
+  @Test
+  void listsAndSetsNeedTheThirdFormatAndSayWhichTheyAre() {
+    record Kinds(List<Integer> l, Set<Integer> s, Map<Integer, Integer> m) {}
+    byte[] bytes = encode(new Kinds(List.of(1), Set.of(2), Map.of(3, 4)));
+    assertThat(HexFormat.of().formatHex(bytes))
+        .isEqualTo(
+            "d94b458303654b696e6473a3" + "616c8101" + "6173d901028102" + "616dd9010281820304");
+    Document document = Document.decode(bytes);
+    assertThat(Document.isList(document.fields().get("l"))).isTrue();
+    assertThat(Document.isSet(document.fields().get("s"))).isTrue();
+    assertThat(new Document("Kinds", document.fields().deepCopy()).encode()).isEqualTo(bytes);
+  }
+
+  @Test
+  void anArrayThatDoesNotSayHasATagOnlyBesideAListOrASet() {
+    var fields = JsonNodeFactory.instance.objectNode();
+    fields.putArray("a");
+    assertThat(HexFormat.of().formatHex(new Document("T", fields).encode()))
+        .isEqualTo("d94b4583016154a1" + "616180");
+    fields.set("l", Document.list());
+    byte[] mixed = new Document("T", fields).encode();
+    assertThat(HexFormat.of().formatHex(mixed))
+        .isEqualTo("d94b4583036154a2" + "6161d94b4680" + "616c80");
+    assertThat(Document.isList(Document.decode(mixed).fields().get("a"))).isFalse();
+    assertThat(Document.decode(mixed).encode()).isEqualTo(mixed);
   }
 
   @Test

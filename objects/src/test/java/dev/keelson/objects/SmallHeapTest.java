@@ -58,7 +58,7 @@ class SmallHeapTest {
         "abandonedSessionsGiveTheirRoomBack",
         "aTransactionKeepsNoLargeValueThatItShrinks",
         "aTransactionKeepsNoUnknownFieldThatItDeletes",
-        "smallValuesOfLargeObjectsPinFewOfThemAndKeepTheirFields",
+        "smallValuesOfLargeObjectsPinNoneOfThem",
       })
   void memoryStaysBounded(String scenario) throws Exception {
     Programs.run(
@@ -80,6 +80,9 @@ class SmallHeapTest {
   @StoredAs("Part")
   record OlderPart(String name) {}
 
+  @StoredAs("Part")
+  record CarryingPart(String name, UnknownFields rest) {}
+
   /** Each public method is a scenario. */
   public static final class Workstation {
     private static final int LARGE = 400_000;
@@ -96,7 +99,7 @@ class SmallHeapTest {
       Workstation.class.getMethod(args[0]).invoke(new Workstation(args[1], Path.of(args[2])));
     }
 
-    public void smallValuesOfLargeObjectsPinFewOfThemAndKeepTheirFields() {
+    public void smallValuesOfLargeObjectsPinNoneOfThem() {
       Keelson db = Keelson.connect(options.withCacheBytes(4 << 20));
       IntFunction<Part> part = n -> new Part("part", Blob.of(new byte[LARGE + n]));
       List<Ref<OlderPart>> refs =
@@ -105,19 +108,9 @@ class SmallHeapTest {
               .toList();
       List<OlderPart> listed = db.read(view -> view.getAll(refs));
 
-      db.write(tx -> tx.delete(refs.get(50)));
-      db.write(tx -> tx.put(refs.get(51).as(Part.class), part.apply(0)));
-      for (int n = 49; n < 54; n++) {
-        OlderPart kept = listed.get(n);
-        Ref<Part> copy = db.update(tx -> tx.create(kept)).as(Part.class);
-        assertThat(db.read(view -> view.get(copy)).equals(part.apply(n))).isTrue();
-      }
-      try (OpenObjectTransaction tx = db.begin()) {
-        tx.overwrite(refs.get(60), listed.get(60));
-        tx.commit();
-      }
-      assertThat(db.read(view -> view.get(refs.get(60).as(Part.class))).equals(part.apply(60)))
-          .isTrue();
+      assertWithinBound(db.raw());
+      assertThatThrownBy(() -> db.update(tx -> tx.create(listed.getFirst())))
+          .hasMessageContaining("has the field mesh");
     }
 
     public void attributeMapsCountAtTheirRealSize() {
@@ -276,8 +269,8 @@ class SmallHeapTest {
     public void aTransactionKeepsNoUnknownFieldThatItDeletes() {
       changeLargeParts(
           (tx, part) -> {
-            tx.get(part.as(OlderPart.class));
-            tx.delete(part.as(OlderPart.class));
+            tx.get(part.as(CarryingPart.class));
+            tx.delete(part.as(CarryingPart.class));
           });
     }
 

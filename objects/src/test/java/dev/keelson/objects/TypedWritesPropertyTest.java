@@ -37,7 +37,6 @@ class TypedWritesPropertyTest {
   @AutoClose final Keelson writer = Keelson.of(DATABASE.connect());
   @AutoClose final Keelson reader = Keelson.of(DATABASE.connect());
   private int committed;
-  private int refused;
 
   @BeforeAll
   static void generate(@TempDir Path folder) throws IOException {
@@ -109,7 +108,6 @@ class TypedWritesPropertyTest {
       committed++;
       return true;
     } catch (WrongTypeException e) {
-      refused++;
       return false;
     }
   }
@@ -147,31 +145,6 @@ class TypedWritesPropertyTest {
   }
 
   @Test
-  void anOlderToolKeepsUnknownFieldsOrIsRefused() {
-    forEachCase(
-        (family, random) -> {
-          Class<?> full = family.newer().plain();
-          Class<?> older = random.nextBoolean() ? family.older().busy() : family.older().plain();
-          Ref<Object> ref = create(family.newer(), random);
-          for (int edit = 0; edit < 2; edit++) {
-            Object before = read(reader, ref, full);
-            Object value = new Values(random).edit(read(writer, ref, older));
-            if (write(ref, value, random)) {
-              assertBothRead(ref, older, Values.plain(value));
-              var known = Values.addedFieldsById(before);
-              Values.addedFieldsById(read(reader, ref, full))
-                  .forEach(
-                      (id, added) ->
-                          assertThat(added).isEqualTo(known.getOrDefault(id, List.of())));
-            } else {
-              assertBothRead(ref, full, Values.plain(before));
-            }
-          }
-        });
-    assertThat(refused).isBetween(1, committed / 3);
-  }
-
-  @Test
   void anAbortLeavesNoTrace() {
     forEachCase(
         (family, random) -> {
@@ -187,13 +160,13 @@ class TypedWritesPropertyTest {
               Values.emptyWhatCanBeChanged(tx.get(ref));
             }
           } catch (WrongTypeException e) {
-            refused++; // That aborts it too.
+            // That aborts it too.
           }
           assertBothRead(ref, type, before);
           assertThat(Values.plain(writer.offline().get(ref))).isEqualTo(before);
           write(ref, read(writer, ref, type), random);
           assertBothRead(ref, type, before);
         });
-    assertThat(committed).isGreaterThan(FAMILIES * ROUNDS / 2);
+    assertThat(committed).isGreaterThan(FAMILIES * ROUNDS / 3);
   }
 }

@@ -45,6 +45,9 @@ final class Values {
               .map(c -> c.getName().equals("id") ? random.nextInt() : ofField(c))
               .toArray());
     }
+    if (plain == UnknownFields.class) {
+      return UnknownFields.NONE;
+    }
     if (plain.isEnum()) {
       return plain.getEnumConstants()[random.nextInt(2)];
     }
@@ -63,7 +66,10 @@ final class Values {
   }
 
   private Object ofField(RecordComponent field) {
-    boolean nullable = field.getGenericType() instanceof Class<?> type && !type.isPrimitive();
+    boolean nullable =
+        field.getGenericType() instanceof Class<?> type
+            && !type.isPrimitive()
+            && type != UnknownFields.class;
     return nullable && random.nextInt(5) == 0 ? null : of(field.getGenericType());
   }
 
@@ -93,7 +99,7 @@ final class Values {
     RecordComponent[] fields = record.getClass().getRecordComponents();
     Object[] parts = partsOf(record).toArray();
     int at = random.nextInt(fields.length);
-    if (at > 0) {
+    if (at > 0 && !(parts[at] instanceof UnknownFields)) {
       parts[at] = edit(fields[at].getGenericType(), parts[at]);
     }
     return construct(record.getClass(), parts);
@@ -143,28 +149,6 @@ final class Values {
       }
       case null, default -> value;
     };
-  }
-
-  /** For each record in a value, those of its added fields that hold something. */
-  static Map<Object, List<Object>> addedFieldsById(Object value) {
-    Map<Object, List<Object>> byId = new HashMap<>();
-    List<Object> nothing =
-        List.of(0, 0L, 0f, 0d, false, Optional.empty(), List.of(), Set.of(), Map.of());
-    visit(
-        value,
-        part -> {
-          if (part instanceof Record record) {
-            List<Object> added = new ArrayList<>();
-            for (RecordComponent field : record.getClass().getRecordComponents()) {
-              Object held = plain(get(record, field));
-              if (field.getName().startsWith("added") && held != null && !nothing.contains(held)) {
-                added.add(Map.entry(field.getName(), held));
-              }
-            }
-            byId.put(partsOf(record).getFirst(), added);
-          }
-        });
-    return byId;
   }
 
   /** Does what a careless program might to the collections in a value. */

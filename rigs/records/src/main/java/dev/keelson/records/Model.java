@@ -2,6 +2,7 @@ package dev.keelson.records;
 
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.StoredAs;
+import dev.keelson.objects.UnknownFields;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -75,10 +76,11 @@ public final class Model {
       double mass,
       int revision,
       Transform placement,
-      List<Ref<OlderPart>> neighbours) {}
+      List<Ref<OlderPart>> neighbours,
+      UnknownFields rest) {}
 
   @StoredAs("Vector")
-  record Flat(double x, double y) {}
+  record Flat(double x, double y, UnknownFields rest) {}
 
   @StoredAs("Transform")
   record FlatTransform(Flat origin, Flat axis, double angle) {}

@@ -117,7 +117,15 @@ final class ReadTimings {
         OlderPart::mass,
         p ->
             new OlderPart(
-                p.name(), "", p.material(), p.status(), 1, 2, p.placement(), p.neighbours()));
+                p.name(),
+                "",
+                p.material(),
+                p.status(),
+                1,
+                2,
+                p.placement(),
+                p.neighbours(),
+                p.rest()));
     tool(
         "one that lacks a nested field",
         FlatPart.class,

@@ -1,0 +1,111 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Keelson invents no value for a field that was never stored. */
+@SuppressWarnings("UnusedMethod") // Reads call the constructors.
+class AbsentFieldsTest extends SharedObjects {
+  record Weld(String name) {}
+
+  @StoredAs("Weld")
+  record Marked(
+      String name,
+      @MayBeAbsent String welder,
+      @MayBeAbsent List<String> defects,
+      @MayBeAbsent double bar) {}
+
+  @Test
+  void aFieldThatIsNotMarkedIsRefusedWhateverItsType() {
+    @StoredAs("Weld")
+    record Pressure(String name, double bar) {}
+    @StoredAs("Weld")
+    record Text(String name, String bar) {}
+    @StoredAs("Weld")
+    record Listed(List<String> bar, String name) {}
+    Ref<Weld> weld = store(new Weld("W1"));
+    for (Class<?> type : List.of(Pressure.class, Text.class, Listed.class)) {
+      assertRefused(
+          tx -> tx.get(weld.as(type)), "Weld has no field bar", "Optional", "@MayBeAbsent");
+    }
+  }
+
+  @Test
+  void aListThatNobodySetStaysAbsentBesideAFieldThatIsSet() {
+    Ref<Marked> weld = store(new Weld("W1")).as(Marked.class);
+    assertThat(read(weld)).isEqualTo(new Marked("W1", null, List.of(), 0));
+    modify(weld, w -> new Marked("W2", "ada", w.defects(), w.bar()));
+    assertThat(json(weld)).isEqualTo("{'name':'W2','welder':'ada'}");
+  }
+
+  @Test
+  void anEmptyOptionalStaysAbsentSoThatAnOlderToolCanStillWrite() {
+    @StoredAs("Weld")
+    record Wrapped(Optional<Integer> bar, String name) {}
+    Ref<Weld> weld = store(new Weld("W1"));
+    modify(weld.as(Wrapped.class), w -> new Wrapped(w.bar(), "W2"));
+    modify(weld, w -> new Weld(w.name() + "b"));
+    assertThat(json(weld)).isEqualTo("{'name':'W2b'}");
+  }
+
+  @Test
+  void aCopyLacksWhatItsSourceLacks() {
+    Marked seen = read(store(new Weld("W1")), Marked.class);
+    Ref<Marked> other = store(new Marked("W9", "bo", List.of("pore"), 3));
+    db.write(tx -> tx.put(other, seen));
+    assertThat(List.of(json(store(seen)), json(other))).containsOnly("{'name':'W1'}");
+  }
+
+  @Test
+  void aDefaultIsStoredInANewObjectOverAValueOrByForce() {
+    var zero = new Marked("W", null, List.of(), 0);
+    Ref<Marked> set = store(new Marked("W", "bo", List.of("pore"), 3));
+    Ref<Marked> forced = store(new Weld("W")).as(Marked.class);
+    db.write(tx -> tx.put(set, zero));
+    db.write(tx -> tx.forcePut(forced, zero));
+    assertThat(List.of(json(store(zero)), json(set), json(forced)))
+        .containsOnly("{'name':'W','welder':null,'defects':[],'bar':0.0}");
+  }
+
+  @Test
+  void aConstructorsOwnDefaultIsTheToolsEdit() {
+    @StoredAs("Weld")
+    record Defaulting(String name, @MayBeAbsent int passes) {
+      Defaulting {
+        passes = Math.max(1, passes);
+      }
+    }
+    Ref<Defaulting> weld = store(new Weld("W1")).as(Defaulting.class);
+    modify(weld, same -> same);
+    assertThat(json(weld)).isEqualTo("{'name':'W1','passes':1}");
+  }
+
+  @Test
+  void aPointWithoutAHeightGetsOneOnlyIfTheMarkAgrees() {
+    record Point(int x, int z) {}
+    record Route(List<Point> points) {}
+    record MarkedPoint(int x, @MayBeAbsent int z) {}
+    @StoredAs("Route")
+    record MarkedRoute(List<MarkedPoint> points) {}
+    Ref<Route> route = imported(Route.class, "{'points':[{'x':1},{'x':2,'z':0}]}");
+    var moved = new Route(List.of(new Point(11, 0), new Point(12, 0)));
+    assertRefused(tx -> tx.put(route, moved), "field points", "no field z");
+    modify(route.as(MarkedRoute.class), same -> same);
+    assertThat(json(route)).isEqualTo("{'points':[{'x':1,'z':0},{'x':2,'z':0}]}");
+  }
+
+  @Test
+  void aPlainNullIsNoZeroUnlessTheFieldMayBeAbsent() {
+    record Trial(String name, int bar) {}
+    @StoredAs("Trial")
+    record Lenient(String name, @MayBeAbsent int bar) {}
+    Ref<Trial> trial = imported(Trial.class, "{'name':'not yet run','bar':null}");
+    assertRefused(tx -> tx.get(trial), "field bar: it is empty");
+    modify(trial.as(Lenient.class), t -> new Lenient("put off", t.bar()));
+    assertThat(json(trial)).isEqualTo("{'name':'put off','bar':null}");
+    assertThat(read(trial, Lenient.class).bar()).isZero();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A type reads a number whole if it holds its value, however that is spelled. */
+class SpellingTest extends SharedObjects {
+  record Exact(BigDecimal n) {}
+
+  @StoredAs("Exact")
+  record Wide(double n) {}
+
+  @StoredAs("Exact")
+  record Narrow(float n) {}
+
+  @StoredAs("Exact")
+  record Whole(long n) {}
+
+  record Curve(List<Wide> points, double[] knots, String name) {}
+
+  @StoredAs("Curve")
+  record FloatCurve(List<Narrow> points, float[] knots, String name) {}
+
+  private void assertKept(String number, Class<?>... types) {
+    for (Class<?> type : types) {
+      Ref<Exact> ref = store(new Exact(new BigDecimal(number)));
+      Ref<?> copy = store(read(ref, type));
+      modify(ref.as(type), same -> same);
+      assertThat(read(ref).n()).as("%s", type).isEqualByComparingTo(number);
+      assertThat(read(copy, Exact.class).n()).as("%s", type).isEqualByComparingTo(number);
+    }
+  }
+
+  @Test
+  void aNumberIsWholeAsItsExactValueOrItsShortestDecimal() {
+    assertKept("0", Wide.class, Narrow.class, Whole.class);
+    assertKept("12.0", Wide.class, Narrow.class, Whole.class);
+    assertKept("2.50", Wide.class, Narrow.class);
+    assertKept("0.1", Wide.class, Narrow.class);
+    assertKept(new BigDecimal(Math.PI).toString(), Wide.class);
+    assertKept(Long.toString(1L << 60), Wide.class, Narrow.class, Whole.class);
+  }
+
+  @Test
+  void aNumberThatIsRoundedIsNotWritten() {
+    Map<Object, Class<?>> rounded =
+        Map.of(
+            new Wide(123456.789), Narrow.class,
+            new Wide(1e-60), Narrow.class,
+            new Whole((1L << 24) + 1), Narrow.class,
+            new Whole((1L << 53) + 1), Wide.class,
+            new Whole(Long.MAX_VALUE), Wide.class,
+            new Exact(new BigDecimal("0.10000000000000000001")), Wide.class);
+    rounded.forEach(
+        (value, type) -> {
+          Ref<?> ref = store(value).as(type);
+          assertRefused(tx -> tx.modify(ref, same -> same), "Exact.n", "rounds");
+          assertRefused(tx -> tx.create(tx.get(ref)), "Exact.n", "rounds");
+        });
+  }
+
+  @Test
+  void aFloatLeavesTheDigitsOfWhatItRebuilds() {
+    Ref<Curve> curve =
+        store(
+            new Curve(List.of(new Wide(0.1), new Wide(0.2f)), new double[] {0.7, Double.NaN}, "a"));
+    var points = List.of(new Narrow(0.2f), new Narrow(0.1f));
+    modify(curve.as(FloatCurve.class), old -> new FloatCurve(points, old.knots(), "b"));
+    assertThat(read(curve).points()).containsExactly(new Wide(0.2f), new Wide(0.1));
+    assertThat(read(curve).knots()).containsExactly(0.7, Double.NaN);
+  }
+
+  @Test
+  void twoSpellingsOfOneFloatAreBothWhole() {
+    var points = List.of(new Wide(0.1f), new Wide(0.1));
+    Ref<Curve> curve = store(new Curve(points, new double[] {0.1, 0.1f}, "a"));
+    modify(curve.as(FloatCurve.class), old -> new FloatCurve(old.points(), old.knots(), "b"));
+    assertThat(read(curve).points()).isEqualTo(points);
+    assertThat(read(curve).knots()).containsExactly(0.1, 0.1f);
+  }
+
+  @Test
+  void aTimeIsWholeInAnySpellingButNotWithoutItsOffset() {
+    record Trial(Instant at, UUID id) {}
+    String id = ",'id':'123E4567-E89B-12D3-A456-426614174000'}";
+    modify(imported(Trial.class, "{'at':'2024-01-01T12:00:00.5Z'" + id), same -> same);
+    for (String at : List.of("2024-01-01T12:00:01+01:00", "2016-12-31T23:59:60Z")) {
+      Ref<Trial> trial = imported(Trial.class, "{'at':'" + at + "'" + id);
+      assertRefused(tx -> tx.modify(trial, same -> same), "Trial.at", at);
+    }
+  }
+}
