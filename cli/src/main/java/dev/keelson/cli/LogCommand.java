@@ -9,6 +9,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -159,7 +160,8 @@ final class LogCommand extends Subcommand {
   private void print(Commit commit, String what) {
     if (json) {
       ObjectNode line = JsonNodeFactory.instance.objectNode();
-      line.put("commit", commit.number()).put("time", commit.time().toString());
+      line.put("commit", commit.number())
+          .put("time", commit.time() instanceof Instant time ? time.toString() : null);
       line.put("author", commit.author()).put("message", commit.message());
       commit.written().forEach(line.putArray("written")::add);
       commit.deleted().forEach(line.putArray("deleted")::add);
@@ -170,7 +172,7 @@ final class LogCommand extends Subcommand {
               Locale.ROOT,
               "%d  %s  %s  %s%s%n",
               commit.number(),
-              Moment.print(commit.time()),
+              commit.time() instanceof Instant time ? Moment.print(time) : "undated",
               printable(commit.author()),
               what,
               commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');

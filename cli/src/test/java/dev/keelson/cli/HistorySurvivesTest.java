@@ -103,7 +103,7 @@ class HistorySurvivesTest {
   }
 
   @Test
-  void aLeaderWithAFastClockMisdatesNothingAndAPrintedTimeNamesItsCommit() throws IOException {
+  void aFastClockMisdatesNothingAndTheLogShowsWhichCommitsHaveATime() throws IOException {
     Path clocks = Files.createDirectory(folder.resolve("clocks"));
     List<String> options =
         List.of("-XX:TieredStopAtLevel=1", "-D" + WallClock.PROPERTY + "=" + clocks);
@@ -118,9 +118,6 @@ class HistorySurvivesTest {
           StandardCopyOption.ATOMIC_MOVE);
       Map<Long, Instant> times = new TreeMap<>();
       for (long number = 2; number <= 10; number++) {
-        if (number == 6) {
-          cluster.kill(leader);
-        }
         overwrite(db, (int) number, id);
         Instant time = db.history().commit(number).time();
         assertThat(time).isBefore(Instant.now().plusSeconds(60));
@@ -133,6 +130,16 @@ class HistorySurvivesTest {
       String printed = lines.get(7).split(" +", -1)[1];
       assertThat(log(cluster, printed).succeeds().lines()).isEqualTo(lines.subList(8, 10));
       log(cluster, Instant.now().plus(Duration.ofDays(1)).toString()).failsWith("not come yet");
+
+      // Of two clocks that disagree, nothing tells which is right.
+      cluster.kill(leader % 3 + 1);
+      long undated;
+      do {
+        undated = db.write(tx -> tx.overwrite(id, value(0)));
+      } while (db.history().commit(undated).isDated());
+      assertThat(log(cluster, "" + (undated - 1)).succeeds()).startsWith(undated + "  undated  ");
+      log(cluster, Instant.now().toString()).failsWith("too few of the servers' clocks");
+      times.forEach((number, time) -> assertThat(db.history().commitAt(time)).isEqualTo(number));
     }
   }
 

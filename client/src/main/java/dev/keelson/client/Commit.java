@@ -2,10 +2,13 @@ package dev.keelson.client;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed transaction, as the {@link History} remembers it.
  *
+ * @param time when it was made, or null if it is undated: most of the servers' clocks were not
+ *     heard to agree within a second then
  * @param author the name in its client's certificate, or without TLS the name that the client gave
  * @param message from {@link Transaction#setMessage}, or empty
  * @param written the objects that it created or changed, in order of id
@@ -13,7 +16,7 @@ import java.util.List;
  */
 public record Commit(
     long number,
-    Instant time,
+    @Nullable Instant time,
     String author,
     String message,
     List<Long> written,
@@ -24,4 +27,9 @@ public record Commit(
    * from 1. {@linkplain History#undo Undoing} this is refused.
    */
   public static final long NONE = 0;
+
+  /** Whether it has a {@link #time}. */
+  public boolean isDated() {
+    return time != null;
+  }
 }

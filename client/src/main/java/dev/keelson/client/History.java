@@ -55,8 +55,9 @@ public interface History {
    * The last commit made by this time, on the servers' clock. It waits for a time that is a few
    * seconds ahead of theirs.
    *
-   * @throws IllegalArgumentException if the time is further ahead, or if most servers' clocks were
-   *     set back so that it names no single commit
+   * @throws IllegalArgumentException if the time is further ahead, if it lies in a stretch of
+   *     {@linkplain Commit#isDated undated} commits, or if most servers' clocks were set back so
+   *     that it names no single commit
    */
   long commitAt(Instant time);
 

@@ -3,10 +3,13 @@ package dev.keelson.protocol;
 /**
  * What the history keeps of a commit, beside its number. It is stored, and sent as it is stored.
  *
- * @param millis when it was made, since 1970, by the clock of the sequencer's leader
+ * @param millis when it was made, since 1970, or {@link #UNDATED}
  * @param message empty if it had none
  */
 public record CommitRecord(
     long millis, String author, String message, long[] written, long[] deleted) {
+  /** In place of a time, when too few of the nodes' clocks agreed on one. */
+  public static final long UNDATED = 0;
+
   public static final Codec<CommitRecord> CODEC = Codec.of(CommitRecord.class);
 }

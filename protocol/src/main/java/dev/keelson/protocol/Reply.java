@@ -159,6 +159,7 @@ public sealed interface Reply {
 
   /**
    * The sequencer's time of day, and the last commit by then. Within an epoch, times never go back.
+   * While too few clocks agree, an epoch's times are {@link CommitRecord#UNDATED}.
    *
    * @param epochStarts in ascending order, the commits after which an epoch began
    * @param epochMillis when the present epoch began

@@ -119,13 +119,6 @@ public final class Cluster {
                 ahead.toMillis()));
   }
 
-  /** Makes the stopped nodes' notes of the time those of an earlier run of the machine. */
-  public void feignReboot() throws IOException {
-    for (Path note : find(folder, "time")) {
-      Files.writeString(note, Files.readString(note).replaceFirst("boot \\S*", "boot earlier"));
-    }
-  }
-
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */
   public String cli(String... arguments) throws Exception {
     Ran ran = run(Stream.concat(Stream.of("./keelson"), Stream.of(arguments)).toList());

@@ -1,5 +1,8 @@
 package dev.keelson.simulation;
 
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.world.Cluster;
@@ -9,64 +12,77 @@ import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes' times of day, which may always be a little apart, and for a while far wrong. */
+/**
+ * The nodes' times of day, which may always be a little apart, and for a while far wrong. It notes
+ * the spells in which a commit may be undated or dated wrongly. Outside them neither is excused.
+ */
 final class Clocks implements Tap {
   /** How far a clock that counts as right may be from the truth. */
   static final long SKEW_MILLIS = 200;
 
+  /** While most clocks are right, a time is this close to one of those, plus a round trip. */
+  private static final long PROMISED_MILLIS = 500;
+
+  /** Times do not go back for a step this small. */
+  private static final long SMOOTHED_MILLIS = 2000;
+
   private static final long LONGEST_STEP_MILLIS = Duration.ofDays(30).toMillis();
 
-  /** This many right clocks outvote a node's own, while most clocks are right. */
-  private static final int ENOUGH_VOTES = 3;
+  /** For this long a clock's answer may count, and a time that was ahead be repeated. */
+  private static final long ECHO_MICROS = 2500 * MILLIS;
 
-  /** A peer's clock has a vote if its word came this quickly, and this lately. */
-  private static final long QUICK_MICROS = 250 * World.MILLIS;
+  /** An answer this quick must count, for at least a second. */
+  private static final long QUICK_MILLIS = 400;
 
-  /** Greetings come once a second. */
-  private static final long GREETING_MICROS = World.SECONDS + QUICK_MICROS;
+  /** A leader waits longer than this for most clocks before it leaves a commit undated. */
+  private static final long PATIENCE_MICROS = 600 * MILLIS;
 
-  private static final long WATCH_MICROS = 10 * World.MILLIS;
+  private static final long WATCH_MICROS = 50 * MILLIS;
 
-  /** The pulses that one node sends another. */
-  private final class Way {
-    @Nullable Program run;
-    long sentMicros;
-    long lastMicros;
-    long quickSinceMicros;
-    long wrongMicros;
+  /** A stretch of true time, and how wrong the times given in it may be. */
+  record Spell(long fromMicros, long toMicros, long errorMillis) {}
 
-    boolean isRecent() {
-      return world.nowMicros() - lastMicros <= QUICK_MICROS;
-    }
+  /** One run of a node that leads, or has led. */
+  private static final class Asker {
+    /** By peer, when it was last asked, and when it last answered quickly. */
+    final Map<Integer, Long> askedMicros = new HashMap<>();
 
-    boolean isSound() {
-      return isRecent() && lastMicros - quickSinceMicros >= QUICK_MICROS;
-    }
+    final Map<Integer, Long> answeredMicros = new HashMap<>();
+    long round;
+    long lastAskMicros;
+
+    /** When it last heard most clocks, or began to ask. */
+    long heardMostMicros;
   }
-
-  /** The last greeting that one node heard from another, if it brought the right time quickly. */
-  private record Greeting(Program listener, long heardMicros) {}
 
   private final World world;
   private final Cluster cluster;
   private final boolean skewed;
   private final Map<Machine, Long> errors = new HashMap<>();
 
-  private final Map<List<Integer>, Way> ways = new HashMap<>();
-  private final Map<List<Integer>, Greeting> greetings = new HashMap<>();
-  private long worstErrorMillis;
-  private boolean wereStepped;
+  /** By node, how wrong its clock has lately been, and until when that may have an effect. */
+  private final Map<Integer, Spell> lately = new HashMap<>();
+
+  /** The errors of the wrong answers that are on their way. */
+  private final Map<PeerMessage.TellTime, Long> wrongAnswers = new HashMap<>();
+
+  private final Map<Program, Asker> askers = new HashMap<>();
+  private final List<Spell> misdating = new ArrayList<>();
+  private final List<Spell> undating = new ArrayList<>();
+  private @Nullable Asker lastAsker;
+  private boolean isWatching;
 
   Clocks(Cluster cluster) {
     this.cluster = cluster;
     this.world = cluster.world();
     skewed = world.chance(0.5);
-    worstErrorMillis = skewed ? SKEW_MILLIS : 0;
     cluster.addTap(this);
   }
 
@@ -74,21 +90,28 @@ final class Clocks implements Tap {
     return Instant.ofEpochMilli(Cluster.START_MILLIS + world.nowMicros() / 1000);
   }
 
-  /** The furthest from the truth that a clock has been, unless the right ones outvoted it. */
-  long worstErrorMillis() {
-    return worstErrorMillis;
+  /** How far from the truth a time may be that was given in one of these spells, or in none. */
+  long errorMillis(Predicate<Spell> during) {
+    return misdating.stream()
+        .filter(during)
+        .mapToLong(Spell::errorMillis)
+        .reduce(1 + (skewed ? SKEW_MILLIS : 0), Math::max);
   }
 
-  boolean wereStepped() {
-    return wereStepped;
+  /** Whether times may have jumped, so that some name no single commit. */
+  boolean mayHaveJumped() {
+    return 2 * errorMillis(_ -> true) > SMOOTHED_MILLIS;
+  }
+
+  /** Whether too few right clocks were heard in one of these spells. */
+  boolean mayBeUndated(Predicate<Spell> during) {
+    return undating.stream().anyMatch(during);
   }
 
   /** Steps these clocks alike, forwards or back, until the result is run. */
   Runnable step(List<Machine> machines) {
     long millis = world.spread(2 * SKEW_MILLIS, LONGEST_STEP_MILLIS) * (world.chance(0.7) ? 1 : -1);
     machines.forEach(machine -> set(machine, millis));
-    wereStepped = true;
-    watch();
     return () -> machines.forEach(this::mend);
   }
 
@@ -97,37 +120,63 @@ final class Clocks implements Tap {
     set(machine, skewed ? world.random().nextLong(-SKEW_MILLIS, SKEW_MILLIS) : 0);
   }
 
-  /** A pulse echoes the last that its sender heard, which shows how quick the way back is. */
   @Override
   public boolean passes(int from, int to, PeerMessage message) {
-    if (message instanceof PeerMessage.Pulse pulse) {
-      Machine sender = cluster.machine(from);
-      Way back = ways.getOrDefault(List.of(to, from), new Way());
-      Way way = ways.computeIfAbsent(List.of(from, to), _ -> new Way());
-      boolean isQuick =
-          pulse.echoMicros() >= 0 && Math.abs(back.sentMicros - pulse.echoMicros()) <= QUICK_MICROS;
-      if (!isQuick || !sender.program().equals(way.run) || !way.isRecent()) {
-        way.quickSinceMicros = world.nowMicros();
-      }
-      way.wrongMicros = isWrong(sender) ? world.nowMicros() : way.wrongMicros;
-      way.run = sender.program();
-      way.sentMicros = pulse.sentMicros();
-      way.lastMicros = world.nowMicros();
+    if (message instanceof PeerMessage.AskTime ask) {
+      onAsking(from, to, ask);
+    } else if (message instanceof PeerMessage.TellTime answer && errorOf(from) > SKEW_MILLIS) {
+      wrongAnswers.put(answer, errorOf(from));
     }
     return true;
   }
 
-  /** Pulses go to four peers at most. The other clocks vote by their greetings. */
   @Override
   public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
-    if (message instanceof PeerMessage.Here here) {
-      if (PeerMessage.transitMicros(here.echoMicros(), nowMicros) <= QUICK_MICROS
-          && Math.abs(here.wallMillis() - trueTime().toEpochMilli()) <= SKEW_MILLIS) {
-        greetings.put(
-            List.of(from, to), new Greeting(cluster.machine(to).program(), world.nowMicros()));
-      } else {
-        greetings.remove(List.of(from, to));
+    Machine leader = cluster.machine(to);
+    if (message instanceof PeerMessage.TellTime answer
+        && askers.get(leader.program()) instanceof Asker asker
+        && answer.round() == asker.round) {
+      if (wrongAnswers.remove(answer) instanceof Long error) {
+        noteWrong(from, error);
       }
+      long roundTripMillis = Math.abs(leader.wallMillis() - answer.askedMillis());
+      if (roundTripMillis <= QUICK_MILLIS) {
+        asker.answeredMicros.put(from, world.nowMicros());
+      }
+      if (isWatching) {
+        excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
+      }
+    }
+  }
+
+  private void onAsking(int from, int to, PeerMessage.AskTime ask) {
+    long now = world.nowMicros();
+    Asker asker = askers.computeIfAbsent(cluster.machine(from).program(), _ -> new Asker());
+    if (ask.round() != asker.round) {
+      // A new leader waits, and so does one that had the time until its clock was set.
+      if (!asker.equals(lastAsker) || asker.heardMostMicros == asker.lastAskMicros) {
+        asker.heardMostMicros = now;
+      }
+      asker.round = ask.round();
+      asker.answeredMicros.clear();
+    }
+    lastAsker = asker;
+    asker.askedMicros.values().removeIf(micros -> micros < asker.lastAskMicros - SECONDS);
+    asker.askedMicros.put(to, now);
+    asker.lastAskMicros = now;
+
+    List<Integer> heard = new ArrayList<>(List.of(from));
+    asker.answeredMicros.forEach(
+        (node, micros) -> {
+          if (now - micros <= SECONDS) {
+            heard.add(node);
+          }
+        });
+    int half = (1 + asker.askedMicros.size()) / 2;
+    if (heard.stream().filter(node -> latelyErrorOf(node) == 0).count() > half) {
+      asker.heardMostMicros = now;
+    } else if (isWatching || now - asker.heardMostMicros >= PATIENCE_MICROS) {
+      undating.add(new Spell(now - SECONDS / 2, now + SECONDS / 2, 0));
     }
   }
 
@@ -135,53 +184,54 @@ final class Clocks implements Tap {
     world.trace().note(machine, "clock is set", errorMillis);
     machine.setClockError(errorMillis);
     errors.put(machine, Math.abs(errorMillis));
+    if (Math.abs(errorMillis) > SKEW_MILLIS) {
+      noteWrong(machine.id(), Math.abs(errorMillis));
+    }
   }
 
-  /** Notes how wrong the time may be, for as long as any clock is wrong. */
+  private void noteWrong(int node, long errorMillis) {
+    long now = world.nowMicros();
+    lately.put(node, new Spell(now, now + ECHO_MICROS, Math.max(errorMillis, latelyErrorOf(node))));
+    if (!isWatching) {
+      isWatching = true;
+      world.after(0, this::watch);
+    }
+  }
+
+  /** Notes how wrong times may be, for as long as a wrong clock may have an effect. */
   private void watch() {
-    List<Machine> wrong = cluster.machines().stream().filter(this::isWrong).toList();
-    for (Machine machine : wrong) {
-      if (machine.isUp() && !isOutvoted(machine)) {
-        worstErrorMillis = Math.max(worstErrorMillis, errors.getOrDefault(machine, 0L));
+    for (Machine machine : cluster.machines()) {
+      if (errorOf(machine.id()) > SKEW_MILLIS) {
+        noteWrong(machine.id(), errorOf(machine.id()));
       }
     }
-    if (!wrong.isEmpty()) {
+    lately.values().removeIf(spell -> spell.toMicros < world.nowMicros());
+    isWatching = !lately.isEmpty();
+    if (isWatching) {
+      long worst = lately.values().stream().mapToLong(Spell::errorMillis).reduce(0, Math::max);
+      boolean mostAreWrong = cluster.running().stream().anyMatch(this::areMostWrongFor);
+      excuseError(
+          mostAreWrong ? worst + SMOOTHED_MILLIS : SKEW_MILLIS + PROMISED_MILLIS, ECHO_MICROS);
       world.after(WATCH_MICROS, this::watch);
     }
   }
 
-  /** Whether it has just heard the right time from enough members. All of them have a vote. */
-  private boolean isOutvoted(Machine machine) {
+  private boolean areMostWrongFor(Machine machine) {
     List<NodeStatus.Member> members = machine.status().members();
-    long right = members.stream().filter(one -> hearsRightTime(machine, one.node())).count();
-    long wrong = members.stream().filter(one -> isWrong(cluster.machine(one.node()))).count();
-    return 2 * right > members.size() || (right >= ENOUGH_VOTES && 2 * wrong < members.size());
+    long wrong = members.stream().filter(member -> lately.containsKey(member.node())).count();
+    return 2 * wrong > members.size();
   }
 
-  private boolean hearsRightTime(Machine machine, int peer) {
-    return !isWrong(cluster.machine(peer))
-        && (hasRightPulses(machine, peer) || hasRightGreeting(machine, peer));
+  private void excuseError(long millis, long forMicros) {
+    long now = world.nowMicros();
+    misdating.add(new Spell(now - WATCH_MICROS, now + forMicros, millis));
   }
 
-  /** Only of a peer that sends it no pulses, since those would replace the greeting's time. */
-  private boolean hasRightGreeting(Machine machine, int peer) {
-    List<Integer> way = List.of(peer, machine.id());
-    return greetings.get(way) instanceof Greeting last
-        && machine.program().equals(last.listener)
-        && world.nowMicros() - last.heardMicros <= GREETING_MICROS
-        && !ways.containsKey(way);
+  private long errorOf(int node) {
+    return errors.getOrDefault(cluster.machine(node), 0L);
   }
 
-  private boolean hasRightPulses(Machine machine, int peer) {
-    return ways.get(List.of(peer, machine.id())) instanceof Way in
-        && ways.get(List.of(machine.id(), peer)) instanceof Way out
-        && machine.program().equals(out.run)
-        && in.isSound()
-        && out.isSound()
-        && world.nowMicros() - in.wrongMicros > 2 * QUICK_MICROS;
-  }
-
-  private boolean isWrong(Machine machine) {
-    return errors.getOrDefault(machine, 0L) > SKEW_MILLIS;
+  private long latelyErrorOf(int node) {
+    return lately.get(node) instanceof Spell spell ? spell.errorMillis : 0;
   }
 }

@@ -77,13 +77,18 @@ final class Historian {
     commitAt(history, time).ifPresent(number -> workload.timeAnswers().put(time, number));
   }
 
-  /** Empty if the time is said to name no one commit, which takes most clocks to be wrong. */
+  /** Empty if the time is said to name no one commit, which takes wrong or silent clocks. */
   OptionalLong commitAt(History history, Instant time) {
     try {
       return OptionalLong.of(history.commitAt(time));
     } catch (IllegalArgumentException e) {
-      if (workload.clocks().worstErrorMillis() <= Clocks.SKEW_MILLIS && !oracle.wasRewound()) {
-        throw new Violation("time", "all clocks are right, and yet: " + e.getMessage());
+      Clocks clocks = workload.clocks();
+      boolean isExcused =
+          clocks.mayHaveJumped()
+              || (e.toString().contains("too few of the servers' clocks")
+                  && clocks.mayBeUndated(_ -> true));
+      if (!isExcused && !oracle.wasRewound()) {
+        throw new Violation("time", "most clocks were right, and yet: " + e.getMessage());
       }
       world.trace().count("times refused", 1);
       return OptionalLong.empty();

@@ -16,17 +16,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Holds the history of a cluster at rest against the oracle's record: how far back it goes, its
  * commits, its store snapshots and its times. The oracle must be up to date.
  */
 final class HistoryAudit {
-  /** Nodes smooth over a step this small, and hear of each other's clocks this late at most. */
-  private static final long SMOOTHED_MILLIS = 2000;
-
-  /** How far off a time may be while a few clocks are wrong. */
-  private static final long PROMISED_MILLIS = 1000;
+  /** A time that was ahead is repeated for no longer than this. */
+  private static final long SETTLING_MILLIS = 2000;
 
   private final World world;
   private final Workload workload;
@@ -94,7 +92,7 @@ final class HistoryAudit {
   /** That commit had been sent by then, and the next one had not been answered. */
   private void checkTruth(Instant time, long number) {
     long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
-    long errorMicros = (clocks.worstErrorMillis() + slackMillis() + 1) * MILLIS;
+    long errorMicros = (clocks.errorMillis(_ -> true) + 1) * MILLIS;
     if (!oracle.wasRewound()
         && ((number > 0 && !oracle.wasSentBy(number, micros + errorMicros))
             || (number < oracle.history().last()
@@ -107,7 +105,8 @@ final class HistoryAudit {
   Optional<KeelsonException> checkPresent() {
     return historian.attempt(
         history -> {
-          seat.workstation().sleep(slackMillis() * MILLIS);
+          seat.workstation()
+              .sleep(Math.min(clocks.errorMillis(_ -> true), SETTLING_MILLIS) * MILLIS);
           long start = world.nowMicros();
           while (!leadsToLastCommit(history)) {
             if (world.nowMicros() - start > PATIENCE_MICROS / 2) {
@@ -127,13 +126,6 @@ final class HistoryAudit {
       throw new Violation("time", time + " leads to commit " + number.getAsLong() + " of " + last);
     }
     return number.isPresent();
-  }
-
-  private long slackMillis() {
-    if (clocks.worstErrorMillis() > Clocks.SKEW_MILLIS) {
-      return SMOOTHED_MILLIS;
-    }
-    return clocks.wereStepped() ? PROMISED_MILLIS - clocks.worstErrorMillis() : 1;
   }
 
   private void readFrom(History history, long oldest) {
@@ -161,21 +153,35 @@ final class HistoryAudit {
       throw new Violation(
           "history", commit + " is given for " + number + ", of " + oracle.objectsOf(number));
     }
-    long micros = (commit.time().toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
-    if (!oracle.mayHaveCommittedAt(
-        number, micros, (clocks.worstErrorMillis() + slackMillis()) * MILLIS)) {
-      throw new Violation("time", commit + " was made at another time, by any clock");
+    Predicate<Clocks.Spell> meanwhile =
+        spell ->
+            oracle.wasSentBy(number, spell.toMicros())
+                && !oracle.wasAnsweredBy(number, spell.fromMicros());
+    if (commit.time() instanceof Instant time) {
+      long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
+      if (!oracle.mayHaveCommittedAt(number, micros, clocks.errorMillis(meanwhile) * MILLIS)) {
+        throw new Violation("time", commit + " was made at another time, by most clocks");
+      }
+    } else if (clocks.mayBeUndated(meanwhile)) {
+      world.trace().count("undated commits", 1);
+    } else {
+      throw new Violation("time", commit + " is undated, though most clocks were heard to agree");
     }
     world.trace().count("commits checked in the log", 1);
   }
 
   /** A commit's own time leads to the last commit that has that time. */
   private void checkOwnTime(History history, Commit commit) {
-    Instant time = commit.time();
-    long last = commit.number();
-    while (last < oracle.history().last() && history.commit(last + 1).time().equals(time)) {
-      last++;
+    if (!(commit.time() instanceof Instant time)) {
+      return;
     }
+    long last =
+        history
+            .commitsAfter(commit.number())
+            .filter(Commit::isDated)
+            .takeWhile(next -> time.equals(next.time()))
+            .mapToLong(Commit::number)
+            .reduce(commit.number(), Math::max);
     long number = historian.commitAt(history, time).orElse(last);
     if (number != last) {
       throw new Violation("time", "the time of " + commit + " leads to commit " + number);

@@ -4,8 +4,11 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Commit;
+import dev.keelson.client.LockedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
@@ -49,41 +52,148 @@ class ClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {60 * MINUTE, -60 * MINUTE})
-  void oneWrongClockMisdatesNothingWhileItsPeersPulsesStayAway(long error) {
-    scene.world.run(SECONDS);
-    scene.leader().setClockError(error);
-    Map<Instant, Long> truth = work();
-    losePulses();
-    truth.putAll(work());
-    truth.putAll(work());
-    truth.forEach(this::assertGives);
-  }
-
-  @ParameterizedTest
   @ValueSource(longs = {60 * MINUTE, -60 * MINUTE, 1500, -1500})
-  void ofTwoClocksTheOneThatIsSetLosesWhoeverLeads(long error) {
+  void whileTwoClocksDisagreeCommitsAreUndatedAndTheirTimesRefused(long error) {
     work();
     restartTwoAfter(10 * SECONDS);
     for (Machine wrong : scene.cluster.running()) {
-      scene.world.run(SECONDS);
+      NavigableMap<Instant, Long> truth = work();
+      truth.pollLastEntry();
       wrong.setClockError(error);
-      assertDatesRightly();
-      scene.world.run(40 * SECONDS);
-      assertDatesRightly();
+      scene.world.run(SECONDS / 2);
+      Map<Instant, Long> undated = work();
+      undated.values().forEach(this::assertUndated);
+      undated
+          .keySet()
+          .forEach(time -> assertRefused(time, "too few of the servers' clocks agree,"));
+      assertGives(truth.firstKey(), truth.firstEntry().getValue());
+
       wrong.setClockError(0);
+      scene.world.run(SECONDS / 2);
+      truth.putAll(work());
+      truth.forEach(this::assertGives);
+      undated.keySet().forEach(time -> assertRefused(time, "are undated"));
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3600000", "2, 3600000", "1, 5000", "2, 5000", "1, -15000", "2, -15000"})
-  void ofTwoClocksOneThatCameBackAheadOrBehindTheLogLoses(int wrong, long error) {
-    work();
+  @CsvSource({"1, 3600000", "2, 3600000", "1, -4000", "2, -4000", "1, -15000", "2, -15000"})
+  void oneOfTwoClocksThatCameBackWrongDatesNothingUntilTheThirdIsBack(int wrong, long error) {
+    NavigableMap<Instant, Long> truth = work();
+    truth.pollLastEntry();
     scene.cluster.machines().forEach(Machine::crash);
     scene.cluster.machine(wrong).setClockError(error);
     restartTwoAfter(10 * SECONDS);
-    assertDatesRightly();
-    work().forEach(this::assertGives);
+    Map<Instant, Long> undated = work();
+    undated.values().forEach(this::assertUndated);
+
+    scene.cluster.machine(3).start();
+    scene.world.run(SECONDS);
+    truth.putAll(work());
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machines().forEach(Machine::start);
+    truth.forEach(this::assertGives);
+    undated.values().forEach(this::assertUndated);
+    undated.keySet().forEach(time -> assertRefused(time, "commits 8 to 13 are undated"));
+  }
+
+  @Test
+  void twoFastClocksAmongThreeOfFiveDateNothing() {
+    Scene five = new Scene(cluster -> cluster.found(5, 2, 5));
+    User writer = five.connectAnywhere();
+    assertDatesRightly(five, writer, 0);
+    five.cluster.machines().forEach(Machine::crash);
+    five.world.run(10 * SECONDS);
+    List<Machine> three = five.cluster.machines().subList(0, 3);
+    three.subList(1, 3).forEach(machine -> machine.setClockError(60 * MINUTE));
+    three.forEach(Machine::start);
+    five.world.run(SECONDS / 2);
+    three.forEach(Machine::vouch);
+
+    long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
+    assertThat(writer.<Commit>call(db -> db.history().commit(number)).time()).isNull();
+    assertThat(five.total("commits_undated")).isEqualTo(1);
+  }
+
+  @Test
+  void nodesThatAreAddedAndNotYetStartedLeaveNoCommitUndated() {
+    Scene small = new Scene(cluster -> cluster.found(1, 2, 1));
+    User writer = small.connectAnywhere();
+    for (int node = 2; node <= 3; node++) {
+      Machine unstarted = small.cluster.addMachine();
+      small.order(small.leader(), new Request.Admin.AddNode(node, unstarted.address(), ""));
+      small.world.run(5 * SECONDS);
+      assertDatesRightly(small, writer, 0);
+    }
+  }
+
+  @Test
+  void aTimeBeforeAnUndatedFirstCommitIsRefused() {
+    Scene young =
+        new Scene(
+            cluster -> {
+              cluster.found(3, 2, 3);
+              cluster.machine(1).setClockError(MINUTE);
+              cluster.machine(2).setClockError(-MINUTE);
+            });
+    User writer = young.connectAnywhere();
+    writer.create(1);
+    Instant time = now(young);
+    young.cluster.machine(1).setClockError(0);
+    young.world.run(SECONDS);
+    assertDatesRightly(young, writer, 0);
+    assertThatThrownBy(() -> writer.call(db -> db.history().commitAt(time)))
+        .hasMessageContaining("commit 1 is undated");
+  }
+
+  @Test
+  void leasesAndTheHistoryAgeAsUsualWhileCommitsAreUndated() {
+    scene.cluster.limitHistory(40_000, 1 << 24);
+    scene.cluster.machine(1).setClockError(DAY);
+    scene.cluster.machine(2).setClockError(-DAY);
+    long[] ids = user.create(3);
+    User dead = scene.connect(scene.leader(), options -> options.withName("dead"));
+    User live = scene.connect(scene.leader(), options -> options.withName("live"));
+    var _ = dead.call(db -> db.lock(ids[0]));
+    var _ = live.call(db -> db.lock(ids[1]));
+    dead.call(db -> db.claim("deck", Duration.ofSeconds(20), ids[2]));
+    Snapshot pinned = live.call(db -> db.history().asOf(1));
+    dead.workstation.crash();
+
+    scene.world.run(10 * SECONDS);
+    assertUndated(user.increment(ids[0]));
+    assertThatThrownBy(() -> user.increment(ids[2])).isInstanceOf(LockedException.class);
+    assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
+    scene.world.run(11 * SECONDS);
+    assertUndated(user.increment(ids[2]));
+    for (int i = 0; i < 20; i++) {
+      work();
+    }
+    assertThatThrownBy(() -> user.increment(ids[1])).isInstanceOf(LockedException.class);
+    assertThat(live.<Byte>call(_ -> pinned.get(counter)[0])).isZero();
+    live.workstation.start("closer", pinned::close);
+    cutHistory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "7, 0", "3, 300", "7, 700", "3, 2000"})
+  void theFirstCommitsAfterAFailOverOrAStartAreDated(int nodes, long delayMillis) {
+    Scene own = new Scene(nodes, 1 << 12);
+    List<Machine> all = own.cluster.machines();
+    Network network = own.cluster.network();
+    all.forEach(from -> all.forEach(to -> network.delay(from.id(), to.id(), delayMillis * 1000)));
+    own.world.run(30 * SECONDS);
+    own.await("a leader", () -> own.cluster.leader().isPresent());
+    Machine old = own.leader();
+    User writer = own.connect(own.followers().getFirst(), Duration.ofMinutes(5));
+    assertDatesRightly(own, writer, 0);
+
+    old.crash();
+    assertDatesRightly(own, writer, 0);
+    own.cluster.running().forEach(Machine::crash);
+    all.forEach(Machine::start);
+    own.await("a leader", () -> own.cluster.leader().isPresent());
+    assertDatesRightly(own, writer, 0);
   }
 
   @ParameterizedTest
@@ -182,27 +292,21 @@ class ClocksTest {
     scene.world.run(10_000);
     paused.forEach(machine -> machine.program().thaw());
     long number = commit.get();
-    assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
-        .isBetween(began.minusMillis(500), now().plusMillis(500));
+    if (running == 2) {
+      assertUndated(number);
+      leader.setClockError(0);
+      scene.world.run(SECONDS / 2);
+    } else {
+      assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
+          .isBetween(began.minusMillis(500), now().plusMillis(500));
+    }
     assertDatesRightly();
     scene.world.run(SECONDS);
     assertGives(now(), user.call(db -> db.history().newest()));
   }
 
-  @Test
-  void aNodeThatComesBackWithASlowClockLearnsTheTimeFromOneThatStayedUp() {
-    work();
-    Machine slow = scene.followers().getFirst();
-    scene.leader().crash();
-    slow.crash();
-    scene.world.run(20 * SECONDS);
-    slow.setClockError(-10_000);
-    letLead(slow);
-    slow.start();
-    scene.world.run(SECONDS / 2);
-    scene.cluster.running().forEach(Machine::vouch);
-    assertDatesRightly();
-    assertThat(scene.leader()).isEqualTo(slow);
+  private void assertUndated(long number) {
+    assertThat(user.<Commit>call(db -> db.history().commit(number)).time()).isNull();
   }
 
   private void restartTwoAfter(long outageMicros) {
@@ -237,7 +341,6 @@ class ClocksTest {
     while (!scene.leader().equals(wrong)) {
       Machine leader = scene.leader();
       leader.crash();
-      truth.putAll(work());
       leader.start();
       truth.putAll(work());
     }
@@ -410,8 +513,6 @@ class ClocksTest {
   void aSmallLeapOfTheLeadersMonotonicClockMisdatesNoCommit() {
     scene.followers().forEach(machine -> machine.setClockError(150));
     work();
-    losePulses();
-    scene.world.run(SECONDS / 10);
     scene.leader().program().jumpClock(400_000);
     long number = user.increment(counter);
     assertThat(user.<Instant>call(db -> db.history().commit(number).time()))
@@ -437,16 +538,6 @@ class ClocksTest {
       assertThat(writer.<Instant>call(db -> db.history().commit(number).time()))
           .isAfterOrEqualTo(began.plusMillis(190));
     }
-  }
-
-  private void losePulses() {
-    scene.cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Pulse || message instanceof PeerMessage.Here);
-          }
-        });
   }
 
   /** Works until the oldest commits have been dropped. */

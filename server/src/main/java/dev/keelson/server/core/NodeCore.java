@@ -14,6 +14,7 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
+import dev.keelson.server.sequencer.ClusterClock;
 import dev.keelson.server.sequencer.Sequencer;
 import dev.keelson.server.shard.CommitLog;
 import dev.keelson.server.shard.HistoryImage;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,10 @@ public final class NodeCore implements NodeLogic {
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
+
+  /** Exists while this node leads, from before its sequencer does. */
+  private @Nullable ClusterClock clock;
+
   private Consumer<Staged> rescue;
   private Consumer<CommitLog.Entry> rescueRecord;
   private int announcedLeader;
@@ -173,6 +179,12 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Here here -> rollCall.onHere(from, here);
+      case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
+      case PeerMessage.TellTime answer -> {
+        if (clock() instanceof ClusterClock current) {
+          current.onAnswer(from, answer);
+        }
+      }
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
@@ -367,7 +379,11 @@ public final class NodeCore implements NodeLogic {
   }
 
   private void tick() {
+    context.steadyClock.tick();
     raft.tick();
+    if (clock() instanceof ClusterClock current) {
+      tick(current);
+    }
     readmission.tick();
     rollCall.tick();
     soundings.tick();
@@ -400,12 +416,39 @@ public final class NodeCore implements NodeLogic {
     }
   }
 
-  /** This term's sequencer, if this node leads and knows every earlier decision. */
+  /**
+   * This term's sequencer, if this node leads, knows every earlier decision and has asked for the
+   * time. A sequencer begins by numbering commits.
+   */
   private @Nullable Sequencer sequencer() {
     if (sequencer == null || !sequencer.isCurrent()) {
-      sequencer = raft.isEstablishedLeader() ? new Sequencer(context, raft, feed) : null;
+      sequencer = null;
+      if (clock() instanceof ClusterClock time && raft.isEstablishedLeader()) {
+        tick(time);
+        sequencer = time.isAwaited() ? null : new Sequencer(context, raft, feed, time);
+      }
     }
     return sequencer;
+  }
+
+  private @Nullable ClusterClock clock() {
+    if (raft.leader() != context.node()) {
+      clock = null;
+    } else if (clock == null) {
+      clock = new ClusterClock(context);
+      tick(clock);
+    }
+    return clock;
+  }
+
+  /** The voters are named too, since a new leader's ledger may not know of them yet. */
+  private void tick(ClusterClock time) {
+    List<Integer> nodes =
+        Stream.concat(feed.members().stream(), raft.voters().stream())
+            .distinct()
+            .filter(node -> !isRevoked(node))
+            .toList();
+    time.tick(nodes, raft.voters(), raft.isEstablishedLeader());
   }
 
   private boolean deliverOwnMessages() {

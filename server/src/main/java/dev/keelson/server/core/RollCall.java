@@ -1,7 +1,5 @@
 package dev.keelson.server.core;
 
-import static dev.keelson.server.wire.PeerMessage.NO_ECHO;
-
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
@@ -27,9 +25,6 @@ final class RollCall {
   private final Period period = new Period(PERIOD_MICROS);
   private final Map<Integer, Long> heardMicros = new HashMap<>();
 
-  /** When each node sent its last greeting, by its clock, less when that came, by this one's. */
-  private final Map<Integer, Long> aheadMicros = new HashMap<>();
-
   RollCall(CoreContext context, LedgerView feed, Consumer<ToGateway> gateways) {
     this.context = context;
     this.feed = feed;
@@ -39,14 +34,12 @@ final class RollCall {
   void tick() {
     if (feed.identity() != 0 && period.isDue(context.now())) {
       heardMicros.keySet().retainAll(feed.members());
-      aheadMicros.keySet().retainAll(feed.members());
       feed.members().stream().filter(node -> node != context.node()).forEach(this::greet);
     }
   }
 
   void onHere(int from, PeerMessage.Here here) {
     if (here.identity() == feed.identity() && feed.members().contains(from)) {
-      readClock(from, here);
       heardMicros.put(from, context.now());
       if (here.hearsYou()) {
         gateways.accept(new ToGateway.Heard(from));
@@ -62,26 +55,8 @@ final class RollCall {
         .toList();
   }
 
-  /** Greetings carry the time of day, since every node's clock has a vote. */
   private void greet(int node) {
-    long now = context.now();
-    context.send(
-        node,
-        new PeerMessage.Here(
-            feed.identity(),
-            isHeard(node),
-            now,
-            isHeard(node) ? now + aheadMicros.getOrDefault(node, 0L) : NO_ECHO,
-            context.host().wallMillis(),
-            context.clock.carriedOnMillis()));
-  }
-
-  private void readClock(int from, PeerMessage.Here here) {
-    long now = context.now();
-    aheadMicros.put(from, here.sentMicros() - now);
-    context.clock.onReading(
-        from, here.wallMillis(), PeerMessage.transitMicros(here.echoMicros(), now));
-    context.clock.onCarried(here.carriedOnMillis());
+    context.send(node, new PeerMessage.Here(feed.identity(), isHeard(node)));
   }
 
   private boolean isHeard(int node) {

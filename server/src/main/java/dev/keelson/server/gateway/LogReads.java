@@ -208,7 +208,11 @@ final class LogReads {
         new PeerMessage.CommitsAfter(earliest - 1, 1),
         result -> {
           long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();
-          sessions.answer(session, call, new Reply.Earliest(earliest, millis, ageMillis));
+          sessions.answer(
+              session,
+              call,
+              new Reply.Earliest(
+                  earliest, millis == CommitRecord.UNDATED ? Long.MAX_VALUE : millis, ageMillis));
         });
   }
 }

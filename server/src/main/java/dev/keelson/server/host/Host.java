@@ -19,14 +19,6 @@ public interface Host {
     return 1 + nowMicros() / 1000;
   }
 
-  /** The time of day by what an earlier run {@link #noteTime noted}, or 0. It may be wrong. */
-  default long recallTime() {
-    return 0;
-  }
-
-  /** Notes the true time of day for a later run, if the host can. */
-  default void noteTime(long millis) {}
-
   RandomGenerator random();
 
   /** A mailbox for one sender. The receiver runs as part of the agent with this number. */

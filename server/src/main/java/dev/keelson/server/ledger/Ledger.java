@@ -402,6 +402,7 @@ public final class Ledger {
       case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
       case Command.Writes _, Command.Message _ -> {}
       case Command.Timestamp stamp -> times.onLogged(stamp.millis(), commitNumber);
+      case Command.Undated _ -> times.onUndated(commitNumber);
       case Command.TimeAsked first -> times.onAsked(first);
       case Command.Silent note -> silent.put(note.node(), note);
       case Command.Heard heard -> silent.remove(heard.node());

@@ -1,5 +1,7 @@
 package dev.keelson.server.ledger;
 
+import static dev.keelson.protocol.CommitRecord.UNDATED;
+
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Command;
@@ -21,7 +23,10 @@ public final class Times {
     public static final Image NONE = new Image(0, 0, List.of(), List.of());
   }
 
-  /** The commits of one epoch so far, after one number and through another, and their times. */
+  /**
+   * The commits of one epoch so far, after one number and through another, and their times. Either
+   * both are UNDATED, or {@code firstMillis <= lastMillis}.
+   */
   public record Dated(long after, long through, long firstMillis, long lastMillis) {
     boolean isEmpty() {
       return after == through;
@@ -45,6 +50,15 @@ public final class Times {
   /** The last time that a leader has put in the log, or 0. */
   public long lastMillis() {
     return lastMillis;
+  }
+
+  /** The time of the last commit that has one, or {@link Long#MIN_VALUE} if none is known. */
+  public long lastDatedCommitMillis() {
+    return epochs.reversed().stream()
+        .mapToLong(Dated::lastMillis)
+        .filter(millis -> millis != UNDATED)
+        .findFirst()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** The last commit when the log's times last went back, or 0. */
@@ -80,6 +94,15 @@ public final class Times {
       setBackAt = commitNumber;
     }
     lastMillis = millis;
+    extendEpoch(millis, commitNumber);
+  }
+
+  /** Those commits get no time. */
+  void onUndated(long commitNumber) {
+    extendEpoch(UNDATED, commitNumber);
+  }
+
+  private void extendEpoch(long millis, long commitNumber) {
     if (epochs.peekLast() instanceof Dated epoch && commitNumber > epoch.through) {
       epochs.removeLast();
       long firstMillis = epoch.isEmpty() ? millis : epoch.firstMillis;

@@ -16,7 +16,6 @@ import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.VoterNote;
 import dev.keelson.server.node.disk.Disk;
-import dev.keelson.server.node.disk.TimeNoteFile;
 import dev.keelson.server.node.disk.UnusableFolderException;
 import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.loop.AgentRunner;
@@ -66,7 +65,6 @@ final class RealHost implements Host, Closeable {
   private final @Nullable VoterNoteFile noteFile;
   private final Network network;
   private final ExecutorService readers;
-  private final TimeNoteFile timeNote;
   private @Nullable NodeLogic logic;
   private boolean hasUnsubmitted;
   private boolean joined;
@@ -94,7 +92,6 @@ final class RealHost implements Host, Closeable {
         Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
             Thread.ofPlatform().name("keelson-read-", 1).daemon().factory());
-    timeNote = TimeNoteFile.in(folder.folder(), readers);
   }
 
   /** Has the logic recover from the disk, and then opens the port. */
@@ -167,16 +164,6 @@ final class RealHost implements Host, Closeable {
   @Override
   public long wallMillis() {
     return WallClock.millis();
-  }
-
-  @Override
-  public long recallTime() {
-    return timeNote.recall(wallMillis(), System.nanoTime() / 1_000_000);
-  }
-
-  @Override
-  public void noteTime(long millis) {
-    timeNote.note(millis, wallMillis(), System.nanoTime() / 1_000_000);
   }
 
   @Override

@@ -7,22 +7,18 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Latency;
 import dev.keelson.server.support.Period;
-import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Pulse;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Vitals;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures this node's {@link Vitals}, and trades them with up to four peers, however large the
  * cluster is. Each pulse echoes the time in the peer's last one, so round trips need no replies.
- * Pulses also carry the time of day, for the cluster's clock.
  */
 final class Prober {
   static final long PULSE_MICROS = 100_000;
@@ -54,7 +50,6 @@ final class Prober {
   private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Peer> peers = new TreeMap<>();
-  private final Set<Integer> others = new HashSet<>();
   private final Period pulsing = new Period(PULSE_MICROS);
   private final Period timingLog = new Period(PULSE_MICROS);
   private final Samples stalls = new Samples(STALL_SAMPLES);
@@ -97,13 +92,6 @@ final class Prober {
       traffic.add(context.host().bytesPerSecond());
     }
     choosePeers(feed.ledger().topology());
-    // A node that is no member yet has no peers, and nobody to bear its clock out.
-    if (feed.members().contains(context.node())) {
-      context.clock.onLogged(feed.ledger().times().lastMillis());
-      context.clock.tick(others);
-    }
-    long wallMillis = context.host().wallMillis();
-    long carriedOnMillis = context.clock.carriedOnMillis();
     Vitals vitals =
         new Vitals(
             roundTrips.ranked(0),
@@ -123,8 +111,6 @@ final class Prober {
                   feed.identity(),
                   now,
                   echo,
-                  wallMillis,
-                  carriedOnMillis,
                   raft.appliedIndex(),
                   vitals,
                   context.holdsWritesBack()));
@@ -160,9 +146,6 @@ final class Prober {
     peer.heardMicros = now;
     long roundTrip = now - pulse.echoMicros();
     boolean isTimed = pulse.echoMicros() != NO_ECHO && roundTrip >= 0;
-    context.clock.onReading(
-        from, pulse.wallMillis(), PeerMessage.transitMicros(pulse.echoMicros(), now));
-    context.clock.onCarried(pulse.carriedOnMillis());
     if (isTimed) {
       context.time(Latency.PEER_ROUND_TRIP, roundTrip);
       peer.quickestMicros = Math.min(peer.quickestMicros, roundTrip);
@@ -220,9 +203,6 @@ final class Prober {
     }
     topology = latest;
     List<Topology.Node> ring = latest.nodes();
-    others.clear();
-    others.addAll(feed.members());
-    others.remove(context.node());
     Map<Integer, Peer> chosen = new TreeMap<>();
     if (latest.node(context.node()).orElse(null) instanceof Topology.Node self) {
       int far = Math.max(2, ring.size() / 3);

@@ -104,9 +104,6 @@ public final class Raft {
    */
   private long countedIn;
 
-  /** When this node last asked for votes, other than pre-votes. */
-  private long stoodMicros;
-
   // On the clock of patience.
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
@@ -611,10 +608,6 @@ public final class Raft {
     if (current == null) {
       return;
     }
-    if (!current.isPreVote() && vote.ballot() == current.ballot()) {
-      // The winner dates commits at once, and a voter may have sent no pulse yet.
-      context.clock.onReading(from, vote.wallMillis(), context.now() - stoodMicros);
-    }
     current.count(from, vote, !vote.rejoining() || machine.hasPassedThrough(vote.countedIn()));
     if (!current.isWon(rejoining, isWhole())) {
       return;
@@ -644,7 +637,6 @@ public final class Raft {
             log.voterChanges());
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
-      stoodMicros = context.now();
       enter(started.term());
       campaignIn(patience.stretch(RaftLimits.VOTING_MICROS));
     }
@@ -692,8 +684,7 @@ public final class Raft {
         boot,
         rejoining,
         countedIn,
-        log.voterChanges(),
-        context.host().wallMillis());
+        log.voterChanges());
   }
 
   private void observe(long term) {

@@ -44,6 +44,7 @@ public final class Sequencer {
   private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
+  private final ClusterClock clock;
   private final SpeculativeState speculative;
   private final Reservations reservations;
   private final Placer placer;
@@ -55,17 +56,18 @@ public final class Sequencer {
   private final Period expiring = new Period(50_000);
   private final Period renewing = new Period(250_000);
 
-  /** What has come in while the clock was unsure, in order. Any of it may date a commit. */
+  /** What has come in while the time was awaited, in order. Any of it may date a commit. */
   private final Queue<Runnable> held = new ArrayDeque<>();
 
   /** The memory of the commits that wait for reservations. */
   private long waitingBytes;
 
-  public Sequencer(CoreContext context, Raft raft, Feed feed) {
+  public Sequencer(CoreContext context, Raft raft, Feed feed, ClusterClock clock) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
-    this.speculative = new SpeculativeState(context, raft, feed.ledger());
+    this.clock = clock;
+    this.speculative = new SpeculativeState(context, raft, feed.ledger(), clock);
     this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, raft, feed, speculative);
     this.deferred =
@@ -105,7 +107,7 @@ public final class Sequencer {
   }
 
   private boolean isHolding() {
-    return !held.isEmpty() || context.clock.isUnsure();
+    return !held.isEmpty() || clock.isAwaited();
   }
 
   private void handle(int from, ToSequencer message) {
@@ -140,7 +142,7 @@ public final class Sequencer {
   }
 
   public void step() {
-    if (context.clock.isUnsure()) {
+    if (clock.isAwaited()) {
       return;
     }
     if (!held.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import static dev.keelson.protocol.CommitRecord.UNDATED;
 import static dev.keelson.server.support.AgentContext.check;
 
 import dev.keelson.protocol.ObjectSet;
@@ -10,6 +11,7 @@ import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
@@ -66,8 +68,8 @@ final class SpeculativeState {
 
   private boolean votersAreChanging;
 
-  SpeculativeState(CoreContext context, Raft raft, Ledger applied) {
-    this.stamps = new CommitStamps(context.clock, applied.times().lastMillis());
+  SpeculativeState(CoreContext context, Raft raft, Ledger applied, ClusterClock clock) {
+    this.stamps = new CommitStamps(clock, applied.times().lastMillis(), context.now());
     this.context = context;
     this.raft = raft;
     this.term = raft.term();
@@ -78,7 +80,10 @@ final class SpeculativeState {
     this.committedNumber = applied.commitNumber();
     this.committedMicros = context.now();
     this.clockMicros = context.now();
-    log(new Command.Epoch(context.randomId()));
+    open();
+    if (commands.isEmpty()) { // Unless its first time has begun one, the term needs an epoch.
+      log(new Command.Epoch(context.randomId()));
+    }
   }
 
   Ledger ledger() {
@@ -105,7 +110,7 @@ final class SpeculativeState {
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;
       ledger.advanceTo(ledger.timeMillis() + millis);
-      if (stamps.advance()) {
+      if (stamps.advance(now)) {
         log(new Command.Epoch(context.randomId()));
       }
     }
@@ -117,9 +122,9 @@ final class SpeculativeState {
    */
   Reply.Now now(Request.Now request) {
     open();
-    log(new Command.Timestamp(stamps.millis())); // So that the next leader goes on from it.
+    logTime(); // So that the next leader goes on from it.
     Command.TimeAsked first = ledger.times().firstAsked(request.millis());
-    long doubtfulFrom = first == null ? context.clock.doubtfulFromMillis() : Long.MAX_VALUE;
+    long doubtfulFrom = first == null ? stamps.doubtfulFromMillis() : Long.MAX_VALUE;
     Command.TimeAsked then =
         first != null
             ? first
@@ -129,7 +134,11 @@ final class SpeculativeState {
                 ledger.commitNumber(),
                 ledger.epochs().getLast().startNumber(),
                 stamps.epochMillis());
-    if (first == null && request.millis() < stamps.millis() && request.millis() <= doubtfulFrom) {
+    boolean hasPassed =
+        stamps.millis() == UNDATED
+            ? request.millis() <= ledger.times().lastDatedCommitMillis()
+            : request.millis() < stamps.millis();
+    if (first == null && hasPassed && request.millis() <= doubtfulFrom) {
       log(then);
     }
     long[] epochStarts =
@@ -155,6 +164,7 @@ final class SpeculativeState {
     ledger.apply(command);
     if (command instanceof Command.Commit commit) {
       changes.add(commit, ledger.commitNumber());
+      context.count(Counter.COMMITS_UNDATED, stamps.millis() == UNDATED ? 1 : 0);
       batchIds += commit.written().length + commit.deleted().length;
     } else if (command instanceof Command.Writes writes) {
       batchBytes += Staged.weightOf(writes.writes());
@@ -261,6 +271,13 @@ final class SpeculativeState {
     }
   }
 
+  private void logTime() {
+    log(
+        stamps.millis() == UNDATED
+            ? new Command.Undated()
+            : new Command.Timestamp(stamps.millis()));
+  }
+
   private LongConsumer sending(int to, long call, Reply reply) {
     return index -> context.send(to, new CommitResult(call, index, reply));
   }
@@ -268,7 +285,7 @@ final class SpeculativeState {
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
-      log(new Command.Timestamp(stamps.millis()));
+      logTime();
     }
     if (open) {
       Batch entry = new Batch(ledger.timeMillis(), commands);

@@ -120,17 +120,21 @@ public final class CommitLog {
   }
 
   private static void describe(List<Noted> commits, Batch batch, Consumer<Entry> visitor) {
-    long millis = 0;
+    long millis = CommitRecord.UNDATED;
+    boolean isRecorded = false;
     Long2ObjectOpenHashMap<String> messages = new Long2ObjectOpenHashMap<>(0);
     for (Command command : batch.commands()) {
       if (command instanceof Command.Timestamp stamp) {
         millis = stamp.millis();
+        isRecorded = true;
+      } else if (command instanceof Command.Undated) {
+        isRecorded = true;
       } else if (command instanceof Command.Message message) {
         messages.put(message.stageKey(), message.text());
       }
     }
-    // The first release's entries have no time. Its commits are left out.
-    if (millis != 0) {
+    // The first release's entries have neither command. Its commits are left out.
+    if (isRecorded) {
       for (Noted noted : commits) {
         Command.Commit commit = noted.commit;
         String message = messages.getOrDefault(commit.stageKey(), "");

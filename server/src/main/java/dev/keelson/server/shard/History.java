@@ -157,7 +157,7 @@ final class History {
     store = context.host().history();
     chunks = new ChunkSupply(context.host());
     long startMillis = image.cutMillis() == 0 ? context.host().wallMillis() : image.cutMillis();
-    originMillis = startMillis - context.clock.steadyMillis();
+    originMillis = startMillis - context.steadyClock.millis();
     recover(image, store, spans, shards);
     generation = new Generation(0, chunks);
     current = begin(image.generation(), startMillis, generation);
@@ -169,7 +169,7 @@ final class History {
    * wrong clock erases nothing. It stands still while the node is down.
    */
   long nowMillis() {
-    return originMillis + context.clock.steadyMillis();
+    return originMillis + context.steadyClock.millis();
   }
 
   /** Whether a checkpoint holds a shard up to this number. If not, it asks for one. */

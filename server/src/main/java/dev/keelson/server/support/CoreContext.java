@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The core agent's context, which also has the host and the write-ahead log. */
 public final class CoreContext extends AgentContext {
   public final Ticker ticker = new Ticker();
-  public final ClusterClock clock;
+  public final SteadyClock steadyClock;
 
   private record AfterDurable(long ticket, Runnable task) {}
 
@@ -28,7 +28,7 @@ public final class CoreContext extends AgentContext {
   public CoreContext(int node, Tuning tuning, Host host) {
     super(node, Agent.CORE, tuning, randomId(host));
     this.host = host;
-    clock = new ClusterClock(host);
+    steadyClock = new SteadyClock(host);
   }
 
   public Host host() {

@@ -100,12 +100,19 @@ public sealed interface Command {
   @Tag(62)
   record BreakClaim(long claim, String admin) implements Command {}
 
-  /** When the commits of this batch were made, by the leader's clock. */
+  /** When the commits of this batch were made, by most clocks. */
   @Tag(40)
   record Timestamp(long millis) implements Command {}
 
   /**
-   * A time that has passed was asked for, for the first time. The rest is the present then.
+   * In place of a {@link Timestamp}: too few clocks agreed, so this batch's commits have no time.
+   */
+  @Tag(46)
+  record Undated() implements Command {}
+
+  /**
+   * A time that has passed was asked for, for the first time. The rest is the present then, whose
+   * times may be {@link dev.keelson.protocol.CommitRecord#UNDATED}.
    *
    * @param epochStart the commit after which the epoch had begun, at {@code epochMillis}
    */

@@ -64,7 +64,6 @@ public sealed interface PeerMessage {
    * @param boot names this incarnation of the voter
    * @param rejoining whether the vote counts only if every voter gives one
    * @param countedIn an epoch in which this incarnation counted, or 0
-   * @param wallMillis the voter's time of day
    */
   @Tag(2)
   record Vote(
@@ -75,8 +74,7 @@ public sealed interface PeerMessage {
       long boot,
       boolean rejoining,
       long countedIn,
-      long voterChanges,
-      long wallMillis)
+      long voterChanges)
       implements Counted {}
 
   /**
@@ -139,12 +137,6 @@ public sealed interface PeerMessage {
   /** In place of an echo, from a node that has heard nothing to echo. */
   long NO_ECHO = -1;
 
-  /** The longest that a message with this echo was on its way, or MAX_VALUE if unknown. */
-  static long transitMicros(long echoMicros, long nowMicros) {
-    // A sender whose clock runs fast can make a quick round trip come out below zero.
-    return echoMicros == NO_ECHO ? Long.MAX_VALUE : Math.abs(nowMicros - echoMicros);
-  }
-
   /** For finding the nodes that are slower than their peers. */
   sealed interface ToOutliers extends PeerMessage {
     long identity();
@@ -155,16 +147,12 @@ public sealed interface PeerMessage {
    *
    * @param sentMicros on the sender's clock
    * @param echoMicros that of the receiver's last pulse, plus the time since it arrived; or NO_ECHO
-   * @param wallMillis the sender's time of day
-   * @param carriedOnMillis the time that it last knew most clocks to agree on, carried on; or 0
    */
   @Tag(61)
   record Pulse(
       long identity,
       long sentMicros,
       long echoMicros,
-      long wallMillis,
-      long carriedOnMillis,
       long appliedIndex,
       Vitals vitals,
       boolean holdsWritesBack)
@@ -178,19 +166,17 @@ public sealed interface PeerMessage {
   @Tag(63)
   record Avoid(long identity, List<Outlier> outliers) implements ToOutliers {}
 
-  /**
-   * Shows that the link works. It is answered at once if the sender does not hear the receiver. Its
-   * times are as in a {@link Pulse}, which only a few nodes get.
-   */
+  /** Shows that the link works. It is answered at once if the sender does not hear the receiver. */
   @Tag(66)
-  record Here(
-      long identity,
-      boolean hearsYou,
-      long sentMicros,
-      long echoMicros,
-      long wallMillis,
-      long carriedOnMillis)
-      implements PeerMessage {}
+  record Here(long identity, boolean hearsYou) implements PeerMessage {}
+
+  /** The leader asks a node for its time of day. Answered {@link TellTime} at once. */
+  @Tag(67)
+  record AskTime(long round, long askedMillis) implements PeerMessage {}
+
+  /** Repeats an {@link AskTime}, with the sender's time of day. */
+  @Tag(68)
+  record TellTime(long round, long askedMillis, long millis) implements PeerMessage {}
 
   /** For telling a transfer that is slow from one that is lost. */
   sealed interface ToSoundings extends PeerMessage {}

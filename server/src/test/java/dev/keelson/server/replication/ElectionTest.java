@@ -111,21 +111,21 @@ class ElectionTest {
         3,
         2,
         new Vote(
-            IDENTITY, ask.term(), ask.ballot() + 1, true, 5, false, 0, FOUNDING_VOTER_CHANGES, 0));
+            IDENTITY, ask.term(), ask.ballot() + 1, true, 5, false, 0, FOUNDING_VOTER_CHANGES));
     group.deliver(
         4,
         2,
-        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES, 0));
+        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES));
     group.deliver(
         3,
         2,
         new Vote(
-            IDENTITY, ask.term() - 1, ask.ballot(), false, 5, false, 0, FOUNDING_VOTER_CHANGES, 0));
+            IDENTITY, ask.term() - 1, ask.ballot(), false, 5, false, 0, FOUNDING_VOTER_CHANGES));
     assertThat(group.sent(AskVote.class, 2, 3)).allMatch(AskVote::preVote);
     group.deliver(
         3,
         2,
-        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES, 0));
+        new Vote(IDENTITY, ask.term(), ask.ballot(), true, 5, false, 0, FOUNDING_VOTER_CHANGES));
     assertThat(group.sent(AskVote.class, 2, 3).getLast().preVote()).isFalse();
   }
 

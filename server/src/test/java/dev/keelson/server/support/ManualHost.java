@@ -18,7 +18,6 @@ import java.util.random.RandomGenerator;
 public final class ManualHost implements Host {
   public long now;
   public long wallAheadMillis;
-  public long notedMillis;
   public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -35,16 +34,6 @@ public final class ManualHost implements Host {
   @Override
   public long wallMillis() {
     return Host.super.wallMillis() + wallAheadMillis;
-  }
-
-  @Override
-  public long recallTime() {
-    return notedMillis;
-  }
-
-  @Override
-  public void noteTime(long millis) {
-    notedMillis = millis;
   }
 
   @Override

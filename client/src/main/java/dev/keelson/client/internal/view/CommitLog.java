@@ -99,7 +99,7 @@ public record CommitLog(PastReads reads) {
     List<Long> written = objectsOf(record.written());
     return new Commit(
         number,
-        Instant.ofEpochMilli(record.millis()),
+        record.millis() == CommitRecord.UNDATED ? null : Instant.ofEpochMilli(record.millis()),
         record.author(),
         record.message(),
         written,

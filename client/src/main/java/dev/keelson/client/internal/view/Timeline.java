@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.view;
 
+import static dev.keelson.protocol.CommitRecord.UNDATED;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.client.Commit;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * two, where the servers' clocks were set. So each epoch is searched apart, and an answer is given
  * only if there is exactly one. The servers show the epochs as they stood when the time was first
  * asked for, and with the dates of those whose commits are gone, so the answer never changes.
+ *
+ * <p>Undated commits may have been made at any time between their dated neighbours, so all of those
+ * times are refused.
  */
 public record Timeline(PastReads reads) {
   /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
@@ -33,8 +37,12 @@ public record Timeline(PastReads reads) {
   /** Two leaders' clocks may differ by this much, and neither be outvoted. */
   private static final Duration SKEW = Duration.ofSeconds(1);
 
-  /** The commits of an epoch, after one number and through another. Their times rise. */
-  private record Run(long after, long last, Instant from, Instant to) {}
+  /**
+   * The commits of an epoch, after one number and through another. Their times rise.
+   *
+   * @param followsUndated whether the commits just before it, through {@code after}, are undated
+   */
+  private record Run(long after, long last, Instant from, Instant to, boolean followsUndated) {}
 
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
@@ -56,6 +64,11 @@ public record Timeline(PastReads reads) {
   private long commitAt(Instant time, Reply.Earliest earliest) {
     Reply.Now now = awaitEndOf(time, earliest.number());
     List<Run> runs = runs(earliest.number(), now);
+    if (now.millis() == UNDATED && (runs.isEmpty() || time.isAfter(runs.getLast().to))) {
+      throw new IllegalArgumentException(
+          ("%s has no sure commit: too few of the servers' clocks agree, so the time since commit %d is unknown. Give a commit's number instead.")
+              .formatted(time, runs.isEmpty() ? 0 : runs.getLast().last));
+    }
     TreeSet<Long> found = new TreeSet<>();
     int foundIn = 0;
     for (int i = 0; i < runs.size(); i++) {
@@ -67,13 +80,18 @@ public record Timeline(PastReads reads) {
       if (hasBegun && !time.isAfter(run.to) && !goesOn) {
         found.add(search(run, time, earliest, now));
         foundIn = i;
-      } else if (hasBegun && time.isBefore(runs.get(i + 1).from) && !isSkipped(runs, i)) {
+      } else if (hasBegun
+          && i + 1 < runs.size()
+          && time.isBefore(runs.get(i + 1).from)
+          && !isSkipped(runs, i)) {
+        checkDatedBefore(runs.get(i + 1), run.last, time, earliest);
         found.add(run.last);
         foundIn = i;
       }
     }
     Run oldest = runs.getFirst();
     if (found.isEmpty() && time.isBefore(oldest.from) && !beginsBefore(runs, 1, oldest.to)) {
+      checkDatedBefore(oldest, 0, time, earliest);
       found.add(confirmed(oldest.after, time, earliest, now));
     }
     if (!found.isEmpty() && found.last() < earliest.number()) {
@@ -93,7 +111,27 @@ public record Timeline(PastReads reads) {
                 found.size() < 2 ? "has no sure commit" : "may mean any of commits " + found));
   }
 
-  /** The servers' present, once this millisecond is over, so that no commit can still get it. */
+  /** Refuses a time between a commit and a run, if undated commits that are kept lie there. */
+  private static void checkDatedBefore(Run run, long after, Instant time, Reply.Earliest earliest) {
+    if (run.followsUndated && run.after >= earliest.number()) {
+      throw amongUndated(time, after + 1, run.after);
+    }
+  }
+
+  private static IllegalArgumentException amongUndated(Instant time, long first, long last) {
+    return new IllegalArgumentException(
+        "%s has no sure commit: %s undated, since too few of the servers' clocks agreed. Give a commit's number instead."
+            .formatted(
+                time,
+                first == last
+                    ? "commit " + last + " is"
+                    : "commits " + first + " to " + last + " are"));
+  }
+
+  /**
+   * The servers' present, once this millisecond is over, so that no commit can still get it. Or at
+   * once, if they do not know the time.
+   */
   private Reply.Now awaitEndOf(Instant time, long earliest) {
     Platform platform = reads.session().platform;
     long millis =
@@ -102,7 +140,9 @@ public record Timeline(PastReads reads) {
     while (true) {
       Reply.Now now = reads.call(earliest, new Request.Now(millis), Reply.Now.class);
       Instant present = Instant.ofEpochMilli(now.millis());
-      if (present.plus(LONGEST_WAIT).isBefore(time)) {
+      if (now.millis() == UNDATED) {
+        return now;
+      } else if (present.plus(LONGEST_WAIT).isBefore(time)) {
         throw new IllegalArgumentException(
             "%s has not come yet. The servers' time is %s.".formatted(time, present));
       } else if (time.isAfter(Instant.ofEpochMilli(now.doubtfulFromMillis()))) {
@@ -117,7 +157,7 @@ public record Timeline(PastReads reads) {
     }
   }
 
-  /** In order: each past epoch that has commits and can be dated, and the present one. */
+  /** In order: each past epoch that has dated commits, and the present one if it is dated. */
   private List<Run> runs(long earliest, Reply.Now now) {
     Map<Long, Reply.Now.Dates> dated = new HashMap<>();
     now.dates().forEach(dates -> dated.put(dates.epochStart(), dates));
@@ -131,7 +171,7 @@ public record Timeline(PastReads reads) {
             .distinct()
             .toArray();
     // Other epochs are dated by their commits' records, as far as those are kept.
-    Map<Long, Instant> times =
+    Map<Long, Long> times =
         timesOf(
             IntStream.range(1, starts.length)
                 .filter(i -> !dated.containsKey(starts[i - 1]) && starts[i] > earliest)
@@ -140,27 +180,33 @@ public record Timeline(PastReads reads) {
                 .distinct()
                 .toArray());
     List<Run> runs = new ArrayList<>();
-    for (int i = 1; i < starts.length; i++) {
-      long after = starts[i - 1];
-      long last = starts[i];
-      if (dated.get(after) instanceof Reply.Now.Dates(long start, long from, long to)) {
-        runs.add(new Run(start, last, Instant.ofEpochMilli(from), Instant.ofEpochMilli(to)));
-      } else if (last > earliest) {
-        after = Math.max(after, earliest);
-        runs.add(
-            new Run(
-                after,
-                last,
-                requireNonNull(times.get(after + 1)),
-                requireNonNull(times.get(last))));
+    boolean followsUndated = false;
+    for (int i = 0; i < starts.length; i++) {
+      long last = i + 1 < starts.length ? starts[i + 1] : now.number();
+      Reply.Now.Dates dates =
+          i + 1 < starts.length
+              ? dated.get(starts[i])
+              : new Reply.Now.Dates(starts[i], now.epochMillis(), now.millis());
+      if (dates == null && last > earliest) {
+        long after = Math.max(starts[i], earliest);
+        dates =
+            new Reply.Now.Dates(
+                after, requireNonNull(times.get(after + 1)), requireNonNull(times.get(last)));
+      }
+      if (dates instanceof Reply.Now.Dates(long after, long from, long to)) {
+        boolean isUndated = from == UNDATED || to == UNDATED;
+        if (!isUndated) {
+          runs.add(
+              new Run(
+                  after,
+                  last,
+                  Instant.ofEpochMilli(from),
+                  Instant.ofEpochMilli(to),
+                  followsUndated));
+        }
+        followsUndated = isUndated;
       }
     }
-    runs.add(
-        new Run(
-            starts[starts.length - 1],
-            now.number(),
-            Instant.ofEpochMilli(now.epochMillis()),
-            Instant.ofEpochMilli(now.millis())));
     return runs;
   }
 
@@ -216,7 +262,10 @@ public record Timeline(PastReads reads) {
     long high = run.last;
     while (low < high) {
       long middle = (low + high + 1) >>> 1;
-      if (new CommitLog(reads).commit(middle).time().isAfter(time)) {
+      Instant made = new CommitLog(reads).commit(middle).time();
+      if (made == null) {
+        throw amongUndated(time, middle, middle); // Its epoch has been forgotten.
+      } else if (made.isAfter(time)) {
         high = middle - 1;
       } else {
         low = middle;
@@ -232,19 +281,25 @@ public record Timeline(PastReads reads) {
   private static long confirmed(long number, Instant time, Reply.Earliest earliest, Reply.Now now) {
     boolean goesByAge =
         earliest.millis() == Long.MAX_VALUE && (number == 0 || now.setBackAt() < number);
+    if (goesByAge && number == earliest.number() && now.presentMillis() == UNDATED) {
+      throw new IllegalArgumentException(
+          "%s has no sure commit while too few of the servers' clocks agree, since it is before the first commit in the log."
+              .formatted(time));
+    }
     long madeByMillis = goesByAge ? now.presentMillis() - earliest.ageMillis() : earliest.millis();
     boolean mayBeLater = time.isBefore(Instant.ofEpochMilli(madeByMillis));
     return number == earliest.number() && mayBeLater ? number - 1 : number;
   }
 
-  private Map<Long, Instant> timesOf(long[] numbers) {
+  private Map<Long, Long> timesOf(long[] numbers) {
     CommitLog log = new CommitLog(reads);
-    Map<Long, Instant> times = new HashMap<>();
+    Map<Long, Long> times = new HashMap<>();
     while (times.size() < numbers.length) {
       long[] rest = Arrays.copyOfRange(numbers, times.size(), numbers.length);
       List<Commit> some = log.some(rest);
       for (Commit commit : some.isEmpty() ? List.of(log.commit(rest[0])) : some) {
-        times.put(commit.number(), commit.time());
+        times.put(
+            commit.number(), commit.time() instanceof Instant made ? made.toEpochMilli() : UNDATED);
       }
     }
     return times;

@@ -256,7 +256,7 @@ public final class Machine {
     }
   }
 
-  long wallMillis() {
+  public long wallMillis() {
     return Cluster.START_MILLIS + world.nowMicros() / 1000 + clockErrorMillis;
   }
 

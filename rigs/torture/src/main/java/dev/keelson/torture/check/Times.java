@@ -12,11 +12,15 @@ import java.util.NavigableMap;
 /**
  * Checks the times of commits, and the commits that times lead to. Whatever the clocks do, a time
  * keeps its answer and a later time has no earlier one. While most nodes' clocks are right, times
- * must also be true, which only a run that shares their machine can tell.
+ * must also be true, which only a run that shares their machine can tell. Only wrong clocks or the
+ * loss of most nodes excuse an undated commit.
  */
 final class Times {
   private static final long TOLERANCE_MICROS = 1_000_000;
   private static final long SETTLING_MICROS = 30_000_000;
+
+  /** An undated stretch reaches to the dated commits around it, which may be this far away. */
+  private static final long UNDATED_MICROS = 5_000_000;
 
   private final Findings findings;
   private final NavigableMap<Long, Run> commits;
@@ -55,6 +59,12 @@ final class Times {
   }
 
   private void checkStamp(Event.Logged logged) {
+    if (logged.millis() == Event.Logged.UNDATED) {
+      if (commits.get(logged.commit()) instanceof Run run && !mayBeUndated(run.span())) {
+        findings.add(Anomaly.WRONG_TIME, () -> run + " is undated");
+      }
+      return;
+    }
     Span stamp = around(logged.millis());
     if (commits.get(logged.commit()) instanceof Run run
         && run.acknowledged()
@@ -81,6 +91,8 @@ final class Times {
 
   private void checkRefusal(Event.TimeRefused refused) {
     if (around(refused.millis()).to() < refused.span().from()
+        && !(refused.detail().contains("too few of the servers' clocks")
+            && mayBeUndated(around(refused.millis())))
         && wrongClocks.stream().noneMatch(wrong -> explains(wrong, refused))) {
       findings.add(Anomaly.WRONG_TIME, refused::toString);
     }
@@ -104,6 +116,13 @@ final class Times {
         || (time.from() > spell.from()
             && (refused.span().from() < spell.to() + SETTLING_MICROS
                 || faults.stream().anyMatch(fault -> fault.span().overlaps(time))));
+  }
+
+  private boolean mayBeUndated(Span span) {
+    Span widened = span.narrowed(-UNDATED_MICROS);
+    return faults.stream()
+        .filter(fault -> fault.kind().startsWith("clock-") || !fault.tolerated())
+        .anyMatch(fault -> fault.span().overlaps(widened));
   }
 
   private boolean areClocksRight(Span span) {

@@ -91,7 +91,9 @@ public sealed interface Event {
 
   /** What the log of commits said of one, with the objects that it wrote or deleted, in order. */
   @Tag(32)
-  record Logged(long commit, long millis, long[] keys) implements Event {}
+  record Logged(long commit, long millis, long[] keys) implements Event {
+    public static final long UNDATED = -1;
+  }
 
   /** The cluster named this commit as the last by that time. */
   @Tag(33)

@@ -66,7 +66,9 @@ final class Past {
             .mapToLong(id -> id)
             .sorted()
             .toArray();
-    record.add(new Event.Logged(commit.number(), commit.time().toEpochMilli(), keys));
+    long millis =
+        commit.time() instanceof Instant time ? time.toEpochMilli() : Event.Logged.UNDATED;
+    record.add(new Event.Logged(commit.number(), millis, keys));
     return keys;
   }
 

@@ -1,0 +1,42 @@
+# Commits are dated by agreement, or not at all
+
+**Problem.** After an outage that brought back three nodes of five, two fast clocks dated commits an hour ahead. With two nodes of three, a clock that had lost 4 s dated them early.
+Eight earlier fixes had each added a guess: a median with ties, a time carried through silences, a time passed on by peers, and a file that carried it through restarts.
+None can work, since nothing on a node tells a long outage from fast clocks.
+
+**Rule.** A time counts only if most of all the clocks, heard just now, agree within a second. Otherwise the commit is undated, and the times around it are refused.
+
+## Choices
+
+| question | chosen | what lost, and why |
+|---|---|---|
+| Who reads the clocks | The leader alone asks all nodes, every 200 ms | Times rode on pulses, greetings and votes, between all pairs. Their delay was inferred from echoes, which the peer's monotonic clock could spoil. A question and its answer bound it exactly |
+| Which time | One within 500 ms of a majority, and the leader's own if that will do | The leader's own whenever it is in a majority can be a whole second from every right clock |
+| Slow links | An answer is a range as wide as its round trip, and agrees if any part of it does | Demanding the whole range dates nothing past round trips of 1 s |
+| An answer that waited out a pause | It is narrowed by the answers before it. With none, it counts only once the peer has answered for as long | Taken as it is, a range of 10 s confirms a leader that is 5 s wrong |
+| A new leader | It asks as it wins, so the answers come before its first entry commits. Its sequencer starts only then | Asking from the sequencer costs one more round trip, and leaves undated the deferred commits that it numbers first |
+| When commits wait | Only after the time was lost for want of answers: 1 s once most voters are heard, 45 s in all | Waiting whenever clocks disagree would stall a cluster whose clocks are about a second apart |
+| The mark | A command `Undated` in the log, a time of 0 in the commit's record, and an epoch for each stretch | No release stored a time of 0, so old records and ledger images keep their layouts |
+| The API | `Commit.time()` is null, and `isDated()` false | `Optional` breaks every program that prints a time, also on healthy clusters |
+
+Staged writes, locks, claims and pins run on the log's clock, which leaders advance by their monotonic clocks. The history ages by `SteadyClock`. Neither reads the agreed time, and
+`ClocksTest.leasesAndTheHistoryAgeAsUsualWhileCommitsAreUndated` keeps it so.
+
+## What the simulation found
+
+Its check used to allow the worst error of the whole run for every commit, and excused any wrong clock that was not outvoted. Now a commit is excused only by a spell that it overlaps.
+A minority of wrong clocks allows 500 ms and a round trip, whoever is down. An undated commit needs a spell in which too few right clocks were heard.
+
+The first version failed 5 of 400 seeds, all with needlessly undated commits.
+
+- Four grew from one node. A node is added before it is started, so one clock of two was heard. Now a node that this leader added counts from its first answer.
+- In one, a new leader had three clocks of five, and then applied an entry that added a sixth node. Now it waits again.
+
+One more in 2,000 had a single voter beside two learners, whose monotonic clock leapt. It waited only if it had lost most *voters*. Now it waits if it has lost most clocks.
+
+## Costs, and what is left
+
+- With one node of three down and one clock wrong, commits used to get the time of the clock that had not been set. They are undated now, and the tests of that guess were replaced.
+- The refused stretch reaches to the dated commits on both sides. After an idle weekend, one undated commit on Monday takes the weekend's times with it. Logging the last agreed time would narrow that.
+- The doubt after most clocks are set forward is the leader's alone, and ends with its term.
+- An unstarted node counts after a change of leader, since the ledger does not say which nodes have ever run.
