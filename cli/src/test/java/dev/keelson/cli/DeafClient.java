@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Asks for a large object and never reads it. Its heartbeats keep its session from expiring. */
 final class DeafClient implements AutoCloseable {
-  private static final Request HEARTBEAT = new Request.Heartbeat(0, new long[0]);
+  private static final Request HEARTBEAT = Request.Heartbeat.PING;
 
   private final RawClient client;
   private final Request fetch;

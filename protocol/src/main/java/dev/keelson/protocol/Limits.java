@@ -57,7 +57,10 @@ public final class Limits {
 
   public static final long SESSION_LEASE_MILLIS = 10_000;
 
-  /** Leaves room for a sequencer fail-over within the promised 10 seconds. */
+  /**
+   * From the last stamp that a lock's holder repeated. It leaves room for a sequencer fail-over
+   * within the promised 10 seconds. Stored logs are replayed with it.
+   */
   public static final long LOCK_LEASE_MILLIS = 7_000;
 
   public static final long RESERVATION_LEASE_MILLIS = 1_000;

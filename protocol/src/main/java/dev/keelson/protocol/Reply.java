@@ -184,6 +184,18 @@ public sealed interface Reply {
     public record Dates(long epochStart, long firstMillis, long lastMillis) {}
   }
 
+  /**
+   * A moment on the log's clock, as a leader last told a gateway. A client that repeats it shows
+   * that it was alive after that moment, so the lease of its locks runs from there.
+   *
+   * @param sequencer names the leader's term
+   */
+  @Tag(82)
+  record Stamp(long sequencer, long logMillis) implements Reply {
+    /** The beginning of the log, which every client has outlived. */
+    public static final Stamp NONE = new Stamp(0, 0);
+  }
+
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)
   record Members(List<String> gateways) implements Reply {}

@@ -33,9 +33,10 @@ public sealed interface Request {
   }
 
   /**
-   * Keeps the session, and what is named here, alive. Answered {@link Reply.Done} at once.
+   * Keeps the session, and what is named here, alive. Answered {@link Reply.Stamp} at once.
    *
    * @param lockingClient the incarnation whose locks to renew, or 0
+   * @param stamp the last that the client was given
    * @param reservations those held or waited for
    * @param pins the snapshots whose versions the servers should keep, in place of those that its
    *     holder has named before
@@ -44,11 +45,20 @@ public sealed interface Request {
    * @param turn rises with each heartbeat of that holder
    */
   @Tag(2)
-  record Heartbeat(long lockingClient, long[] reservations, long[] pins, long holder, long turn)
+  record Heartbeat(
+      long lockingClient,
+      Reply.Stamp stamp,
+      long[] reservations,
+      long[] pins,
+      long holder,
+      long turn)
       implements Request {
+    /** Keeps only the session alive. */
+    public static final Heartbeat PING = new Heartbeat(0, Reply.Stamp.NONE, new long[0]);
+
     /** Leaves any pins as they are. */
-    public Heartbeat(long lockingClient, long[] reservations) {
-      this(lockingClient, reservations, new long[0], 0, 0);
+    public Heartbeat(long lockingClient, Reply.Stamp stamp, long[] reservations) {
+      this(lockingClient, stamp, reservations, new long[0], 0, 0);
     }
   }
 
@@ -390,9 +400,12 @@ public sealed interface Request {
   /**
    * Takes a lock, numbered by its client from 1 upwards. Answered {@link Reply.Done}. Once it or a
    * later one has ended it is refused as lost, so that a late copy cannot take it again.
+   *
+   * @param stamp as in a heartbeat. The lock is also refused as lost if its lease would be all but
+   *     over
    */
   @Tag(14)
-  record Lock(long client, long lock, ObjectSet objects) implements Sequenced {}
+  record Lock(long client, long lock, ObjectSet objects, Reply.Stamp stamp) implements Sequenced {}
 
   /** Answered {@link Reply.Done}. */
   @Tag(15)

@@ -13,7 +13,8 @@ class WireTest {
   private static final List<Call> CALLS =
       List.of(
           new Call(1, new Request.Open(Long.MAX_VALUE, -1, 0)),
-          new Call(2, new Request.Heartbeat(7, new long[] {Long.MIN_VALUE, 3})),
+          new Call(
+              2, new Request.Heartbeat(7, new Reply.Stamp(1, 2), new long[] {Long.MIN_VALUE, 3})),
           new Call(3, new Request.Fetch(9, List.of(new PageQuery(Ids.pageOf(3, 5), -1, 0, true)))),
           new Call(
               4,

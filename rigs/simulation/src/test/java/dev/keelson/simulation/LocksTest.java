@@ -19,6 +19,7 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +77,66 @@ class LocksTest {
     scene.world.run(4500 * MILLIS);
 
     assertThat(colleague.increment(x)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5500", "false, 5500", "true, 3500", "false, 6400"})
+  void aHeartbeatThatTheNetworkHeldUpDoesNotLengthenADeadClientsLock(
+      boolean beforeItsGateway, long heldMillis) {
+    Machine gateway = scene.followers().getFirst();
+    User holder = scene.connect(gateway);
+    var _ = holder.call(db -> db.lock(x));
+    scene.world.run(2 * SECONDS);
+
+    int site = holder.workstation.site();
+    Network network = scene.cluster.network();
+    if (beforeItsGateway) {
+      scene.cluster.machines().forEach(to -> network.delay(site, to.id(), heldMillis * MILLIS));
+    } else {
+      network.delay(gateway.id(), scene.leader().id(), heldMillis * MILLIS);
+    }
+    scene.world.run(1200 * MILLIS);
+    holder.workstation.crash();
+    scene.world.run(8 * SECONDS);
+
+    assertThat(bob.increment(x)).isPositive();
+  }
+
+  @Test
+  void aLockRequestThatTheNetworkHeldUpDoesNotOutlastItsClient() {
+    Machine gateway = scene.followers().getFirst();
+    User holder = scene.connect(gateway);
+    holder.increment(y);
+
+    scene.cluster.network().delay(gateway.id(), scene.leader().id(), 5 * SECONDS);
+    var _ = holder.start(db -> db.lock(x));
+    scene.world.run(10 * MILLIS);
+    holder.workstation.crash();
+    scene.world.run(8 * SECONDS);
+
+    assertThat(bob.increment(x)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "300, 0", "0, 1000"})
+  void aLockOutlastsFailOversOfItsGatewayAndTheLeader(long delayMillis, int fsyncMillis) {
+    User user = scene.connectAnywhere();
+    Checkout checkout = user.call(db -> db.lock(x));
+    Network network = scene.cluster.network();
+    for (Machine machine : scene.cluster.machines()) {
+      machine.setDiskSlowness(Math.max(1, 2 * fsyncMillis));
+      network.delay(machine.id(), user.workstation.site(), delayMillis * MILLIS);
+      network.delay(user.workstation.site(), machine.id(), delayMillis * MILLIS);
+    }
+    for (int terms = 0; terms < 4; terms++) {
+      Machine old = scene.leader();
+      old.program().freeze();
+      scene.await("a successor", () -> !scene.cluster.leader().orElse(old).equals(old));
+      scene.world.run(10 * SECONDS);
+      old.program().thaw();
+      scene.world.run(10 * SECONDS);
+    }
+    assertThat(user.<Boolean>call(_ -> checkout.isHeld())).isTrue();
   }
 
   @Test
@@ -185,9 +246,15 @@ class LocksTest {
     assertKept(ann, ann.call(db -> db.lock(x)));
   }
 
-  @Test
-  void aLockOutlastsAnUploadThatHoldsUpTheHeartbeats() {
+  @ParameterizedTest
+  @CsvSource({"0", "300"})
+  void aLockOutlastsAnUploadThatHoldsUpTheHeartbeats(long delayMillis) {
     Checkout checkout = ann.call(db -> db.lock(x));
+    for (Machine machine : scene.cluster.machines()) {
+      scene.cluster.network().delay(machine.id(), ann.workstation.site(), delayMillis * MILLIS);
+      scene.cluster.network().delay(ann.workstation.site(), machine.id(), delayMillis * MILLIS);
+    }
+    scene.world.run(5 * SECONDS);
     scene.cluster.connections(ann.workstation.site()).getFirst().uploadSlowly(12 * SECONDS);
     assertKept(ann, checkout);
   }

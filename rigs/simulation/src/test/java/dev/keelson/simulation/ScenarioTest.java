@@ -119,7 +119,7 @@ class ScenarioTest {
     List<Write> write = List.of(new Write(id, Write.Kind.PUT, new byte[] {9}));
     probe.send(Request.Sync.PLAIN, replies::add);
     probe.send(new Request.Inspect(id), replies::add);
-    probe.send(new Request.Lock(client, 1, object), replies::add);
+    probe.send(new Request.Lock(client, 1, object, Reply.Stamp.NONE), replies::add);
     probe.send(
         new Request.Commit(
             new TxId(client, 0, 1), replaced - 1, object, write, 0, client, new long[0]),

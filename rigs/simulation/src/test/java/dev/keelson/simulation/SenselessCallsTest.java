@@ -117,12 +117,16 @@ class SenselessCallsTest {
       }
     }
 
+    private Reply.Stamp stamp() {
+      return new Reply.Stamp(small(), number());
+    }
+
     private Request request() {
       return switch (random.nextInt(24)) {
         case 0 -> new Request.Open(small(), small(), number());
         case 1 ->
             new Request.Heartbeat(
-                client(), longs(this::small), longs(this::number), small(), number());
+                client(), stamp(), longs(this::small), longs(this::number), small(), number());
         case 2 -> {
           List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
           yield number() % 2 == 0
@@ -139,7 +143,7 @@ class SenselessCallsTest {
         case 12 -> new Request.Resolve(transaction());
         case 13 ->
             new Request.Reserve(small(), set(), set(), small(), number(), List.of(), small() > 1);
-        case 14 -> new Request.Lock(client(), rising(), set());
+        case 14 -> new Request.Lock(client(), rising(), set(), stamp());
         case 15 -> new Request.Unlock(client(), rising());
         case 16 -> new Request.Inspect(id());
         case 17 -> order();

@@ -38,8 +38,8 @@ class SequencerRequestsTest {
   void aLateCopyOfALockDoesNotTakeItAgain() {
     Probe probe = scene.open(scene.leader());
     long client = ((Reply.Registered) scene.ask(probe, new Request.Register())).client();
-    Request released = new Request.Lock(client, 1, ObjectSet.of(128));
-    Request expired = new Request.Lock(client, 2, ObjectSet.of(128));
+    Request released = new Request.Lock(client, 1, ObjectSet.of(128), Reply.Stamp.NONE);
+    Request expired = new Request.Lock(client, 2, ObjectSet.of(128), Reply.Stamp.NONE);
 
     assertThat(scene.ask(probe, released)).isEqualTo(Reply.DONE);
     scene.ask(probe, new Request.Unlock(client, 1));

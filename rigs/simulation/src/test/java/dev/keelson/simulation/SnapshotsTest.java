@@ -10,6 +10,7 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
@@ -119,7 +120,9 @@ class SnapshotsTest {
       for (int i = 0; i < greedy.size(); i++) {
         long first = 1_000_000L * (i + 1);
         long[] pins = LongStream.range(first, first + Limits.HEARTBEAT_PINS - 1).toArray();
-        scene.ask(greedy.get(i), new Request.Heartbeat(0, new long[0], pins, i + 1, second));
+        scene.ask(
+            greedy.get(i),
+            new Request.Heartbeat(0, Reply.Stamp.NONE, new long[0], pins, i + 1, second));
       }
       age(1);
     }

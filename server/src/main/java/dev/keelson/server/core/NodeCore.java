@@ -185,6 +185,11 @@ public final class NodeCore implements NodeLogic {
           current.onAnswer(from, answer);
         }
       }
+      case PeerMessage.LeaseStamp stamp -> {
+        if (from == raft.leader()) {
+          gateways.publish(new ToGateway.Received(from, stamp));
+        }
+      }
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->

@@ -102,7 +102,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
             new CommitRoute(context, feed, hot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
-    this.heartbeats = new Heartbeats(context, feed, sessions, forwarder);
+    this.heartbeats = new Heartbeats(context, feed, forwarder);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations);
     feed.subscribe(this);
     feed.subscribe(openings);
@@ -148,7 +148,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     return new ClientLink.Listener() {
       @Override
       public void onCall(Call call) {
-        heartbeats.beforeCall(session, call.request());
         session.heardMicros = context.now();
         if (!session.closed) {
           dispatch(session, call.id(), call.request());
@@ -158,7 +157,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
       @Override
       public void onProgress() {
-        heartbeats.noticePause();
         session.heardMicros = context.now();
         heartbeats.onProgress(session);
       }
@@ -211,6 +209,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     switch (message) {
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
+      case PeerMessage.LeaseStamp(Reply.Stamp stamp) -> heartbeats.onStamp(stamp);
       case PeerMessage.Shed shed -> affinity.shed(shed.toNode(), shed.sessions());
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
@@ -221,7 +220,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   }
 
   private void tick() {
-    heartbeats.noticePause();
     reader.tick();
     long now = context.now();
     sessions.tick();
@@ -365,7 +363,6 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
-      heartbeats.onForwarded(session, request);
       if (request instanceof Request.Resolve resolve) {
         commits.onResolving(session, resolve.id());
       }

@@ -134,7 +134,7 @@ final class ReaderPools {
     }
     if (!pools.isEmpty()) {
       long[] ids = pools.stream().mapToLong(pool -> pool.id).toArray();
-      forwarder.hint(new PeerMessage.Renew(principal.name(), 0, ids));
+      forwarder.hint(new PeerMessage.Renew(principal.name(), 0, Reply.Stamp.NONE, ids));
     }
   }
 

@@ -93,7 +93,6 @@ final class Session {
 
   // What its heartbeats keep alive, and when the sequencer was last told so.
   long pinsDigest;
-  long lockingClient;
   long[] reservations = {};
   long renewedMicros;
 

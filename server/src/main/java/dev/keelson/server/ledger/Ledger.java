@@ -387,6 +387,7 @@ public final class Ledger {
           Command.Lock _,
           Command.Unlock _,
           Command.Renew _,
+          Command.Lease _,
           Command.TakeClaim _,
           Command.ReleaseClaim _,
           Command.BreakClaim _
@@ -421,6 +422,11 @@ public final class Ledger {
       case Command.Unlock unlock -> locks.remove(unlock.client(), unlock.lock());
       case Command.Renew renew ->
           Arrays.stream(renew.clients()).forEach(client -> locks.renew(client, timeMillis));
+      case Command.Lease(long[] holders, long[] fromMillis) -> {
+        for (int i = 0; i < holders.length; i++) {
+          locks.renew(holders[i], fromMillis[i]);
+        }
+      }
       case Command.Settle(long[] floors, long[] bytes) -> {
         for (int shard = 0; shard < floors.length; shard++) {
           shards.set(shard, new ShardNotes(shard(shard).nextPage, floors[shard], bytes[shard]));

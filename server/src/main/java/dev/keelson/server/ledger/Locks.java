@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,10 @@ public final class Locks {
     final Long2IntOpenHashMap overlaps;
 
     long highestLock;
+
+    /** When it is last known to have been alive. It is never after the log's time. */
     long heardMillis;
+
     int objects;
     int pages;
 
@@ -92,6 +96,13 @@ public final class Locks {
 
   public boolean stands(long client, long lock) {
     return holders.get(client) instanceof Holder holder && holder.locks.containsKey(lock);
+  }
+
+  /** The time on the log's clock from which the client's lease runs, if it has locks. */
+  public OptionalLong leaseFromMillis(long client) {
+    return holders.get(client) instanceof Holder holder
+        ? OptionalLong.of(holder.heardMillis)
+        : OptionalLong.empty();
   }
 
   /** Why the client cannot begin to hold locks now, or null. */

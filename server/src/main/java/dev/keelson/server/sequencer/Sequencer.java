@@ -52,9 +52,8 @@ public final class Sequencer {
   private final DeferredCommits deferred;
   private final Balancer balancer;
   private final Tickets tickets;
-  private final LongOpenHashSet heardLockHolders = new LongOpenHashSet();
+  private final LockLeases leases;
   private final Period expiring = new Period(50_000);
-  private final Period renewing = new Period(250_000);
 
   /** What has come in while the time was awaited, in order. Any of it may date a commit. */
   private final Queue<Runnable> held = new ArrayDeque<>();
@@ -76,6 +75,7 @@ public final class Sequencer {
             loggedWrites,
             numbered -> reservations.release(numbered.name(), numbered.reservation()));
     this.tickets = new Tickets(speculative.ledger().epoch());
+    this.leases = new LockLeases(context, speculative);
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, speculative, deferred);
   }
@@ -168,10 +168,7 @@ public final class Sequencer {
     if (expiring.isDue(now)) {
       reservations.sweep();
     }
-    if (!heardLockHolders.isEmpty() && renewing.isDue(now)) {
-      speculative.log(new Command.Renew(heardLockHolders.toLongArray()));
-      heardLockHolders.clear();
-    }
+    leases.tick();
     placer.tick();
     balancer.tick();
   }
@@ -455,8 +452,7 @@ public final class Sequencer {
     } else if (ClaimRules.checkUnclaimed(ledger, name, ids) instanceof Refused refusal) {
       return refusal;
     }
-    speculative.log(new Command.Lock(request.client(), request.lock(), request.objects()));
-    return Reply.DONE;
+    return leases.grant(request);
   }
 
   private Reply unlock(String name, Request.Unlock request) {
@@ -476,7 +472,7 @@ public final class Sequencer {
       reservations.renew(renew.name(), reservation);
     }
     if (renew.name().equals(speculative.ledger().clients().nameOf(renew.lockingClient()))) {
-      heardLockHolders.add(renew.lockingClient());
+      leases.onHeartbeat(renew.lockingClient(), renew.stamp());
     }
   }
 

@@ -1,6 +1,9 @@
 package dev.keelson.server.wire;
 
+import static dev.keelson.protocol.FormatVersion.V0_5;
+
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -56,9 +59,14 @@ public sealed interface Command {
   @Tag(7)
   record Unlock(long client, long lock) implements Command {}
 
-  /** These clients were heard from, so their locks stand. */
+  /** These clients' leases run from this batch's time. Only releases up to 0.4.0 logged it. */
   @Tag(8)
   record Renew(long[] clients) implements Command {}
+
+  /** Each client's lease runs from that time on the log's clock. One follows every {@link Lock}. */
+  @Tag(47)
+  @Since(V0_5)
+  record Lease(long[] clients, long[] fromMillis) implements Command {}
 
   /** By shard, a number up to which a majority has checkpointed, and its size. */
   @Tag(9)
@@ -108,6 +116,7 @@ public sealed interface Command {
    * In place of a {@link Timestamp}: too few clocks agreed, so this batch's commits have no time.
    */
   @Tag(46)
+  @Since(V0_5)
   record Undated() implements Command {}
 
   /**

@@ -293,7 +293,12 @@ public sealed interface PeerMessage {
 
   /** Passes on a client's heartbeat. */
   @Tag(12)
-  record Renew(String name, long lockingClient, long[] reservations) implements ToSequencer {}
+  record Renew(String name, long lockingClient, Reply.Stamp stamp, long[] reservations)
+      implements ToSequencer {}
+
+  /** The leader's stamp, for the receiver's gateways to answer heartbeats with. */
+  @Tag(69)
+  record LeaseStamp(Reply.Stamp stamp) implements PeerMessage {}
 
   @Tag(13)
   record Release(String name, long reservation) implements ToSequencer {}

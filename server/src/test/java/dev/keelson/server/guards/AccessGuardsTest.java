@@ -38,12 +38,13 @@ class AccessGuardsTest {
   @Test
   void requestsThatWereOnTheirWayAtARevocationAreRefused() {
     Request.Commit undecided = admin.transaction(put(a, "1"));
+    Request.Lock lock = ann.locking(1, a);
     revoke("ann");
     var take = new ClaimCall.Take(new TxId(ann.id, 0, 1), "hull", 60_000, ObjectSet.of(a));
     for (Request.Sequenced request :
         List.of(
             new Request.Claims(take),
-            ann.locking(1, a),
+            lock,
             new Admin.Revoke("admin"),
             new Request.Resolve(undecided.id()))) {
       assertRefused(forward("ann", request), Reason.DENIED);
@@ -75,8 +76,9 @@ class AccessGuardsTest {
   void revokedNamesLockEndsThoughAGatewayGoesOnRenewingIt() {
     ann.ask(ann.locking(1, a));
     revoke("ann");
+    Client bob = new Client(cluster, 1, "bob");
     for (int second = 0; second < 10; second++) {
-      cluster.deliver(STRANGER, 1, new Renew("ann", ann.id, new long[0]));
+      cluster.deliver(STRANGER, 1, new Renew("ann", ann.id, bob.stamp(), new long[0]));
       cluster.run(1000);
     }
     assertThat(forward("bob", new Request.Inspect(a))).isEqualTo(Reply.DONE);

@@ -144,7 +144,11 @@ final class Client implements ClientLink {
   }
 
   Request.Lock locking(long lock, long object) {
-    return new Request.Lock(id, lock, ObjectSet.of(object));
+    return new Request.Lock(id, lock, ObjectSet.of(object), stamp());
+  }
+
+  Reply.Stamp stamp() {
+    return (Reply.Stamp) ask(Request.Heartbeat.PING);
   }
 
   List<PageImage> fetch(long snapshot, PageQuery... queries) {

@@ -222,7 +222,28 @@ class SequencerGuardsTest {
     assertRefused(bob.ask(ann.locking(2, b)), Reason.DENIED);
     assertRefused(bob.ask(new Request.Unlock(ann.id, 1)), Reason.DENIED);
     for (long passed = 0; passed < Limits.LOCK_LEASE_MILLIS + 1000; passed += 500) {
-      bob.ask(new Request.Heartbeat(ann.id, new long[0]));
+      bob.ask(new Request.Heartbeat(ann.id, bob.stamp(), new long[0]));
+      cluster.run(500);
+    }
+    assertThat(bob.ask(new Request.Inspect(a))).isEqualTo(Reply.DONE);
+  }
+
+  @Test
+  void lockRequestAsOldAsALeaseIsRefusedUnlessAHeartbeatHasOvertakenIt() {
+    Request.Lock old = ann.locking(1, a);
+    cluster.run(Limits.LOCK_LEASE_MILLIS);
+    assertRefused(ann.ask(old), Reason.LOCK_LOST);
+
+    ann.ask(new Request.Heartbeat(ann.id, ann.stamp(), new long[0]));
+    assertThat(ann.ask(old)).isEqualTo(Reply.DONE);
+  }
+
+  @Test
+  void stampOfAnotherTermCountsForNoLaterThanThisOnesStart() {
+    ann.ask(ann.locking(1, a));
+    Reply.Stamp ahead = new Reply.Stamp(1, Long.MAX_VALUE);
+    for (long passed = 0; passed < Limits.LOCK_LEASE_MILLIS + 1000; passed += 500) {
+      ann.ask(new Request.Heartbeat(ann.id, ahead, new long[0]));
       cluster.run(500);
     }
     assertThat(bob.ask(new Request.Inspect(a))).isEqualTo(Reply.DONE);

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.session;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Arrays;
 import java.util.Set;
@@ -10,13 +11,24 @@ import java.util.function.LongSupplier;
 /** What heartbeats keep alive, and how often that needs one. The public methods need no lock. */
 public final class Leases {
   private static final int RESERVING_TICKS = 2;
-  private static final int HOLDING_TICKS = 8;
+  private static final int PINNING_TICKS = 8;
   private static final int IDLE_TICKS = 16;
+
+  /** A stamp waits this long to be repeated, and as long again to be replaced. */
+  static final int LOCKING_TICKS = 4;
+
+  /** A lock may be asked for with a stamp this old. An idle client always has one. */
+  private static final long RECENT_NANOS = (IDLE_TICKS + LOCKING_TICKS) * Liveness.TICK_NANOS;
+
+  private record Received(Reply.Stamp stamp, long nanos) {}
 
   private final Set<Long> reservations = new ConcurrentSkipListSet<>();
 
   /** The incarnation that holds locks, or 0. */
   private volatile long lockingClient;
+
+  /** The answer to the session's last heartbeat. */
+  private volatile Received last = new Received(Reply.Stamp.NONE, 0);
 
   /** The pins that the servers were last told of, and under what name. See the heartbeat. */
   private long[] announced = new long[0];
@@ -46,6 +58,25 @@ public final class Leases {
     return lockingClient != 0;
   }
 
+  /** The stamp that a lock's lease would run from. */
+  public Reply.Stamp stamp() {
+    return last.stamp;
+  }
+
+  public boolean hasRecentStamp(long nowNanos) {
+    Received received = last;
+    return !received.stamp.equals(Reply.Stamp.NONE) && nowNanos - received.nanos < RECENT_NANOS;
+  }
+
+  /** A heartbeat that leaves the pins as they are. */
+  public Request.Heartbeat askForStamp() {
+    return new Request.Heartbeat(lockingClient, stamp(), heldReservations());
+  }
+
+  void onStamp(Reply.Stamp stamp, long nowNanos) {
+    last = new Received(stamp, nowNanos);
+  }
+
   /** Any call keeps the session itself alive. */
   void onCall(Request request) {
     idle &= request instanceof Request.Heartbeat;
@@ -60,7 +91,8 @@ public final class Leases {
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
         || (hasAnnouncedPins() && !Arrays.equals(pins, announced))
-        || ((pins.length > 0 || lockingClient != 0) && ticksSinceHeartbeat >= HOLDING_TICKS);
+        || (pins.length > 0 && ticksSinceHeartbeat >= PINNING_TICKS)
+        || (lockingClient != 0 && ticksSinceHeartbeat >= LOCKING_TICKS);
   }
 
   /** Passes over the ticks before an idle client's next heartbeat, and returns how many. */
@@ -72,8 +104,8 @@ public final class Leases {
   }
 
   /** A heartbeat for the locks alone. */
-  Request.Heartbeat lockRenewal() {
-    return new Request.Heartbeat(lockingClient, new long[0]);
+  Request.Heartbeat lockRenewal(Reply.Stamp stamp) {
+    return new Request.Heartbeat(lockingClient, stamp, new long[0]);
   }
 
   boolean hasAnnouncedPins() {
@@ -86,7 +118,10 @@ public final class Leases {
     }
     announced = pins;
     ticksSinceHeartbeat = 0;
-    long[] held = reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
-    return new Request.Heartbeat(lockingClient, held, pins, holder, ++turn);
+    return new Request.Heartbeat(lockingClient, stamp(), heldReservations(), pins, holder, ++turn);
+  }
+
+  private long[] heldReservations() {
+    return reservations.stream().limit(Limits.HEARTBEAT_ITEMS).mapToLong(id -> id).toArray();
   }
 }

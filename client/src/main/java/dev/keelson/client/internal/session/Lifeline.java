@@ -13,9 +13,10 @@ import java.util.Map;
 
 /**
  * Renews the client's locks while its session cannot. A session tries one gateway at a time, and
- * may wait longer for a few silent or cut-off ones than the lease lasts. This tries them side by
- * side. Each is sent a heartbeat at once, which may get through although no session opens in time.
- * The first that proves to reach the sequencer is sent another, and all the links are closed.
+ * may wait longer for a few silent or cut-off ones than the lease lasts. Its heartbeats also queue
+ * behind a large call or answer. This tries the gateways side by side, on links of its own. Each
+ * carries heartbeats at once, which may get through although no session opens in time. The first
+ * that proves to reach the sequencer is kept for as long as it goes on proving that.
  *
  * <p>The client's lock guards it.
  */
@@ -28,9 +29,7 @@ final class Lifeline {
   /** After this a new connection is quicker than TCP's next try. */
   private static final int PATIENCE_TICKS = 32;
 
-  private static final long EARLY_RENEW = 1;
-  private static final long OPEN = 2;
-  private static final long RENEW = 3;
+  private static final int PROBE_TICKS = 12;
 
   private final Session session;
   private final Hello.Client hello;
@@ -63,9 +62,7 @@ final class Lifeline {
       return;
     }
     for (Attempt attempt : List.copyOf(attempts.values())) {
-      if (++attempt.ticks > PATIENCE_TICKS) {
-        attempt.close();
-      }
+      attempt.tick();
     }
     if (++ticksSinceRenewal >= DOUBT_TICKS && ticksSinceRenewal % TICKS_BETWEEN_ATTEMPTS == 0) {
       tryAnother();
@@ -86,13 +83,34 @@ final class Lifeline {
   private final class Attempt implements Platform.Listener {
     final String address;
     final Platform.Link link;
+    final long openCall;
+    long lastCall;
+
+    /** The answer to this link's last heartbeat. Another gateway's may be older. */
+    Reply.Stamp stamp = session.leases.stamp();
+
+    boolean isAnswered;
+    boolean isOpen;
+
+    /** Since it was made, or last showed that it reaches the sequencer. */
     int ticks;
 
     Attempt(String address) {
       this.address = address;
       this.link = session.platform.connect(address, hello, this);
-      send(EARLY_RENEW, session.leases.lockRenewal());
-      send(OPEN, session.opening());
+      renew();
+      openCall = send(session.opening());
+    }
+
+    void tick() {
+      if (++ticks > PATIENCE_TICKS) {
+        close();
+      } else if (isAnswered && ticks % Leases.LOCKING_TICKS == 0) {
+        renew();
+        if (isOpen && ticks == PROBE_TICKS) {
+          send(Request.Sync.PLAIN);
+        }
+      }
     }
 
     @Override
@@ -112,19 +130,34 @@ final class Lifeline {
       if (attempts.get(address) != this) {
         return;
       }
-      if (answer.id() == RENEW) {
-        rest();
-        untried.add(address);
-      } else if (answer.reply() instanceof Reply.Welcome welcome && welcome.trusted()) {
-        send(RENEW, session.leases.lockRenewal());
-      } else if (answer.id() == OPEN) {
+      Reply reply = answer.reply();
+      if (reply instanceof Reply.Stamp latest) {
+        stamp = latest;
+        if (!isAnswered) {
+          isAnswered = true;
+          renew();
+        }
+      } else if (answer.id() == openCall
+          && !(reply instanceof Reply.Welcome welcome && welcome.trusted())) {
         close();
+      } else if (Liveness.showsQuorum(reply)) {
+        isOpen = true;
+        ticks = 0;
+        attempts.remove(address);
+        rest();
+        attempts.put(address, this);
+        renew();
       }
     }
 
-    private void send(long id, Request request) {
-      link.send(new Call(id, request));
+    private void renew() {
+      send(session.leases.lockRenewal(stamp));
+    }
+
+    private long send(Request request) {
+      link.send(new Call(++lastCall, request));
       session.platform.schedule(0, link::flush);
+      return lastCall;
     }
 
     void close() {

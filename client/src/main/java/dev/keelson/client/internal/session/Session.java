@@ -589,7 +589,9 @@ public final class Session {
       open(from, reply, changes);
       return null;
     }
-    if (from.open && Liveness.showsQuorum(reply)) {
+    if (reply instanceof Reply.Stamp stamp) {
+      leases.onStamp(stamp, now);
+    } else if (from.open && Liveness.showsQuorum(reply)) {
       lifeline.rest();
     }
     if (changes != null && from.open) {

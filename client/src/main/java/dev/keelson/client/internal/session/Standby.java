@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The client's lock guards it.
  */
 final class Standby implements Platform.Listener {
-  private static final Request PING = new Request.Heartbeat(0, new long[0]);
-
   /** Short, since whatever struck the client's gateway may have struck this one too. */
   private static final int FIRST_PATIENCE_TICKS = 4;
 
@@ -63,7 +61,7 @@ final class Standby implements Platform.Listener {
     this.motive = motive;
     this.attemptsLeft = attemptsLeft;
     this.link = session.platform.connect(address, hello, this);
-    link.send(new Call(session.takeCallId(), PING));
+    link.send(new Call(session.takeCallId(), Request.Heartbeat.PING));
     session.platform.schedule(0, link::flush);
   }
 

@@ -119,6 +119,9 @@ public final class Locks implements Session.Tenant {
     Caller caller = new Caller(session, timeoutNanos);
     while (true) {
       Incarnation current = registrar.incarnation(cache, caller);
+      if (!session.leases.hasRecentStamp(session.platform.nanoTime())) {
+        caller.call(cache, session.leases.askForStamp());
+      }
       Held held;
       try (var guard = session.lock()) {
         held = new Held(ownerOr(current), ++lastLock, objects);
@@ -127,7 +130,10 @@ public final class Locks implements Session.Tenant {
       }
       Reply reply = null;
       try {
-        reply = caller.call(cache, new Request.Lock(held.incarnation.id, held.lock, objects));
+        reply =
+            caller.call(
+                cache,
+                new Request.Lock(held.incarnation.id, held.lock, objects, session.leases.stamp()));
       } finally {
         try (var guard = session.lock()) {
           held.granted = reply instanceof Reply.Done;
@@ -141,7 +147,8 @@ public final class Locks implements Session.Tenant {
       if (isRefused(reply, Reply.Reason.UNKNOWN_CLIENT)) {
         held.incarnation.onForgotten();
       } else if (isRefused(reply, Reply.Reason.LOCK_LOST)) {
-        caller.checkTime(); // Another thread's later lock overtook it, so it needs a new number.
+        // It was held up, or another thread's later lock overtook it. So it needs a new number.
+        caller.checkTime();
       } else {
         Caller.expect(reply, Reply.Done.class);
         return held;

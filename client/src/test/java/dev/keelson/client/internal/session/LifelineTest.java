@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.ManualPlatform.ManualLink;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +25,7 @@ class LifelineTest {
       IntStream.range(0, 7).mapToObj(node -> "node-" + node + ":1").toList();
   private static final Answer.Changes CHANGES = new Answer.Changes(1, 5, List.of());
   private static final long HOLDER = 42;
+  private static final long MILLISECOND = 1_000_000;
   private static final long SECOND = 1_000_000_000;
   private static final long WELL_WITHIN_THE_LEASE = 6 * SECOND;
 
@@ -43,7 +41,6 @@ class LifelineTest {
   private final Session session =
       new Session(platform, ClientOptions.of(NODES.toArray(String[]::new)), cache);
   private final Map<String, State> states = new HashMap<>();
-  private final Set<Platform.Listener> welcomed = new HashSet<>();
   private long renewedNanos;
   private long longestGapNanos;
 
@@ -126,12 +123,12 @@ class LifelineTest {
       return;
     }
     if (request instanceof Request.Heartbeat heartbeat) {
-      if (heartbeat.lockingClient() == HOLDER && welcomed.contains(link.listener())) {
-        renewedNanos = state == State.SOUND ? platform.nanoTime() : renewedNanos;
+      if (heartbeat.lockingClient() == HOLDER && state == State.SOUND) {
+        renewedNanos = Math.max(renewedNanos, heartbeat.stamp().logMillis() * MILLISECOND);
       }
-      link.answer(Request.Heartbeat.class, null, Reply.DONE);
+      Reply.Stamp now = new Reply.Stamp(1, platform.nanoTime() / MILLISECOND);
+      link.answer(Request.Heartbeat.class, null, state == State.SOUND ? now : Reply.Stamp.NONE);
     } else if (state != State.WITHOUT_QUORUM && request instanceof Request.Open) {
-      welcomed.add(link.listener());
       boolean own = state == State.SOUND;
       link.answer(Request.Open.class, CHANGES, new Reply.Welcome(own ? 7 : 8, own, NODES));
     } else if (state == State.SOUND) {
