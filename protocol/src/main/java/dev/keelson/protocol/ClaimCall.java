@@ -1,5 +1,7 @@
 package dev.keelson.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a request about claims asks. A claim belongs to the caller's name. */
 public sealed interface ClaimCall {
   /** Changes nothing. Answered {@link Reply.Claims}. */
@@ -40,7 +42,14 @@ public sealed interface ClaimCall {
   @Tag(6)
   record Show(long claim) implements Query {}
 
-  /** Like {@link After}, for the caller's own claims that have been broken. */
+  /**
+   * One of the caller's own claims that has been broken, if there is any.
+   *
+   * @param among if not null, the claim must hold one of these objects
+   */
   @Tag(7)
-  record BrokenAfter(long claim) implements Query {}
+  record Broken(@Nullable ObjectSet among) implements Query {
+    /** More pages than this take several calls. */
+    public static final int MAX_PAGES = 20_000;
+  }
 }

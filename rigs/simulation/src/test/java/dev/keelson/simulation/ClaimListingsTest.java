@@ -49,7 +49,7 @@ class ClaimListingsTest implements Tap {
   @Test
   void whatEveryCommitWithoutWritesAsksWaitsForNoTurn() {
     scene.cluster.machines().forEach(machine -> machine.setDiskStuck(true));
-    flood(new ClaimCall.BrokenAfter(0));
+    flood(new ClaimCall.Broken(null));
 
     scene.await("every question at the leader", () -> asked >= CALLS);
     assertThat(replies).isEmpty();

@@ -25,7 +25,11 @@ import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A claim lasts until it is released, broken or expired, whatever fails. */
 class ClaimsTest {
@@ -166,6 +170,68 @@ class ClaimsTest {
 
     assertThat(session.edits()).isEmpty();
     assertThat(bob.read(x)).isEqualTo(1);
+  }
+
+  @Test
+  void hundredsOfBrokenClaimsDoNotSlowADistantCommitWithoutWrites() {
+    long[] many = ann.create(400);
+    for (long id : many) {
+      ask(new ClaimCall.Break(ann.call(db -> db.claim("part " + id, id)).number()));
+    }
+    moveAway(ann);
+    List<Reply> replies = scene.repliesTo(Request.Claims.class);
+
+    ann.call(db -> db.write(tx -> tx.get(x)));
+
+    assertThat(replies).hasSize(2);
+    long last = many[many.length - 1];
+    assertThatThrownBy(() -> ann.call(db -> db.write(tx -> tx.getMany(x, last))))
+        .isInstanceOf(LockedException.class)
+        .hasMessageContaining("part " + last);
+  }
+
+  @Test
+  void aBrokenClaimAtTheEndOfALargeReadSetFailsACommitWithoutWrites() {
+    long[] many = ann.create(20_001);
+    ask(new ClaimCall.Break(ann.call(db -> db.claim("end", many[20_000])).number()));
+
+    assertThatThrownBy(() -> ann.call(db -> db.write(tx -> tx.getMany(many))))
+        .isInstanceOf(LockedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void quickRenewalsDoNotStarveADistantClientsChange(int renewers) {
+    boolean[] done = {false};
+    List<Supplier<Integer>> renewals =
+        Stream.generate(() -> connect("ann")).limit(renewers).toList().stream()
+            .map(
+                near ->
+                    near.start(
+                        db -> {
+                          int count = 0;
+                          for (; !done[0]; count++) {
+                            db.claim("night", x);
+                            near.workstation.sleep(20 * MILLIS);
+                          }
+                          return count;
+                        }))
+            .toList();
+    moveAway(ann);
+
+    Claim claim = ann.call(db -> db.claim("night", x, y));
+
+    done[0] = true;
+    assertThat(claim.size()).isEqualTo(2);
+    assertThat(renewals).allMatch(count -> count.get() > 0);
+  }
+
+  /** Gives a workstation round trips of 200 ms. */
+  private void moveAway(User user) {
+    for (Machine machine : scene.cluster.machines()) {
+      scene.cluster.network().delay(user.workstation.site(), machine.id(), 100 * MILLIS);
+      scene.cluster.network().delay(machine.id(), user.workstation.site(), 100 * MILLIS);
+    }
   }
 
   private Request take(TxId id) {

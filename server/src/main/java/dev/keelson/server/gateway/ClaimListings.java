@@ -36,7 +36,7 @@ final class ClaimListings {
     this.forwarder = forwarder;
   }
 
-  /** Not {@link ClaimCall.BrokenAfter}, which every commit without writes asks. */
+  /** Not {@link ClaimCall.Broken}, which every commit without writes asks. */
   static boolean takes(Request.Claims request) {
     return request.call() instanceof ClaimCall.Show || request.call() instanceof ClaimCall.After;
   }

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
@@ -53,6 +54,9 @@ final class ForwardChecks {
           limit(
               "A claim may cover %s objects for %s days at most"
                   .formatted(Limits.CLAIMED_OBJECTS, Limits.CLAIM_DAYS));
+      case Request.Claims(ClaimCall.Broken(ObjectSet among))
+          when among != null && among.pageCount() > ClaimCall.Broken.MAX_PAGES ->
+          limit("Ask about " + ClaimCall.Broken.MAX_PAGES + " pages at a time");
       case Admin.AddNode(int node, String address, String zone)
           when node < 1 || address.isEmpty() || isLong(address) || isLong(zone) ->
           invalid("A node needs a number from 1, an address and a short zone name");

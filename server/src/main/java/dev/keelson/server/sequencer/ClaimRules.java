@@ -13,7 +13,6 @@ import dev.keelson.server.wire.Claim;
 import dev.keelson.server.wire.Command;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +47,12 @@ final class ClaimRules {
         }
         yield listing(ledger, some.stream(), ObjectSet.EMPTY);
       }
-      case ClaimCall.BrokenAfter(long number) ->
+      case ClaimCall.Broken(ObjectSet among) ->
           listing(
               ledger,
               claims.brokenOf(caller).stream()
-                  .filter(claim -> claim.number() > number)
-                  .sorted(Comparator.comparingLong(Claim::number))
-                  .limit(LISTED_AT_ONCE),
+                  .filter(claim -> among == null || claim.objects().intersects(among))
+                  .limit(1),
               ObjectSet.EMPTY);
       case ClaimCall.On(long id) ->
           listing(ledger, Stream.ofNullable(claims.on(id)), ObjectSet.EMPTY);

@@ -27,7 +27,6 @@ import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -331,10 +330,11 @@ public final class Sequencer {
     tickets.onDeciding(name, forward.request());
     return switch (forward.request()) {
       case Request.Ticket _ -> tickets.issue();
-      case Request.Ticketed(Reply.Ticket ticket, Request.Ordered change) ->
-          tickets.admits(ticket, name, change)
-              ? carryOut(from, new Forward(forward.call(), forward.principal(), change))
-              : new Reply.Fenced();
+      case Request.Ticketed ticketed ->
+          tickets.objection(ticketed, name, senderOf(ticketed), context.now())
+                  instanceof Reply objection
+              ? objection
+              : carryOut(from, new Forward(forward.call(), forward.principal(), ticketed.change()));
       case Request.Reserve reserve -> {
         reservations.reserve(
             name, from, reserve, granted -> answerReserve(from, forward.call(), reserve, granted));
@@ -372,6 +372,16 @@ public final class Sequencer {
       }
       case Admin.Revoke revoke -> placer.revoke(revoke.name());
     };
+  }
+
+  /**
+   * The client that waits for this change to a claim, or 0 if it is a copy of one that was made.
+   */
+  private long senderOf(Request.Ticketed ticketed) {
+    return ticketed.change() instanceof Request.Claims(ClaimCall.Change change)
+            && speculative.ledger().clients().outcome(change.id()) == null
+        ? change.id().client()
+        : 0;
   }
 
   private Reply skipTo(long commitNumber) {

@@ -5,13 +5,19 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a change that was held up from undoing a later one. Its ticket says how many changes had
  * been decided before it set out, and it is turned away if one on the same subject came after
  * those. Nothing is stored, since the next sequencer honours none of this one's tickets.
+ *
+ * <p>A client whose change to a claim is turned away has the next turn on that subject. Otherwise
+ * nearer clients could overtake it for ever.
  */
 final class Tickets {
   /** Bounds the memory. Subjects that share a number only make each other ask again. */
@@ -19,10 +25,18 @@ final class Tickets {
 
   private static final int CLUSTER = CLAIM_SUBJECTS;
 
+  /** Time to fetch a ticket and send the change again. A dead client's turn costs this much. */
+  private static final long TURN_MICROS = 5_000_000;
+
+  private record Turn(long client, long untilMicros) {}
+
   private final long sequencer;
 
   /** By subject, the value that {@link #changes} took with its last change. */
   private final Int2LongOpenHashMap lastChange = new Int2LongOpenHashMap();
+
+  /** By subject, the only client whose change is let through for now. It may have lapsed. */
+  private final Map<Integer, Turn> turns = new HashMap<>();
 
   private long changes;
 
@@ -34,10 +48,29 @@ final class Tickets {
     return new Reply.Ticket(sequencer, changes);
   }
 
-  boolean admits(Reply.Ticket ticket, String caller, Request.Ordered change) {
-    return ticket.sequencer() == sequencer
-        && subjectOf(caller, change).stream()
-            .allMatch(subject -> lastChange.get(subject) <= ticket.changes());
+  /**
+   * Why the change cannot be made now, or null.
+   *
+   * @param sender the client that will send it again if it is turned away, or 0
+   */
+  @Nullable Reply objection(Request.Ticketed request, String caller, long sender, long now) {
+    Reply.Ticket ticket = request.ticket();
+    if (ticket.sequencer() != sequencer) {
+      return new Reply.Fenced();
+    }
+    OptionalInt subject = subjectOf(caller, request.change());
+    if (subject.isEmpty()) {
+      return null;
+    }
+    int key = subject.getAsInt();
+    boolean isOvertaken = lastChange.get(key) > ticket.changes();
+    if (sender != 0) {
+      if (turns.get(key) instanceof Turn turn && turn.client != sender && now < turn.untilMicros) {
+        return new Reply.Refused(Reply.Reason.OVERLOADED, "Another client is changing that claim");
+      }
+      turns.compute(key, (_, _) -> isOvertaken ? new Turn(sender, now + TURN_MICROS) : null);
+    }
+    return isOvertaken ? new Reply.Fenced() : null;
   }
 
   /**

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The client's calls about claims. It keeps nothing of them: they are the ledger's alone. */
 public final class Claims {
@@ -122,26 +124,25 @@ public final class Claims {
 
   /** For a commit without writes, which the sequencer never sees. */
   void checkNoneBroken(Tx tx) {
-    for (long after = 0; ; ) {
-      List<Claim> some = claimsIn(call(tx, new ClaimCall.BrokenAfter(after)));
-      if (some.isEmpty()) {
-        return;
+    if (broken(tx, null).isEmpty()) {
+      return; // So the read set seldom travels.
+    }
+    for (int from = 0; from < tx.reads.pageCount(); from += ClaimCall.Broken.MAX_PAGES) {
+      int to = Math.min(from + ClaimCall.Broken.MAX_PAGES, tx.reads.pageCount());
+      long[] pages = IntStream.range(from, to).mapToLong(tx.reads::page).toArray();
+      if (broken(tx, ObjectSet.ofPages(pages, tx.reads::maskOf)).orElse(null)
+          instanceof Claim claim) {
+        throw new LockedException(
+            "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
+                .formatted(claim.name(), claim.brokenBy().orElseThrow()));
       }
-      for (Claim claim : some) {
-        if (tx.reads.intersects(
-            Caller.expect(call(tx, new ClaimCall.Show(claim.number())), Reply.Claims.class)
-                .objects())) {
-          throw new LockedException(
-              "This transaction relies on your claim \"%s\", which %s has broken. Release that claim, or take it again."
-                  .formatted(claim.name(), claim.brokenBy().orElseThrow()));
-        }
-      }
-      after = some.getLast().number();
     }
   }
 
-  private Reply call(Tx tx, ClaimCall call) {
-    return new Caller(session, tx.deadline()).call(tx.cache, new Request.Claims(call));
+  private Optional<Claim> broken(Tx tx, @Nullable ObjectSet among) {
+    Request request = new Request.Claims(new ClaimCall.Broken(among));
+    return claimsIn(new Caller(session, tx.deadline()).call(tx.cache, request)).stream()
+        .findFirst();
   }
 
   private Reply call(ClaimCall call) {
