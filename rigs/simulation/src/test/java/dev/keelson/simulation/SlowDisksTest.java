@@ -41,6 +41,23 @@ class SlowDisksTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3, 200", "3, 2000", "5, 2000"})
+  void anElectionTakesAFewFsyncs(int nodes, int fsyncMillis) {
+    Scene scene = new Scene(nodes, 1 << 12);
+    int slowness = (int) (fsyncMillis * 1000L / Conditions.CALM.fsyncMicros());
+    scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));
+    scene.world.run(20 * SECONDS);
+    long campaigns = scene.total("campaigns") - scene.leader().measure("campaigns");
+    long began = scene.world.nowMicros();
+
+    scene.leader().crash();
+    scene.await("a leader", () -> scene.cluster.leader().isPresent());
+
+    assertThat(scene.world.nowMicros() - began).isLessThan(7 * fsyncMillis * 1000L);
+    assertThat(scene.total("campaigns") - campaigns).isEqualTo(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {10, 1_000_000})
   void aCommitIsRefusedInTheEndIfItsReplicasDisksHang(int bytes) {
     Scene scene = new Scene(cluster -> cluster.found(5, 1, 3));

@@ -23,6 +23,9 @@ public final class RaftLimits {
   /** How long a candidate waits for its votes. No timeout that doubles is shorter. */
   public static final long VOTING_MICROS = 2 * CAMPAIGN_MICROS;
 
+  /** The most that a vote's wait is lengthened for slow fsyncs. A disk may have hung only once. */
+  public static final long MAX_FSYNCS_MICROS = 10_000_000;
+
   /** The timeouts are short again once leaders have worked for this long with none running out. */
   public static final long LASTING_TERM_MICROS = 3_000_000;
 

@@ -382,7 +382,7 @@ public final class Raft {
         // The rest of a silence that costs it the quorum thus counts as a wait.
         patience.onTermWorks();
       }
-    } else if (patience.now() >= campaignMicros) {
+    } else if (patience.now() >= campaignMicros && (following != null || log.termIsDurable())) {
       // A pre-vote is repeated and never given up, so its answers may take any time.
       Election unfinished = election != null && election.isPreVote() ? election : null;
       dropRole();
@@ -583,10 +583,26 @@ public final class Raft {
       context.send(from, vote(ask, true));
     } else {
       observe(ask.term());
-      campaignIn(patience.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS));
-      Vote vote = vote(ask, true);
-      context.whenDurable(() -> context.send(from, vote));
+      castVote(from, ask, RaftLimits.ELECTION_TIMEOUT_MICROS);
     }
+  }
+
+  /**
+   * Sends a vote once its term is on disk, and then waits for the election to end. The other voters
+   * need an fsync too, so the wait is longer by a few times what this one took.
+   */
+  private void castVote(int candidate, AskVote ask, long timeoutMicros) {
+    Vote vote = vote(ask, true);
+    long beganMicros = patience.now();
+    context.whenDurable(
+        () -> {
+          context.send(candidate, vote);
+          if (log.term() == ask.term() && leader() == 0) {
+            long fsyncsMicros =
+                Math.min(3 * (patience.now() - beganMicros), RaftLimits.MAX_FSYNCS_MICROS);
+            campaignIn(patience.stretch(timeoutMicros) + fsyncsMicros);
+          }
+        });
   }
 
   private int compareWithOwnLog(AskVote ask) {
@@ -609,7 +625,8 @@ public final class Raft {
       return;
     }
     current.count(from, vote, !vote.rejoining() || machine.hasPassedThrough(vote.countedIn()));
-    if (!current.isWon(rejoining, isWhole())) {
+    // Its own vote comes once its term is on disk. So a node whose disk is stuck does not win.
+    if (!current.isWon(rejoining, isWhole()) || !log.termIsDurable()) {
       return;
     }
     if (current.isPreVote()) {
@@ -638,11 +655,16 @@ public final class Raft {
     if (!started.isPreVote()) {
       context.count(Counter.CAMPAIGNS);
       enter(started.term());
-      campaignIn(patience.stretch(RaftLimits.VOTING_MICROS));
+      // The voters write the term while this node does, and so do not stand in it themselves.
+      log.voters().stream()
+          .filter(voter -> voter != context.node())
+          .forEach(voter -> context.send(voter, ask));
+      castVote(context.node(), ask, RaftLimits.VOTING_MICROS);
+      return;
     }
     // Old disks may have re-formed beside a group that has restarted, so it tells every member.
     List<Integer> asked =
-        rejoining && started.isPreVote()
+        rejoining
             ? Stream.concat(log.voters().stream(), machine.members().stream()).distinct().toList()
             : log.voters();
     // A node whose disk is stuck does not stand.

@@ -81,13 +81,18 @@ class ElectionTest {
   }
 
   @Test
-  void candidateAsksOnlyOnceItsTermIsDurable() {
-    group.node(1).crash();
+  void candidateLeadsOnlyOnceItsTermIsDurable() {
     group.node(2).logStalled = true;
+    group.raft(1).abdicate();
     group.nominate(2);
-    group.run(2000);
+    group.run(1500);
 
-    assertThat(group.sent(AskVote.class, 2, 3)).isNotEmpty().allMatch(AskVote::preVote);
+    assertThat(group.sent(Vote.class, 1, 2)).anyMatch(Vote::granted);
+    assertThat(group.raft(3).term()).isEqualTo(group.raft(2).term()).isGreaterThan(term);
+    assertThat(group.raft(2).leader()).isZero();
+    group.node(2).logStalled = false;
+    group.run(10);
+    assertThat(group.raft(2).leader()).isEqualTo(2);
   }
 
   @Test
