@@ -6,7 +6,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
-import dev.keelson.server.ledger.Clients;
+import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ final class CommitChecks {
           Reason.LIMIT,
           "A commit's message may have " + Limits.COMMIT_MESSAGE_CHARS + " characters at most");
     } else if (commit.writes().isEmpty()
-        || !Clients.isWellFormed(commit.id())
+        || !ClientOutcomes.isWellFormed(commit.id())
         || commit.snapshot() < 0
         || commit.snapshot() > ledger.commitNumber()) {
       return new Refused(

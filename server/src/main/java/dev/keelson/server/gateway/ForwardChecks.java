@@ -9,7 +9,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
-import dev.keelson.server.ledger.Clients;
+import dev.keelson.server.ledger.ClientOutcomes;
 import org.jspecify.annotations.Nullable;
 
 /** Turns away a request that is malformed or past a limit, before it travels to the sequencer. */
@@ -30,7 +30,7 @@ final class ForwardChecks {
       case Request.Allocate(long _, int pages) when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
       case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));
-      case Request.Resolve resolve when !Clients.isWellFormed(resolve.id()) ->
+      case Request.Resolve resolve when !ClientOutcomes.isWellFormed(resolve.id()) ->
           invalid("That is not a transaction id");
       case Request.Reserve reserve when reserve.reservation() < 1 ->
           invalid("A reservation needs a positive number");
@@ -41,7 +41,7 @@ final class ForwardChecks {
       case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->
           limit("A lock may cover " + Limits.LOCKED_OBJECTS + " objects at most");
       case Request.Claims(ClaimCall.Change change)
-          when !Clients.isWellFormed(change.id())
+          when !ClientOutcomes.isWellFormed(change.id())
               || change.name().isEmpty()
               || isLong(change.name()) ->
           invalid("A change to a claim needs an id and a short name");

@@ -13,7 +13,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
-import dev.keelson.server.ledger.Clients;
+import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
@@ -347,7 +347,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         reply -> {
           if (reply instanceof Reply.Holder(String owner)) {
             if (!owner.equals(session.name)) {
-              refuse.accept(Clients.NOT_THE_OWNER);
+              refuse.accept(ClientOutcomes.NOT_THE_OWNER);
               return;
             }
             session.ownClient = client;

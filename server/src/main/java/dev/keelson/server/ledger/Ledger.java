@@ -62,7 +62,7 @@ public final class Ledger {
       List<Epoch> epochs,
       Topology topology,
       List<ShardNotes> shards,
-      List<Clients.Image> clients,
+      List<ClientOutcomes.Image> clients,
       List<Locks.Image> locks,
       List<String> revoked,
       @Since(FormatVersion.V0_2) Claims.Image claims,
@@ -109,7 +109,7 @@ public final class Ledger {
 
   private Releases releases;
   private Times times;
-  private Clients clients;
+  private ClientOutcomes clients;
   private Locks locks;
   private Claims claims;
   private boolean restoring;
@@ -128,7 +128,7 @@ public final class Ledger {
     epochs = new ArrayList<>(image.epochs);
     topology = image.topology;
     shards = new ArrayList<>(image.shards);
-    clients = new Clients(image.clients);
+    clients = new ClientOutcomes(image.clients);
     locks = new Locks(image.locks, clients);
     claims = new Claims(image.claims);
     revoked = new TreeSet<>(image.revoked);
@@ -158,7 +158,7 @@ public final class Ledger {
   /** A copy that shares what is large and never changes, so that a new leader has it soon. */
   public Ledger copy() {
     Ledger copy = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, deferred()));
-    copy.clients = new Clients(clients());
+    copy.clients = new ClientOutcomes(clients());
     copy.locks = new Locks(locks, copy.clients);
     copy.claims = new Claims(claims);
     return copy;
@@ -169,7 +169,7 @@ public final class Ledger {
   }
 
   private Image image(
-      List<Clients.Image> ofClients,
+      List<ClientOutcomes.Image> ofClients,
       List<Locks.Image> ofLocks,
       Claims.Image ofClaims,
       List<Command.Defer> waiting) {
@@ -259,7 +259,7 @@ public final class Ledger {
     return List.copyOf(deferred.values());
   }
 
-  public Clients clients() {
+  public ClientOutcomes clients() {
     checkIsWhole();
     return clients;
   }
@@ -475,7 +475,7 @@ public final class Ledger {
 
   /** A commit that is still on its way then comes from an unknown client, and is refused. */
   private void forgetClients() {
-    clients = new Clients(List.of());
+    clients = new ClientOutcomes(List.of());
     locks = new Locks(List.of(), clients);
     claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
   }

@@ -67,17 +67,17 @@ public final class Locks {
   private final Long2ObjectOpenHashMap<Holder> byNumber = new Long2ObjectOpenHashMap<>();
   private final Map<String, Integer> pagesByName = new HashMap<>();
   private final LockedSlots slots;
-  private final Clients clients;
+  private final ClientOutcomes clients;
   private long lastNumber;
   private int pages;
 
-  Locks(List<Image> images, Clients clients) {
+  Locks(List<Image> images, ClientOutcomes clients) {
     this.clients = clients;
     slots = new LockedSlots();
     images.forEach(image -> image.locks.forEach(lock -> add(lock, image.heardMillis)));
   }
 
-  Locks(Locks other, Clients clients) {
+  Locks(Locks other, ClientOutcomes clients) {
     this.clients = clients;
     slots = new LockedSlots(other.slots);
     holders.putAll(other.holders);

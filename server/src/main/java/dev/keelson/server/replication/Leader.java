@@ -53,14 +53,14 @@ final class Leader {
     long heartbeatMicros = Long.MIN_VALUE;
     long heardMicros;
 
-    /** The same on the clock of {@link Patience}. */
+    /** The same on the clock of {@link ElectionBackoff}. */
     long heardAt = Long.MIN_VALUE;
   }
 
   private final CoreContext context;
   private final RaftLog log;
   private final StateMachine machine;
-  private final Patience patience;
+  private final ElectionBackoff backoff;
   private final SnapshotSender snapshots;
   private final FeedRelay relay;
   private final Set<Long> reformers;
@@ -74,7 +74,7 @@ final class Leader {
       CoreContext context,
       RaftLog log,
       StateMachine machine,
-      Patience patience,
+      ElectionBackoff backoff,
       Supplier<Supplier<LogSnapshot>> capture,
       Set<Long> reformers) {
     this.context = context;
@@ -83,9 +83,9 @@ final class Leader {
     this.snapshots = new SnapshotSender(context, log, machine.identity(), capture);
     this.relay = new FeedRelay(context);
     this.reformers = reformers;
-    this.patience = patience;
+    this.backoff = backoff;
     this.startMicros = context.now();
-    this.startedAt = patience.now();
+    this.startedAt = backoff.now();
     this.openingIndex = log.lastIndex() + 1;
     updateFollowers();
     append(new LogEntry.Marker());
@@ -125,7 +125,7 @@ final class Leader {
       followers.put(from, progress);
     }
     progress.heardMicros = context.now();
-    progress.heardAt = patience.now();
+    progress.heardAt = backoff.now();
     progress.rejoining = reply.rejoining();
     if (reply.rejoining() && progress.admitIndex == 0) {
       progress.admitIndex =
@@ -200,12 +200,12 @@ final class Leader {
   }
 
   boolean hasLostQuorum() {
-    return patience.now() - startedAt > patience.stretch(FIRST_ANSWER_MICROS)
-        && !hasHeardMajority(patience.stretch(RaftLimits.QUORUM_SILENCE_MICROS));
+    return backoff.now() - startedAt > backoff.stretch(FIRST_ANSWER_MICROS)
+        && !hasHeardMajority(backoff.stretch(RaftLimits.QUORUM_SILENCE_MICROS));
   }
 
   boolean hasHeardMajority(long withinMicros) {
-    long since = patience.now() - withinMicros;
+    long since = backoff.now() - withinMicros;
     long present =
         log.voters().stream()
             .filter(

@@ -70,7 +70,7 @@ public final class Raft {
   private final CoreContext context;
   private final StateMachine machine;
   private final RaftLog log;
-  private final Patience patience;
+  private final ElectionBackoff backoff;
   private final Waiters applyWaiters = new Waiters();
   private final SnapshotAssembler replayedPieces = new SnapshotAssembler();
   private final long boot;
@@ -104,7 +104,7 @@ public final class Raft {
    */
   private long countedIn;
 
-  // On the clock of patience.
+  // On the clock of the backoff.
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
 
@@ -112,7 +112,7 @@ public final class Raft {
     this.context = context;
     this.machine = machine;
     this.log = new RaftLog(context);
-    this.patience = new Patience(context);
+    this.backoff = new ElectionBackoff(context);
     this.known = context.host().voterNote();
     this.boot = context.randomId();
     this.reformingJump = context.host().random().nextInt(1 << 16);
@@ -260,7 +260,7 @@ public final class Raft {
   public void abdicate() {
     handOver();
     dropRole();
-    long othersMicros = patience.stretch(2 * RaftLimits.ELECTION_TIMEOUT_MICROS);
+    long othersMicros = backoff.stretch(2 * RaftLimits.ELECTION_TIMEOUT_MICROS);
     campaignIn(Math.max(RaftLimits.ABDICATION_MICROS, othersMicros));
   }
 
@@ -364,7 +364,7 @@ public final class Raft {
   }
 
   public void tick() {
-    patience.tick();
+    backoff.tick();
     if (!rejoining && dataTerm == log.term()) {
       countedIn = machine.epoch();
     }
@@ -380,9 +380,9 @@ public final class Raft {
           && leading.hasHeardMajority(
               RaftLimits.QUORUM_SILENCE_MICROS - RaftLimits.VOTING_MICROS)) {
         // The rest of a silence that costs it the quorum thus counts as a wait.
-        patience.onTermWorks();
+        backoff.onTermWorks();
       }
-    } else if (patience.now() >= campaignMicros && (following != null || log.termIsDurable())) {
+    } else if (backoff.now() >= campaignMicros && (following != null || log.termIsDurable())) {
       // A pre-vote is repeated and never given up, so its answers may take any time.
       Election unfinished = election != null && election.isPreVote() ? election : null;
       dropRole();
@@ -490,7 +490,7 @@ public final class Raft {
     if (machine.identity() != 0 && follower.accept(append, commitIndex, boot, context.now())) {
       commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), follower.matchedIndex()));
       if (log.termAt(commitIndex) == log.term()) {
-        patience.onTermWorks();
+        backoff.onTermWorks();
       }
     } else {
       acknowledge(
@@ -543,8 +543,8 @@ public final class Raft {
       following = new Follower(leader, log);
     }
     vouched &= isOutdated();
-    long timeout = patience.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
-    stickyUntilMicros = patience.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
+    long timeout = backoff.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
+    stickyUntilMicros = backoff.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
     campaignIn(timeout + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
     return following;
   }
@@ -568,7 +568,7 @@ public final class Raft {
       dropRole(); // It has stepped down or restarted, so there is no leader to wait for.
     }
     int logOrder = compareWithOwnLog(ask);
-    boolean sticky = leading != null || (patience.now() < stickyUntilMicros && !ask.invited());
+    boolean sticky = leading != null || (backoff.now() < stickyUntilMicros && !ask.invited());
     // Two equal candidates would split the vote, so the higher-numbered one gives way.
     boolean rival =
         ask.preVote()
@@ -593,14 +593,14 @@ public final class Raft {
    */
   private void castVote(int candidate, AskVote ask, long timeoutMicros) {
     Vote vote = vote(ask, true);
-    long beganMicros = patience.now();
+    long beganMicros = backoff.now();
     context.whenDurable(
         () -> {
           context.send(candidate, vote);
           if (log.term() == ask.term() && leader() == 0) {
             long fsyncsMicros =
-                Math.min(3 * (patience.now() - beganMicros), RaftLimits.MAX_FSYNCS_MICROS);
-            campaignIn(patience.stretch(timeoutMicros) + fsyncsMicros);
+                Math.min(3 * (backoff.now() - beganMicros), RaftLimits.MAX_FSYNCS_MICROS);
+            campaignIn(backoff.stretch(timeoutMicros) + fsyncsMicros);
           }
         });
   }
@@ -635,7 +635,7 @@ public final class Raft {
       election = null;
       vouched = false;
       leading =
-          new Leader(context, log, machine, patience, this::capture, current.reformers(rejoining));
+          new Leader(context, log, machine, backoff, this::capture, current.reformers(rejoining));
       rejoining = false;
     }
   }
@@ -688,7 +688,7 @@ public final class Raft {
   }
 
   private boolean hasListened() {
-    return !rejoining || patience.now() >= RaftLimits.LISTENING_MICROS || log.isFounding();
+    return !rejoining || backoff.now() >= RaftLimits.LISTENING_MICROS || log.isFounding();
   }
 
   /** Whether there is reason to trust that this log lacks no commit, without asking others. */
@@ -718,7 +718,7 @@ public final class Raft {
 
   private void enter(long term) {
     log.writeTerm(term);
-    patience.onNewTerm();
+    backoff.onNewTerm();
   }
 
   private void dropRole() {
@@ -730,6 +730,6 @@ public final class Raft {
   }
 
   private void campaignIn(long micros) {
-    campaignMicros = patience.now() + micros + context.host().random().nextLong(micros / 2);
+    campaignMicros = backoff.now() + micros + context.host().random().nextLong(micros / 2);
   }
 }

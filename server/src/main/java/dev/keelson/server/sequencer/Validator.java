@@ -6,7 +6,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.ledger.Clients;
+import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
@@ -25,7 +25,7 @@ final class Validator {
     if (owner == null) {
       return new Refused(Reason.UNKNOWN_CLIENT, "The cluster has forgotten this client");
     }
-    return owner.equals(name) ? null : Clients.NOT_THE_OWNER;
+    return owner.equals(name) ? null : ClientOutcomes.NOT_THE_OWNER;
   }
 
   /** Why the transaction cannot commit at the end of the log, or null if it can. */

@@ -21,7 +21,7 @@ class LedgerTest {
     commit(new TxId(5, 0, 1));
     commit(new TxId(5, 0, 2));
     ledger.apply(new Command.Fence(new TxId(5, 3, 1)));
-    Clients clients = new Ledger(ledger.image()).clients();
+    ClientOutcomes clients = new Ledger(ledger.image()).clients();
     assertThat(clients.outcome(new TxId(5, 0, 1))).isEqualTo(new Reply.Unknown());
     assertThat(clients.outcome(new TxId(5, 0, 2))).isEqualTo(new Reply.Committed(2));
     assertThat(clients.outcome(new TxId(5, 0, 3))).isNull();

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections end whatever a round trip or a step takes. */
-class PatienceTest {
+class ElectionBackoffTest {
   private final RaftGroup group = RaftGroup.of(3);
 
   @ParameterizedTest

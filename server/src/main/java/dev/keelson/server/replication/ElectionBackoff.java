@@ -4,27 +4,37 @@ import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 
 /**
- * The one clock and back-off of Raft's timeouts. They all double with each term that follows a wait
+ * The one clock and backoff of Raft's timeouts. They all double with each term that follows a wait
  * in vain, until they outlast whatever a round trip, an fsync or a leader's step takes. So they are
  * never more than a few times as long as a wait that has just happened. The clock leaves out this
  * node's own pauses, in which it could have heard nobody.
  */
-final class Patience {
+final class ElectionBackoff {
   /** The most that one step, or one gap between signs of a working leader, counts for. */
   private static final long LONGEST_GAP_MICROS = 2 * RaftLimits.HEARTBEAT_MICROS;
 
   private final CoreContext context;
+
+  // The monotonic clock and this one, in microseconds, at the last tick.
   private long tickMicros;
   private long clockAtTick;
 
-  /** The terms that followed a wait since leaders last lasted. The first lengthens no timeout. */
+  /**
+   * The terms that followed a wait since leaders last lasted. The first lengthens no timeout.
+   * {@code 0 <= terms <= MAX_DOUBLINGS + 1}.
+   */
   private int terms;
 
+  /** When {@link #terms} last rose. {@code raisedAt <= now()}. */
   private long raisedAt;
+
+  /** When a leader was last seen to work. {@code workedAt <= now()}. */
   private long workedAt;
+
+  /** For how long leaders have worked since {@link #raisedAt}. */
   private long workedMicros;
 
-  Patience(CoreContext context) {
+  ElectionBackoff(CoreContext context) {
     this.context = context;
     this.tickMicros = context.now();
   }

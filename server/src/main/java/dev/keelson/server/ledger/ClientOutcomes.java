@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The client incarnations that the sequencer has issued, each with its lanes' last outcomes. */
-public final class Clients {
+public final class ClientOutcomes {
   /** For a request that names an incarnation which was issued under another name. */
   public static final Reply.Refused NOT_THE_OWNER =
       new Reply.Refused(Reply.Reason.DENIED, "That belongs to another client");
@@ -71,7 +71,7 @@ public final class Clients {
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
 
-  Clients(List<Image> images) {
+  ClientOutcomes(List<Image> images) {
     for (Image image : images) {
       Client client = new Client(image.name);
       client.outcomes = new long[2 * image.sequences.length];
@@ -82,7 +82,7 @@ public final class Clients {
     }
   }
 
-  Clients(Clients other) {
+  ClientOutcomes(ClientOutcomes other) {
     other.byRecentUse.forEach(
         (id, known) -> {
           Client client = new Client(known.name);
