@@ -66,7 +66,7 @@ public record Timeline(PastReads reads) {
     List<Run> runs = runs(earliest.number(), now);
     if (now.millis() == UNDATED && (runs.isEmpty() || time.isAfter(runs.getLast().to))) {
       throw new IllegalArgumentException(
-          ("%s has no sure commit: too few of the servers' clocks agree, so the time since commit %d is unknown. Give a commit's number instead.")
+          "%s has no sure commit: too few of the servers' clocks agree, so the time since commit %d is unknown. Give a commit's number instead."
               .formatted(time, runs.isEmpty() ? 0 : runs.getLast().last));
     }
     TreeSet<Long> found = new TreeSet<>();
