@@ -158,10 +158,10 @@ final class LogCommand extends Subcommand {
   }
 
   private void print(Commit commit, String what) {
+    Instant time = commit.time();
     if (json) {
       ObjectNode line = JsonNodeFactory.instance.objectNode();
-      line.put("commit", commit.number())
-          .put("time", commit.time() instanceof Instant time ? time.toString() : null);
+      line.put("commit", commit.number()).put("time", time != null ? time.toString() : null);
       line.put("author", commit.author()).put("message", commit.message());
       commit.written().forEach(line.putArray("written")::add);
       commit.deleted().forEach(line.putArray("deleted")::add);
@@ -172,7 +172,7 @@ final class LogCommand extends Subcommand {
               Locale.ROOT,
               "%d  %s  %s  %s%s%n",
               commit.number(),
-              commit.time() instanceof Instant time ? Moment.print(time) : "undated",
+              time != null ? Moment.print(time) : "undated",
               printable(commit.author()),
               what,
               commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');

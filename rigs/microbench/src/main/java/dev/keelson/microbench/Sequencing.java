@@ -9,6 +9,7 @@ import dev.keelson.server.core.Genesis;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.replication.Raft;
+import dev.keelson.server.sequencer.ClusterClock;
 import dev.keelson.server.sequencer.Sequencer;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
@@ -107,7 +108,9 @@ public class Sequencing {
       }
       makeDurable();
     }
-    sequencer = new Sequencer(context, raft, feed);
+    ClusterClock clock = new ClusterClock(context);
+    clock.tick(List.of(context.node()), List.of(context.node()), true);
+    sequencer = new Sequencer(context, raft, feed, clock);
     for (int i = 0; i < clients.length; i++) {
       Principal writer = new Principal(NAME, Principal.Role.WRITER);
       sequencer.onMessage(GATEWAY, new PeerMessage.Forward(0, writer, new Request.Register()));

@@ -53,7 +53,7 @@ class SlowDisksTest {
     scene.leader().crash();
     scene.await("a leader", () -> scene.cluster.leader().isPresent());
 
-    assertThat(scene.world.nowMicros() - began).isLessThan(7 * fsyncMillis * 1000L);
+    assertThat(scene.world.nowMicros() - began).isLessThan(7L * fsyncMillis * 1000L);
     assertThat(scene.total("campaigns") - campaigns).isEqualTo(1);
   }
 

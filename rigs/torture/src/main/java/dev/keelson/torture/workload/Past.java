@@ -66,8 +66,8 @@ final class Past {
             .mapToLong(id -> id)
             .sorted()
             .toArray();
-    long millis =
-        commit.time() instanceof Instant time ? time.toEpochMilli() : Event.Logged.UNDATED;
+    Instant time = commit.time();
+    long millis = time != null ? time.toEpochMilli() : Event.Logged.UNDATED;
     record.add(new Event.Logged(commit.number(), millis, keys));
     return keys;
   }
