@@ -24,6 +24,7 @@ final class StageRequests {
   private final LedgerView feed;
   private final Staging staging;
   private final StageCredits credits;
+  private final WriteThrottle throttle;
   private final IntFunction<@Nullable Replica> replicas;
   private final Loans loans = new Loans();
 
@@ -38,6 +39,7 @@ final class StageRequests {
       LedgerView feed,
       Staging staging,
       StageCredits credits,
+      WriteThrottle throttle,
       IntFunction<@Nullable Replica> replicas,
       BooleanSupplier isBehind,
       LongSupplier unstoredBytes) {
@@ -45,6 +47,7 @@ final class StageRequests {
     this.feed = feed;
     this.staging = staging;
     this.credits = credits;
+    this.throttle = throttle;
     this.replicas = replicas;
     this.isBehind = isBehind;
     this.unstoredBytes = unstoredBytes;
@@ -118,7 +121,7 @@ final class StageRequests {
     Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
     StageResult result = new StageResult(staged.key(), staged.shard(), status);
     if (status == Status.OK) {
-      context.whenDurable(() -> context.send(from, result));
+      context.whenDurable(() -> throttle.pace(() -> context.send(from, result)));
     } else {
       context.count(Counter.STAGES_DECLINED);
       context.send(from, result);

@@ -13,36 +13,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The work of moving a region's stacks that hold only deletions into its {@link DeletionArchive}.
- * Snapshots keep the runs and the archive that they had, which are small.
+ * Older snapshots keep the runs and the archive that they had, which are small.
  */
-record Archiving(long region, List<List<Run>> stacks, @Nullable DeletionArchive old) {
+record Archiving(long region, List<List<Run>> stacks, @Nullable Run old) {
   /** An archive is rewritten whole, so this many stacks gather first. */
   static final int DUE_STACKS = 256;
 
   /** The work for the region with the most such stacks, if the store has enough of them. */
-  static Optional<Archiving> dueIn(Manifest manifest) {
-    List<List<Run>> dead =
-        manifest.stacks().stream()
-            .filter(stack -> stack.stream().allMatch(Run::holdsOnlyDeletions))
-            .toList();
-    if (dead.size() < DUE_STACKS) {
+  static Optional<Archiving> dueIn(Tiers tiers, Manifest manifest, long present) {
+    if (tiers.onlyDeletions().size() < DUE_STACKS) {
       return Optional.empty();
     }
-    return dead.stream()
+    return tiers.onlyDeletions().stream()
+        .map(extent -> manifest.stack(extent.number, present))
         .collect(groupingBy(stack -> DeletionArchive.regionOf(stack.getFirst().extent())))
         .entrySet()
         .stream()
         .max(comparingInt(group -> group.getValue().size()))
         .map(
             most ->
-                new Archiving(most.getKey(), most.getValue(), manifest.archiveOf(most.getKey())));
+                new Archiving(
+                    most.getKey(), most.getValue(), manifest.archiveOf(most.getKey(), present)));
   }
 
   /** Visits what the new archive holds, in order. */
   void forEach(ObjectVisitor visitor) {
     TreeMap<Long, List<Run>> all = new TreeMap<>();
     stacks.forEach(stack -> all.put(stack.getFirst().extent(), new ArrayList<>(stack)));
-    if (old instanceof DeletionArchive archive) {
+    if (old != null) {
+      DeletionArchive archive = old.archive();
       LongStream.range(region, region + DeletionArchive.REGION_EXTENTS)
           .filter(archive::has)
           .forEach(

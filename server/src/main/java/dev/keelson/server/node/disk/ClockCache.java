@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class ClockCache {
   /** Holds one value, or none. */
   final class Slot<V> {
-    private final Object owner;
     private final Consumer<V> onEviction;
     private volatile @Nullable V value;
     private long weight;
@@ -22,8 +20,7 @@ final class ClockCache {
     /** Only a hint, so races on it do no harm. */
     private boolean used;
 
-    private Slot(Object owner, Consumer<V> onEviction) {
-      this.owner = owner;
+    private Slot(Consumer<V> onEviction) {
       this.onEviction = onEviction;
     }
 
@@ -89,8 +86,12 @@ final class ClockCache {
     this.capacity = capacity;
   }
 
-  <V> Slot<V> slot(Object owner, Consumer<V> onEviction) {
-    return new Slot<>(owner, onEviction);
+  <V> Slot<V> slot() {
+    return slot(_ -> {});
+  }
+
+  <V> Slot<V> slot(Consumer<V> onEviction) {
+    return new Slot<>(onEviction);
   }
 
   synchronized long weight() {
@@ -103,14 +104,5 @@ final class ClockCache {
 
   synchronized boolean isHalfEmptyWith(long weight) {
     return total + weight <= capacity / 2;
-  }
-
-  /** Evicts the values of all other owners. */
-  void retainOwners(Predicate<Object> wanted) {
-    List<Slot<?>> slots;
-    synchronized (this) {
-      slots = List.copyOf(oldestFirst);
-    }
-    slots.stream().filter(slot -> !wanted.test(slot.owner)).forEach(Slot::clear);
   }
 }

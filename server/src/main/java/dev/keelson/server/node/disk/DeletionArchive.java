@@ -1,7 +1,6 @@
 package dev.keelson.server.node.disk;
 
-import dev.keelson.server.node.disk.CheckpointRecord.Directory;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import dev.keelson.server.node.disk.Place.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -25,12 +24,9 @@ final class DeletionArchive {
   private final ClockCache.Slot<Run[]> directory;
   private final BitSet extents = new BitSet();
 
-  /** Reads the directory. */
-  DeletionArchive(Table table, Place place, ClockCache indexes) throws IOException {
-    this(table, place, indexes, false);
-  }
-
   /**
+   * Reads the directory.
+   *
    * @param mayBeDamaged whether to do without a directory that cannot be read. It may then have any
    *     extent, and only the reads that need its deletions fail
    */
@@ -39,7 +35,7 @@ final class DeletionArchive {
     this.table = table;
     this.place = place;
     this.indexes = indexes;
-    directory = indexes.slot(this, _ -> {});
+    directory = indexes.slot();
     try {
       readDirectory().runs().forEach(run -> extents.set(inRegion(run.extent())));
     } catch (IOException e) {
@@ -55,12 +51,8 @@ final class DeletionArchive {
     return extent - inRegion(extent);
   }
 
-  Table table() {
-    return table;
-  }
-
-  Place place() {
-    return place;
+  void evict() {
+    directory.clear();
   }
 
   boolean has(long extent) {
@@ -85,7 +77,8 @@ final class DeletionArchive {
       runs = new Run[extents.length()];
       try {
         for (Place run : readDirectory().runs()) {
-          runs[inRegion(run.extent())] = new Run(table, run, indexes);
+          ManifestEntry unlisted = new ManifestEntry(0, 0, ManifestEntry.PRESENT, run);
+          runs[inRegion(run.extent())] = new Run(table, unlisted, null, indexes);
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

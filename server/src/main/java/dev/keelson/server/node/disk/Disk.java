@@ -103,7 +103,7 @@ public final class Disk implements Closeable {
             settings.history(),
             StoreLimits.ofThisProcess().openTables() / 4);
     ballast = new Ballast(folder.path());
-    recoveredLog = new RecoveredLog(folder.log(), store.last().cut());
+    recoveredLog = new RecoveredLog(folder.log(), store.cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     useVersion(folder.version());
     space = review();
@@ -160,7 +160,7 @@ public final class Disk implements Closeable {
 
   /** What the folder held when it was opened. Valid until the first checkpoint. */
   public Recovered recovered() {
-    return new Recovered(store.last().state(), store.snapshot(), recoveredLog);
+    return new Recovered(store.state(), store.snapshot(), recoveredLog);
   }
 
   public long append(WalRecord record) {
@@ -202,10 +202,7 @@ public final class Disk implements Closeable {
   }
 
   public DiskSpace space() {
-    DiskSpace now = verdict;
-    return store.isCrowded()
-        ? DiskSpace.CRAMMED.withReserve(now.workingBytes(), now.marginBytes())
-        : now;
+    return verdict;
   }
 
   public long storedBytes(int shard) {
@@ -367,12 +364,7 @@ public final class Disk implements Closeable {
       space = now;
       adjustBallast(now);
       boolean full = space().isFull();
-      if (full && !wasFull && !verdict.isFull()) {
-        LOG.warn(
-            "Node {} refuses new writes: its heap is too small for this much data. Delete some,"
-                + " add a node, or give it more memory",
-            settings.node());
-      } else if (full && !wasFull) {
+      if (full && !wasFull) {
         LOG.warn(
             "Node {} refuses new writes: its data takes {} MiB, and its disk has {} MiB free",
             settings.node(),

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class FullDisk {
   /** A write that may be repeated from its start. */
   interface Attempt {
-    void run() throws IOException;
+    void run() throws IOException, InterruptedException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(FullDisk.class);
@@ -40,6 +40,19 @@ final class FullDisk {
       repeat(what, attempt);
     } finally {
       WAITING.remove(Thread.currentThread());
+    }
+  }
+
+  /** Returns false if there was no room for the attempt. */
+  static boolean tryOnce(Attempt attempt) throws IOException, InterruptedException {
+    try {
+      attempt.run();
+      return true;
+    } catch (IOException e) {
+      if (!isCauseOf(e)) {
+        throw e;
+      }
+      return false;
     }
   }
 

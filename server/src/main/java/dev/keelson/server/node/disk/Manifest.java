@@ -1,218 +1,211 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs that make up the store at one moment: a stack for each extent, newest first, and below
- * the stacks a {@link DeletionArchive} for some regions.
+ * All the store's runs, for all its snapshots: a stack for each extent, newest first, and below the
+ * stacks a {@link DeletionArchive} for some regions. A snapshot is only a sequence, which selects a
+ * part of each stack (see {@link ManifestEntry}). So no change has to visit the snapshots.
+ *
+ * <p>One thread changes it at a time, and any may read. A stack is replaced in one step, and no
+ * change alters what a live snapshot shows, so a reader may see some stacks before a change and
+ * some after. It must look at a stack before it looks at the archive.
  */
 final class Manifest {
-  static final Manifest EMPTY = new Manifest(new TreeMap<>(), new TreeMap<>());
+  private final Map<Long, List<Run>> stacks = new ConcurrentHashMap<>();
+  private final NavigableSet<Long> extents = new ConcurrentSkipListSet<>();
 
-  private final NavigableMap<Long, List<Run>> stacks;
-  private final NavigableMap<Long, DeletionArchive> archives;
-  private final Map<Integer, Long> shardBytes = new HashMap<>();
+  /** By region. A snapshot shows at most one of a region's archives. */
+  private final NavigableMap<Long, List<Run>> archives = new ConcurrentSkipListMap<>();
 
-  private Manifest(
-      NavigableMap<Long, List<Run>> stacks, NavigableMap<Long, DeletionArchive> archives) {
-    this.stacks = stacks;
-    this.archives = archives;
-    places().forEach(place -> shardBytes.merge(shardOf(place.extent()), place.bytes(), Long::sum));
+  /** For each shard that has runs, what the present shows of it. */
+  private final Map<Integer, Long> shardBytes = new ConcurrentHashMap<>();
+
+  private final AtomicLong size = new AtomicLong();
+  private final AtomicLong changes = new AtomicLong();
+
+  /** How many runs and archives there are. */
+  long size() {
+    return size.get();
   }
 
-  static int shardOf(long extent) {
-    return Ids.shard(Run.firstIdOf(extent));
+  /** Rises after each change. */
+  long changes() {
+    return changes.get();
   }
 
-  /** In order of extent. */
-  Collection<List<Run>> stacks() {
-    return stacks.values();
-  }
-
-  List<Run> stack(long extent) {
-    return stacks.getOrDefault(extent, List.of());
-  }
-
-  Stream<Run> runs() {
-    return stacks().stream().flatMap(List::stream);
-  }
-
-  Collection<DeletionArchive> archives() {
-    return archives.values();
-  }
-
-  @Nullable DeletionArchive archiveOf(long extent) {
-    return archives.isEmpty() ? null : archives.get(DeletionArchive.regionOf(extent));
-  }
-
-  Stream<Place> places() {
-    return Stream.concat(runs().map(Run::place), archives().stream().map(DeletionArchive::place));
-  }
-
-  Stream<Table> tables() {
-    return Stream.concat(runs().map(Run::table), archives().stream().map(DeletionArchive::table));
-  }
-
-  long bytes() {
-    return shardBytes.values().stream().mapToLong(Long::longValue).sum();
+  /** Those that have had runs since the start. */
+  Set<Integer> shards() {
+    return shardBytes.keySet();
   }
 
   long bytes(int shard) {
     return shardBytes.getOrDefault(shard, 0L);
   }
 
+  /** All runs and archives, the retired ones too. */
+  Stream<Run> runs() {
+    return Stream.concat(stacks.values().stream(), archives.values().stream())
+        .flatMap(List::stream);
+  }
+
+  Stream<Run> runsOf(int shard) {
+    long first = Run.extentOf(Ids.firstOf(shard));
+    long end = Run.extentOf(Ids.firstOf(shard + 1));
+    return Stream.concat(
+            extents.subSet(first, end).stream().map(this::stack),
+            archives.subMap(first, end).values().stream())
+        .flatMap(List::stream);
+  }
+
+  /** The run that now has this one's id. It may have been retired since. */
+  Run current(Run run) {
+    List<Run> stack = mapOf(run).getOrDefault(run.extent(), List.of());
+    return stack.get(indexOf(stack, run.id()));
+  }
+
+  /** The runs of an extent that a snapshot at this sequence shows. */
+  List<Run> stack(long extent, long sequence) {
+    return shown(stack(extent), sequence);
+  }
+
+  @Nullable Run archiveOf(long extent, long sequence) {
+    if (archives.isEmpty()) {
+      return null;
+    }
+    List<Run> shown =
+        shown(archives.getOrDefault(DeletionArchive.regionOf(extent), List.of()), sequence);
+    return shown.isEmpty() ? null : shown.getFirst();
+  }
+
   /**
-   * Visits, in order, the objects from one id up to but not including another.
+   * The runs to read for an extent, which may need the disk.
    *
    * @param wanted tells the runs and archives that hold something of interest. The others are read
    *     only as far as they hide something.
    */
-  void scan(long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
-    if (fromId >= toId) {
-      return;
-    }
-    long last = Run.extentOf(toId - 1);
-    for (long extent = Run.extentOf(fromId);
-        extent <= last;
-        extent = extent == last ? last + 1 : nextExtent(extent + 1, wanted)) {
-      List<Run> stack = stack(extent);
-      if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
-        stack = concat(stack, List.of(archive.run(extent)));
-      }
-      stack = downToLast(wanted, stack);
-      if (!stack.isEmpty() && !Overlay.scan(stack, fromId, toId, since, visitor)) {
-        return;
-      }
-    }
-  }
-
-  /** The runs to read for an extent's versions after a number, or null if that needs the disk. */
-  @Nullable List<Run> cachedStack(long extent, long since) {
-    Predicate<Place> wanted = place -> place.newest() > since;
-    List<Run> stack = stack(extent);
-    if (wantedArchive(extent, wanted) instanceof DeletionArchive archive) {
-      if (!(archive.cachedRun(extent) instanceof Run archived)) {
-        return null;
-      }
-      stack = concat(stack, List.of(archived));
+  List<Run> runsToRead(long extent, long sequence, Predicate<Place> wanted) {
+    List<Run> stack = stack(extent, sequence);
+    if (wantedArchive(extent, sequence, wanted) instanceof DeletionArchive archive) {
+      stack = over(stack, archive.run(extent));
     }
     return downToLast(wanted, stack);
   }
 
-  /** Puts runs on top of their stacks, the last one first. */
-  Manifest with(List<Run> newestFirst) {
-    NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);
-    for (Run run : newestFirst.reversed()) {
-      next.merge(run.extent(), List.of(run), (older, newer) -> concat(newer, older));
+  /** The runs to read for an extent's versions after a number, or null if that needs the disk. */
+  @Nullable List<Run> cachedRunsToRead(long extent, long sequence, long since) {
+    Predicate<Place> wanted = place -> place.newest() > since;
+    List<Run> stack = stack(extent, sequence);
+    if (wantedArchive(extent, sequence, wanted) instanceof DeletionArchive archive) {
+      if (!(archive.cachedRun(extent) instanceof Run archived)) {
+        return null;
+      }
+      stack = over(stack, archived);
     }
-    return new Manifest(next, archives);
-  }
-
-  Manifest without(List<Integer> shards) {
-    NavigableMap<Long, List<Run>> nextStacks = new TreeMap<>(stacks);
-    NavigableMap<Long, DeletionArchive> nextArchives = new TreeMap<>(archives);
-    nextStacks.keySet().removeIf(extent -> shards.contains(shardOf(extent)));
-    nextArchives.keySet().removeIf(region -> shards.contains(shardOf(region)));
-    return new Manifest(nextStacks, nextArchives);
-  }
-
-  boolean hasShard(int shard) {
-    return shardBytes.containsKey(shard);
-  }
-
-  /** Takes all shards but some from another manifest, or is empty if that would change nothing. */
-  Optional<Manifest> combinedWith(Manifest other, IntPredicate keeps) {
-    List<Integer> taken =
-        Stream.concat(shardBytes.keySet().stream(), other.shardBytes.keySet().stream())
-            .distinct()
-            .filter(
-                shard ->
-                    !keeps.test(shard)
-                        && !(partOf(stacks, shard).equals(partOf(other.stacks, shard))
-                            && partOf(archives, shard).equals(partOf(other.archives, shard))))
-            .toList();
-    return taken.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new Manifest(
-                combined(stacks, other.stacks, taken), combined(archives, other.archives, taken)));
-  }
-
-  private static <T> NavigableMap<Long, T> combined(
-      NavigableMap<Long, T> own, NavigableMap<Long, T> other, List<Integer> taken) {
-    NavigableMap<Long, T> next = new TreeMap<>(own);
-    for (int shard : taken) {
-      partOf(next, shard).clear();
-      next.putAll(partOf(other, shard));
-    }
-    return next;
-  }
-
-  private static <T> Map<Long, T> partOf(NavigableMap<Long, T> byExtent, int shard) {
-    return byExtent.subMap(Run.extentOf(Ids.firstOf(shard)), Run.extentOf(Ids.firstOf(shard + 1)));
-  }
-
-  /** Puts what each merge made in the place of the runs that it was made from, if they are here. */
-  Manifest replacing(List<Merge> merges, List<List<Run>> made) {
-    NavigableMap<Long, List<Run>> next = new TreeMap<>(stacks);
-    for (int i = 0; i < merges.size(); i++) {
-      replace(next, merges.get(i).runs(), made.get(i));
-    }
-    return new Manifest(next, archives);
+    return downToLast(wanted, stack);
   }
 
   /**
-   * Puts a region's new archive in the place of its old one and of these runs. Nothing changes if
-   * their shard has been dropped meanwhile.
+   * The first extent from this one upwards that may hold something, or {@link Long#MAX_VALUE}.
+   *
+   * @param sequences by shard
    */
-  Manifest archiving(List<List<Run>> sources, DeletionArchive archive) {
-    NavigableMap<Long, List<Run>> nextStacks = new TreeMap<>(stacks);
-    for (List<Run> runs : sources) {
-      if (!replace(nextStacks, runs, List.of())) {
-        return this;
-      }
-    }
-    NavigableMap<Long, DeletionArchive> nextArchives = new TreeMap<>(archives);
-    nextArchives.put(archive.place().extent(), archive);
-    return new Manifest(nextStacks, nextArchives);
-  }
-
-  Manifest withArchives(List<DeletionArchive> added) {
-    NavigableMap<Long, DeletionArchive> next = new TreeMap<>(archives);
-    added.forEach(archive -> next.put(archive.place().extent(), archive));
-    return new Manifest(stacks, next);
-  }
-
-  private @Nullable DeletionArchive wantedArchive(long extent, Predicate<Place> wanted) {
-    DeletionArchive archive = archiveOf(extent);
-    return archive != null && archive.has(extent) && wanted.test(archive.place()) ? archive : null;
-  }
-
-  /** The first extent from this one upwards that holds something, or {@link Long#MAX_VALUE}. */
-  long nextExtent(long from, Predicate<Place> wanted) {
-    long next = Objects.requireNonNullElse(stacks.ceilingKey(from), Long.MAX_VALUE);
-    for (DeletionArchive archive : archives.subMap(DeletionArchive.regionOf(from), next).values()) {
-      if (wanted.test(archive.place()) && archive.nextExtent(from) < next) {
-        return archive.nextExtent(from);
+  long nextExtent(long from, IntToLongFunction sequences, Predicate<Place> wanted) {
+    long next = Objects.requireNonNullElse(extents.ceiling(from), Long.MAX_VALUE);
+    for (List<Run> region : archives.subMap(DeletionArchive.regionOf(from), next).values()) {
+      for (Run run : shown(region, sequences.applyAsLong(region.getFirst().shard()))) {
+        if (wanted.test(run.place()) && run.archive().nextExtent(from) < next) {
+          return run.archive().nextExtent(from);
+        }
       }
     }
     return next;
+  }
+
+  /** Archives change first, so that a reader never misses what has moved into one. */
+  void apply(List<Swap> swaps) {
+    swaps.stream().filter(swap -> swap.any().isArchive()).forEach(this::apply);
+    swaps.stream().filter(swap -> !swap.any().isArchive()).forEach(this::apply);
+    changes.incrementAndGet();
+  }
+
+  private void apply(Swap swap) {
+    Run any = swap.any();
+    Map<Long, List<Run>> map = mapOf(any);
+    List<Run> stack = new ArrayList<>(map.getOrDefault(any.extent(), List.of()));
+    long growth = 0;
+    for (Run run : swap.old()) {
+      stack.remove(indexOf(stack, run.id()));
+      growth -= run.isRetired() ? 0 : run.bytes();
+    }
+    for (Run run : swap.made()) {
+      stack.add(indexOf(stack, run.id()), run);
+      growth += run.isRetired() ? 0 : run.bytes();
+    }
+    if (stack.isEmpty()) {
+      map.remove(any.extent());
+      if (!any.isArchive()) {
+        extents.remove(any.extent());
+      }
+    } else if (map.put(any.extent(), List.copyOf(stack)) == null && !any.isArchive()) {
+      extents.add(any.extent());
+    }
+    shardBytes.merge(any.shard(), growth, Long::sum);
+    size.addAndGet((long) swap.made().size() - swap.old().size());
+  }
+
+  private List<Run> stack(long extent) {
+    return stacks.getOrDefault(extent, List.of());
+  }
+
+  private Map<Long, List<Run>> mapOf(Run run) {
+    return run.isArchive() ? archives : stacks;
+  }
+
+  private @Nullable DeletionArchive wantedArchive(
+      long extent, long sequence, Predicate<Place> wanted) {
+    return archiveOf(extent, sequence) instanceof Run run
+            && run.archive().has(extent)
+            && wanted.test(run.place())
+        ? run.archive()
+        : null;
+  }
+
+  /** Where the run with this id is, or belongs. */
+  private static int indexOf(List<Run> stack, long id) {
+    int at = 0;
+    while (at < stack.size() && stack.get(at).id() > id) {
+      at++;
+    }
+    return at;
+  }
+
+  /** Neither {@code from} nor {@code until} rises on the way down a stack. */
+  private static List<Run> shown(List<Run> stack, long sequence) {
+    int start = 0;
+    int end = stack.size();
+    while (start < end && stack.get(start).entry().from() > sequence) {
+      start++;
+    }
+    while (end > start && stack.get(end - 1).entry().until() <= sequence) {
+      end--;
+    }
+    return end - start == stack.size() ? stack : stack.subList(start, end);
   }
 
   private static List<Run> downToLast(Predicate<Place> wanted, List<Run> stack) {
@@ -223,19 +216,7 @@ final class Manifest {
     return end == stack.size() ? stack : stack.subList(0, end);
   }
 
-  private static boolean replace(Map<Long, List<Run>> stacks, List<Run> old, List<Run> made) {
-    long extent = old.getFirst().extent();
-    List<Run> stack = new ArrayList<>(stacks.getOrDefault(extent, List.of()));
-    int at = Collections.indexOfSubList(stack, old);
-    if (at >= 0) {
-      stack.subList(at, at + old.size()).clear();
-      stack.addAll(at, made);
-      stacks.compute(extent, (_, _) -> stack.isEmpty() ? null : List.copyOf(stack));
-    }
-    return at >= 0;
-  }
-
-  private static List<Run> concat(List<Run> newer, List<Run> older) {
-    return Stream.concat(newer.stream(), older.stream()).toList();
+  private static List<Run> over(List<Run> stack, Run bottom) {
+    return Stream.concat(stack.stream(), Stream.of(bottom)).toList();
   }
 }

@@ -97,14 +97,14 @@ final class MappedReader {
     return weight;
   }
 
-  static void tryRead(Manifest manifest, List<? extends PageLookup> lookups) {
-    OF_THREAD.get().read(manifest, lookups);
+  static void tryRead(StoreSnapshot snapshot, List<? extends PageLookup> lookups) {
+    OF_THREAD.get().read(snapshot, lookups);
   }
 
-  private void read(Manifest manifest, List<? extends PageLookup> lookups) {
+  private void read(StoreSnapshot snapshot, List<? extends PageLookup> lookups) {
     List<BlockRead> reads = new ArrayList<>(lookups.size());
     for (PageLookup lookup : lookups) {
-      if (lookup.missing() != 0 && !locate(manifest, lookup, reads)) {
+      if (lookup.missing() != 0 && !locate(snapshot, lookup, reads)) {
         lookup.giveUp();
       }
     }
@@ -130,9 +130,9 @@ final class MappedReader {
   }
 
   /** Adds the blocks that hold a lookup's objects. Returns false if that needs the disk. */
-  private boolean locate(Manifest manifest, PageLookup lookup, List<BlockRead> reads) {
+  private boolean locate(StoreSnapshot snapshot, PageLookup lookup, List<BlockRead> reads) {
     long firstId = Ids.of(lookup.page(), 0);
-    List<Run> newestFirst = manifest.cachedStack(Run.extentOf(firstId), lookup.since());
+    List<Run> newestFirst = snapshot.cachedRunsToRead(Run.extentOf(firstId), lookup.since());
     if (newestFirst == null) {
       return false;
     }

@@ -1,11 +1,11 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.server.node.disk.CheckpointRecord.Kind;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import dev.keelson.server.node.disk.Place.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +24,26 @@ final class Run {
   static final int EXTENT_PAGES = 4096;
 
   private final Table table;
+  private final ManifestEntry entry;
   private final Place place;
+  private final @Nullable DeletionArchive archive;
   private final ClockCache indexes;
   private final ClockCache.Slot<RunIndex> cached;
   private final ClockCache.Slot<long[][]> digests;
   private long digestBytes;
 
-  Run(Table table, Place place, ClockCache indexes) {
+  /** What newer runs of its tier hide of it, as last tallied. It belongs to {@link Tiers}. */
+  long hiddenBytes;
+
+  /** The manifest lists an archive as a run too, of which only {@link #archive} is read. */
+  Run(Table table, ManifestEntry entry, @Nullable DeletionArchive archive, ClockCache indexes) {
     this.table = table;
-    this.place = place;
+    this.entry = entry;
+    this.archive = archive;
     this.indexes = indexes;
-    cached = indexes.slot(this, _ -> {});
-    digests = indexes.slot(this, _ -> {});
+    place = entry.place();
+    cached = indexes.slot();
+    digests = indexes.slot();
   }
 
   static long extentOf(long id) {
@@ -60,6 +68,43 @@ final class Run {
 
   Place place() {
     return place;
+  }
+
+  ManifestEntry entry() {
+    return entry;
+  }
+
+  long id() {
+    return entry.id();
+  }
+
+  int shard() {
+    return place.shard();
+  }
+
+  boolean isRetired() {
+    return entry.isRetired();
+  }
+
+  Run retiredAt(long sequence) {
+    return new Run(table, entry.retiredAt(sequence), archive, indexes);
+  }
+
+  boolean isArchive() {
+    return archive != null;
+  }
+
+  DeletionArchive archive() {
+    return Objects.requireNonNull(archive);
+  }
+
+  /** Frees what is cached of a run that has left the manifest. */
+  void evict() {
+    cached.clear();
+    digests.clear();
+    if (archive != null) {
+      archive.evict();
+    }
   }
 
   long extent() {

@@ -2,8 +2,7 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
-import dev.keelson.server.node.disk.CheckpointRecord.Kind;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import dev.keelson.server.node.disk.Place.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

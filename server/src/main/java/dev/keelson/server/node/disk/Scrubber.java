@@ -58,7 +58,7 @@ final class Scrubber {
     StoreSnapshot snapshot = store.snapshot();
     try {
       for (sliceBytes = 0; sliceBytes < SLICE_BYTES; ) {
-        long extent = snapshot.manifest().nextExtent(Run.extentOf(nextId), _ -> true);
+        long extent = snapshot.nextExtent(Run.extentOf(nextId), _ -> true);
         if (extent >= Run.extentOf(END_ID)) {
           nextId = 0;
           return false;
@@ -73,10 +73,9 @@ final class Scrubber {
 
   /** So that a node that restarts often does not check the same part each time. */
   private void startAnywhere() {
-    var runs = store.last().runs();
-    if (!runs.isEmpty()) {
-      nextId = Run.firstIdOf(runs.get(ThreadLocalRandom.current().nextInt(runs.size())).extent());
-    }
+    long skipped = ThreadLocalRandom.current().nextLong(Math.max(1, store.runCount()));
+    nextId =
+        store.runs().skip(skipped).findFirst().map(run -> Run.firstIdOf(run.extent())).orElse(0L);
   }
 
   private Duration pass() throws InterruptedException {
@@ -95,7 +94,7 @@ final class Scrubber {
     sliceBytes += EXTENT_COST_BYTES;
     if (nextId <= Run.firstIdOf(extent)) {
       nextId = Run.firstIdOf(extent);
-      snapshot.manifest().stack(extent).forEach(this::checkIndex);
+      snapshot.stack(extent).forEach(this::checkIndex);
     }
     try {
       snapshot.scan(nextId, endId, this::visit);

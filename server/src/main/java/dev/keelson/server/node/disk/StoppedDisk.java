@@ -27,7 +27,7 @@ public final class StoppedDisk implements Closeable {
     log =
         RecoveredLog.upToDamage(
             folder.log(),
-            store.last().cut(),
+            store.cut(),
             damage ->
                 notes.accept(
                     describe(damage)
@@ -58,7 +58,7 @@ public final class StoppedDisk implements Closeable {
   }
 
   public Recovered recovered() {
-    return new Recovered(store.last().state(), store.snapshot(), log);
+    return new Recovered(store.state(), store.snapshot(), log);
   }
 
   public HistoryStore history() {

@@ -7,12 +7,12 @@ import java.lang.management.ManagementFactory;
  * The store's share of the process.
  *
  * @param indexBytes the heap for cached indexes
- * @param runs how many runs the manifest may list before new writes are refused
+ * @param runs how many runs the manifest may list before tiers are merged further than reads need
  * @param openTables how many tables are open, and mapped, at once
  */
 record StoreLimits(long indexBytes, long runs, int openTables) {
-  /** What a run takes, with its entries in the manifests of a dozen snapshots. */
-  private static final int RUN_HEAP_BYTES = 1024;
+  /** What a run takes, with its share of its tier. Snapshots add nothing. */
+  private static final int RUN_HEAP_BYTES = 320;
 
   private static final int MIN_OPEN_TABLES = 32;
   private static final int MAX_OPEN_TABLES = 3072;

@@ -1,14 +1,19 @@
 package dev.keelson.server.node.disk;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.StoredObjects;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
+import dev.keelson.server.node.disk.CheckpointRecord.ShardSequence;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store as one checkpoint left it. Merges change the runs that it is made of, but never what it
@@ -16,18 +21,28 @@ import java.util.function.Predicate;
  */
 final class StoreSnapshot implements StoredObjects {
   private final ObjectStore store;
-  private volatile Manifest manifest;
+  private final Manifest manifest;
+  private final long sequence;
+
+  /** The shards that it shows at another sequence. */
+  private final Map<Integer, Long> exceptions;
 
   /** What the history calls it, if it is to outlast restarts, or else -1. */
   private volatile long name = -1;
 
-  StoreSnapshot(Manifest manifest, ObjectStore store) {
-    this.manifest = manifest;
+  /** Once set, merges may cross its sequence, and what it selects of a stack means nothing. */
+  private volatile boolean released;
+
+  StoreSnapshot(
+      ObjectStore store, Manifest manifest, long sequence, Map<Integer, Long> exceptions) {
     this.store = store;
+    this.manifest = manifest;
+    this.sequence = sequence;
+    this.exceptions = Map.copyOf(exceptions);
   }
 
-  Manifest manifest() {
-    return manifest;
+  long sequenceOf(int shard) {
+    return exceptions.isEmpty() ? sequence : exceptions.getOrDefault(shard, sequence);
   }
 
   long name() {
@@ -38,8 +53,35 @@ final class StoreSnapshot implements StoredObjects {
     this.name = name;
   }
 
-  synchronized void onMerged(List<Merge> merges, List<List<Run>> made) {
-    manifest = manifest.replacing(merges, made);
+  /** A snapshot like this one, but that it shows some shards as another does. */
+  StoreSnapshot taking(Collection<Integer> shards, StoreSnapshot other) {
+    Map<Integer, Long> all = new HashMap<>(exceptions);
+    shards.forEach(shard -> all.put(shard, other.sequenceOf(shard)));
+    return new StoreSnapshot(store, manifest, sequence, all);
+  }
+
+  CheckpointRecord.Snapshot toRecord() {
+    return new CheckpointRecord.Snapshot(
+        name,
+        sequence,
+        exceptions.entrySet().stream()
+            .map(shard -> new ShardSequence(shard.getKey(), shard.getValue()))
+            .toList());
+  }
+
+  List<Run> stack(long extent) {
+    return manifest.stack(extent, sequenceAt(extent));
+  }
+
+  /** The first extent from this one upwards that may hold something, or {@link Long#MAX_VALUE}. */
+  long nextExtent(long from, Predicate<Place> wanted) {
+    return manifest.nextExtent(from, this::sequenceOf, wanted);
+  }
+
+  /** The runs to read for an extent's versions after a number, or null if that cannot be quick. */
+  @Nullable List<Run> cachedRunsToRead(long extent, long since) {
+    List<Run> runs = manifest.cachedRunsToRead(extent, sequenceAt(extent), since);
+    return released ? null : runs;
   }
 
   @Override
@@ -61,9 +103,9 @@ final class StoreSnapshot implements StoredObjects {
       long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
     long[] nextId = {fromId};
     while (true) {
-      Manifest tried = manifest;
+      long changes = manifest.changes();
       try {
-        tried.scan(
+        tryScan(
             nextId[0],
             toId,
             since,
@@ -74,7 +116,7 @@ final class StoreSnapshot implements StoredObjects {
             });
         return;
       } catch (UncheckedIOException | DamagedBlockException e) {
-        if (!(e.getCause() instanceof ClosedChannelException) || tried.equals(manifest)) {
+        if (!(e.getCause() instanceof ClosedChannelException) || changes == manifest.changes()) {
           if (e instanceof DamagedBlockException damage) {
             store.onDamaged(damage);
           } else if (store.isStopped()) {
@@ -86,9 +128,31 @@ final class StoreSnapshot implements StoredObjects {
     }
   }
 
+  private void tryScan(
+      long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
+    if (fromId >= toId) {
+      return;
+    }
+    long last = Run.extentOf(toId - 1);
+    for (long extent = Run.extentOf(fromId);
+        extent <= last;
+        extent = extent == last ? last + 1 : nextExtent(extent + 1, wanted)) {
+      List<Run> runs = manifest.runsToRead(extent, sequenceAt(extent), wanted);
+      if (released) {
+        throw new IllegalStateException("A store snapshot was scanned after its release");
+      } else if (!runs.isEmpty() && !Overlay.scan(runs, fromId, toId, since, visitor)) {
+        return;
+      }
+    }
+  }
+
+  private long sequenceAt(long extent) {
+    return sequenceOf(Ids.shard(Run.firstIdOf(extent)));
+  }
+
   @Override
   public void tryRead(List<? extends PageLookup> lookups) {
-    MappedReader.tryRead(manifest, lookups);
+    MappedReader.tryRead(this, lookups);
   }
 
   @Override
@@ -98,6 +162,7 @@ final class StoreSnapshot implements StoredObjects {
 
   @Override
   public void release() {
+    released = true;
     store.onRelease(this);
   }
 }

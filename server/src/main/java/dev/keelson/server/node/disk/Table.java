@@ -38,7 +38,7 @@ final class Table implements Closeable {
     this.number = number;
     this.path = path;
     bytes = Files.exists(path) ? Files.size(path) : 0;
-    handle = openTables.slot(this, OpenTable::release);
+    handle = openTables.slot(OpenTable::release);
   }
 
   /** A section's checksum covers its place too, so bytes that belong elsewhere do not pass. */

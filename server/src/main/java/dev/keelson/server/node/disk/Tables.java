@@ -1,5 +1,7 @@
 package dev.keelson.server.node.disk;
 
+import static java.util.Comparator.comparingLong;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,8 +9,10 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,6 +30,11 @@ final class Tables implements Closeable {
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
   private final AtomicLong lastNumber = new AtomicLong();
   private final ClockCache handles;
+  private final NavigableSet<Table> bySize =
+      new ConcurrentSkipListSet<>(comparingLong(Table::bytes).thenComparingLong(Table::number));
+
+  /** What the known tables and the spares take. */
+  private final AtomicLong bytes = new AtomicLong();
 
   Tables(Path folder, int mostOpen) {
     this.folder = folder;
@@ -43,6 +52,7 @@ final class Tables implements Closeable {
   /** Where to write a new table. A file may be there already, with any contents. */
   Path prepare(long number) throws IOException {
     if (spares.pollLast() instanceof Spare spare) {
+      bytes.addAndGet(-spare.bytes());
       Files.move(spare.path(), pathOf(number));
     }
     return pathOf(number);
@@ -54,6 +64,8 @@ final class Tables implements Closeable {
     if (table == null) {
       table = new Table(pathOf(number), number, handles);
       known.put(number, table);
+      bySize.add(table);
+      bytes.addAndGet(table.bytes());
       lastNumber.accumulateAndGet(number, Math::max);
     }
     return table;
@@ -64,23 +76,30 @@ final class Tables implements Closeable {
   }
 
   long bytes() {
-    return all().stream().mapToLong(Table::bytes).sum() + spareBytes();
+    return bytes.get();
+  }
+
+  long largestBytes() {
+    return bySize.descendingSet().stream().findFirst().map(Table::bytes).orElse(0L);
   }
 
   /** Closes a table, which ends the reads of it, and keeps its file as a spare. */
   void retire(Table table) throws IOException {
     known.remove(table.number());
+    bySize.remove(table);
     table.close();
     if (spares.size() < MAX_SPARES) {
       spares.add(new Spare(pathOf(table.number()), table.bytes()));
     } else {
       Files.delete(pathOf(table.number()));
+      bytes.addAndGet(-table.bytes());
     }
   }
 
   void trimSpares(long mostBytes) throws IOException {
     while (spareBytes() > mostBytes && spares.pollFirst() instanceof Spare spare) {
       Files.delete(spare.path());
+      bytes.addAndGet(-spare.bytes());
     }
   }
 

@@ -41,6 +41,9 @@ public record Health(
 
   private static final long FOUNDING_TERM = 1;
 
+  /** A node that holds writers back for less of the time is only absorbing a burst. */
+  private static final long THROTTLED_PERCENT = 25;
+
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -85,6 +88,10 @@ public record Health(
         return "damaged";
       }
       return slow.isEmpty() ? "up" : slow.equals("stopping") ? slow : "slow (" + slow + ")";
+    }
+
+    private boolean isThrottling() {
+      return measures.getOrDefault("writes_throttled_percent", 0L) >= THROTTLED_PERCENT;
     }
 
     private boolean lacksRoomFor(NodeStatus.Shard shard) {
@@ -231,6 +238,7 @@ public record Health(
     if (settled) {
       problems.addAll(Margin.weaknesses(view));
     }
+    nodes.stream().filter(Member::isThrottling).map(Health::throttling).forEach(problems::add);
     State state =
         !led || !stranded.isEmpty() || !full.isEmpty()
             ? State.UNAVAILABLE
@@ -245,6 +253,15 @@ public record Health(
         view.shards(),
         problems,
         activity(nodes, view.shards()));
+  }
+
+  private static String throttling(Member member) {
+    String cause =
+        member.measures.getOrDefault("store_merges_behind", 0L) > 0
+            ? "its merges are %d runs behind".formatted(member.measures.get("store_merge_lag"))
+            : "its checkpoints cannot keep up";
+    return "Node %d is slowing writers down, because %s. Give it a faster disk, or add a node."
+        .formatted(member.node, cause);
   }
 
   /** Those that need one more copy, which would fit on none of the nodes that could take it. */

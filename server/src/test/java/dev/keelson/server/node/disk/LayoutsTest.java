@@ -61,11 +61,17 @@ class LayoutsTest {
   void storedRecords(FormatVersion version) throws IOException {
     String layouts = at(version, Feed.Image.class, NodeImage.WithHistory.class);
     if (version.includes(FormatVersion.V0_4)) {
-      layouts += at(version, WalRecord.class, Batch.class) + fixed(CheckpointRecord.Format3.class);
+      layouts +=
+          at(version, WalRecord.class, Batch.class)
+              + fixed(LegacyCheckpointRecord.Format3.class, LegacyCheckpointRecord.class);
     }
     if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
       layouts +=
-          fixed(CheckpointRecord.class, CheckpointRecord.Directory.class, CommitRecord.class);
+          fixed(
+              CheckpointRecord.class,
+              ManifestEdit.class,
+              Place.Directory.class,
+              CommitRecord.class);
     }
     assertPinned("data-folder", FormatVersion::folderFormat, version, layouts);
   }

@@ -13,7 +13,6 @@ import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.StoredObjects;
-import dev.keelson.server.node.disk.CheckpointRecord.Place;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -138,8 +137,8 @@ class ObjectStoreTest {
         snapshots.forEach(this::assertShows);
         snapshots.clear();
         reopen();
-        assertThat(store.last().state()).asString().isEqualTo("state " + round);
-        assertThat(store.last().cut()).isEqualTo(CUT);
+        assertThat(store.state()).asString().isEqualTo("state " + round);
+        assertThat(store.cut()).isEqualTo(CUT);
       }
     }
     assertShows(store.snapshot(), model);
@@ -176,7 +175,7 @@ class ObjectStoreTest {
     }
     assertThat(counter("store_merged_bytes")).isPositive();
     reopen();
-    assertThat(store.last().state()).asString().isEqualTo("state 150");
+    assertThat(store.state()).asString().isEqualTo("state 150");
     assertShows(store.snapshot(), model);
   }
 
@@ -297,7 +296,7 @@ class ObjectStoreTest {
       model.putAll(changes);
       snapshots.put(store.snapshot(), new TreeMap<>(model));
       mergeAll(round % 3 == 0 ? FULL : ROOMY);
-      assertThat(store.last().runs().stream().map(Place::extent).distinct())
+      assertThat(presentPlaces().stream().map(Place::extent).distinct())
           .hasSizeLessThan(Archiving.DUE_STACKS + 30);
       if (round % 4 == 0) {
         snapshots.forEach(this::assertShows);
@@ -328,8 +327,8 @@ class ObjectStoreTest {
     store.store(checkpoint("", List.of(), rows), CUT);
     mergeAll(ROOMY);
     Place archive =
-        store.last().runs().stream()
-            .filter(place -> place.kind() == CheckpointRecord.Kind.ARCHIVE)
+        presentPlaces().stream()
+            .filter(place -> place.kind() == Place.Kind.ARCHIVE)
             .findFirst()
             .orElseThrow();
     store.close();
@@ -344,15 +343,19 @@ class ObjectStoreTest {
   }
 
   @Test
-  void aManifestPastItsShareOfTheHeapIsCrowdedUntilObjectsAreDeleted() throws Exception {
-    for (String value : Arrays.asList("a", null)) {
+  void runsPastTheirShareOfTheHeapAreMergedFurther() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    for (int round = 1; round <= MergePlanner.TIER_RUNS; round++) {
       Map<Long, Row> rows = new HashMap<>();
-      LongStream.rangeClosed(0, LIMITS.runs())
-          .forEach(extent -> rows.put(extent * EXTENT, new Row(value == null ? 2 : 1, value)));
+      for (long extent = 0; extent < LIMITS.runs() / 4; extent++) {
+        rows.put(extent * EXTENT + round, new Row(round, "a"));
+      }
       store.store(checkpoint("", List.of(), rows), CUT);
+      model.putAll(rows);
       mergeAll(ROOMY);
-      assertThat(store.isCrowded()).isEqualTo(value != null);
+      assertThat(gauge("store_runs")).isLessThanOrEqualTo(LIMITS.runs());
     }
+    assertShows(store.snapshot(), model);
   }
 
   @Test
@@ -756,7 +759,7 @@ class ObjectStoreTest {
     for (long round = 1; round < 100; round++) {
       store.store(checkpoint("", List.of(), Map.of(round, new Row(round, "a"))), CUT);
       mergeAll(ROOMY);
-      assertThat(store.last().runs()).hasSizeLessThanOrEqualTo(MergePlanner.TIER_RUNS);
+      assertThat(presentPlaces()).hasSizeLessThanOrEqualTo(MergePlanner.TIER_RUNS);
     }
   }
 
@@ -808,7 +811,7 @@ class ObjectStoreTest {
     store.store(checkpoint("new", List.of(), Map.of(64L, new Row(1, "a"))), CUT);
     Files.write(folder.resolve("checkpoint"), oldRecord);
     reopen();
-    assertThat(store.last().state()).isNull();
+    assertThat(store.state()).isNull();
     assertThat(scan(store.snapshot(), 0, END)).isEmpty();
     assertThat(tables()).isEmpty();
   }
@@ -826,7 +829,7 @@ class ObjectStoreTest {
     }
     reopen();
     assertThat(tables()).hasSize(committed ? 1 : 2);
-    assertThat(store.last().state()).asString().isEqualTo("state");
+    assertThat(store.state()).asString().isEqualTo("state");
     assertShows(store.snapshot(), rows);
   }
 
@@ -966,7 +969,13 @@ class ObjectStoreTest {
   }
 
   private List<Path> tables() throws IOException {
-    return DurableFiles.list(folder).stream().filter(file -> !file.endsWith("checkpoint")).toList();
+    return DurableFiles.list(folder).stream()
+        .filter(file -> String.valueOf(file.getFileName()).startsWith("table-"))
+        .toList();
+  }
+
+  private List<Place> presentPlaces() {
+    return store.runs().filter(run -> !run.isRetired()).map(Run::place).toList();
   }
 
   private long usedBytes() throws IOException {

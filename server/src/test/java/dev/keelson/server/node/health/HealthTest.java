@@ -65,6 +65,21 @@ class HealthTest {
   }
 
   @Test
+  void aNodeThatSlowsWritersDownSaysWhy() {
+    var throttled = new NodeStatus.Measure("writes_throttled_percent", 60);
+    var lag = new NodeStatus.Measure("store_merge_lag", 21);
+    var behind = new NodeStatus.Measure("store_merges_behind", 1);
+    Answer third = given(3, DATABASE, List.of(throttled), List.of(), List.of());
+    Answer fourth = given(4, DATABASE, List.of(throttled, lag, behind), List.of(), List.of());
+    Health health = Health.of(List.of(up(1), up(2), third, fourth));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems())
+        .satisfiesExactly(
+            problem -> assertThat(problem).contains("Node 3", "checkpoints cannot keep up"),
+            problem -> assertThat(problem).contains("Node 4", "merges are 21 runs behind"));
+  }
+
+  @Test
   void shardsThatWaitAlikeShareALine() {
     Answer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
     assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())

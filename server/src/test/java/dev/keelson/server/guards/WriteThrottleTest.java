@@ -1,0 +1,44 @@
+package dev.keelson.server.guards;
+
+import static dev.keelson.server.guards.Client.blind;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A checkpoint is 1 MiB here, and the clock is the script's. */
+class WriteThrottleTest {
+  private static final String VALUE = "x".repeat(4 << 10);
+
+  private final Cluster cluster = new Cluster();
+  private final Client writer = cluster.connect(1);
+
+  @Test
+  void writersSlowDownAndAreNotRefusedWhileACheckpointTakesLong() {
+    cluster.nodes().forEach(node -> node.checkpointsStalled = true);
+    while (highest("writes_throttled_percent") < 25) {
+      writer.commit(blind(cluster.a, VALUE)); // It fails if it is refused.
+      cluster.run(1);
+    }
+
+    cluster.nodes().forEach(node -> node.checkpointsStalled = false);
+    cluster.run(10_000);
+    assertThat(highest("writes_throttled_percent")).isLessThan(15);
+  }
+
+  @Test
+  void nobodyWaitsWhileCheckpointsKeepUp() {
+    for (int commit = 0; commit < 1000; commit++) {
+      writer.commit(blind(cluster.a, VALUE));
+      cluster.run(1);
+    }
+    assertThat(cluster.measure(1, "checkpoints")).isGreaterThan(2);
+    assertThat(highest("writes_throttled_percent")).isZero();
+  }
+
+  private long highest(String measure) {
+    return cluster.nodes().stream()
+        .mapToLong(node -> cluster.measure(node.id, measure))
+        .max()
+        .orElseThrow();
+  }
+}
