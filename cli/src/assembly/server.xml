@@ -10,6 +10,12 @@
       <source>../keelson</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <!-- Names the folder in lib, so that an archive can be unpacked over another. -->
+      <source>../protocol/src/main/resources/dev/keelson/protocol/release.txt</source>
+      <outputDirectory>lib</outputDirectory>
+      <filtered>true</filtered>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -21,12 +27,12 @@
       <includes>
         <include>*.options</include>
       </includes>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
     </dependencySet>
   </dependencySets>
 </assembly>

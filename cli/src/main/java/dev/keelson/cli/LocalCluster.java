@@ -238,6 +238,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Has a node's later starts run another build than this process's. */
+  public void useClassPath(int node, String classPath) {
+    process(node).useClassPath(classPath);
+  }
+
   /**
    * Waits until every group counts every member.
    *

@@ -3,6 +3,9 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Printable.printable;
 
 import dev.keelson.client.KeelsonException;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Offer;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.StartupException;
@@ -26,6 +29,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "keelson",
     description = "A transactional object database with large client caches.",
+    versionProvider = Main.Version.class,
     subcommands = {
       LocalCommand.class,
       InitCommand.class,
@@ -35,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       AddNodeCommand.class,
       DrainNodeCommand.class,
       ReplaceNodeCommand.class,
+      UpgradeCommand.class,
       VouchCommand.class,
       ResolveCommand.class,
       ClaimsCommand.class,
@@ -59,6 +64,21 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
+  /** The first line is for scripts. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "keelson " + ReleaseNumber.CURRENT,
+        "client protocol %s, peer protocol %s, data folder format up to %d"
+            .formatted(Offer.ALL.client(), Offer.ALL.peer(), FormatVersion.NEWEST.folderFormat())
+      };
+    }
+  }
 
   private Main() {}
 

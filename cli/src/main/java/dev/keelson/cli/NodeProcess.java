@@ -28,8 +28,14 @@ public final class NodeProcess {
   /** The process, if it was started from here. */
   private volatile @Nullable Process child;
 
+  private volatile String classPath = System.getProperty("java.class.path");
+
   NodeProcess(Path folder) {
     this.folder = folder;
+  }
+
+  void useClassPath(String classPath) {
+    this.classPath = classPath;
   }
 
   Path log() {
@@ -46,7 +52,7 @@ public final class NodeProcess {
             .redirectOutput(Redirect.appendTo(log().toFile()))
             .redirectErrorStream(true);
     // Not an argument, since the system reports only the start of a long command line.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", classPath);
     Process started = builder.start();
     child = started;
     Files.writeString(pidFile(), started.pid() + "\n");

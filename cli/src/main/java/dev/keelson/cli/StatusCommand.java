@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.Releases;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
     description = "Say what is healthy, what is waiting and why.",
     footer = "%nExit code: 0 healthy, 3 degraded, 4 unavailable.")
 final class StatusCommand extends Subcommand {
+  private static final int SHOWN_NAMES = 8;
+
   @Mixin ConnectionOptions connection;
 
   @Option(names = "--json", description = "Print one JSON object.")
@@ -71,18 +74,39 @@ final class StatusCommand extends Subcommand {
         health.shards().size(),
         Units.bytes(health.shards().stream().mapToLong(NodeStatus.Shard::bytes).sum()));
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "ADDRESS", "ZONE", "SEQUENCER", "REPLICAS", "STATE"));
+    rows.add(List.of("NODE", "ADDRESS", "ZONE", "RELEASE", "SEQUENCER", "REPLICAS", "STATE"));
     for (Health.Member member : health.nodes()) {
       rows.add(
           List.of(
               String.valueOf(member.node()),
               member.address(),
               member.zone().isEmpty() ? "-" : member.zone(),
+              member.up() ? member.release() : "-",
               member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
               String.valueOf(member.replicas()),
               member.condition() + (member.draining() ? ", draining" : "")));
     }
     printTable(rows, out);
+    print(health.releases(), out);
+  }
+
+  private static void print(Releases releases, PrintWriter out) {
+    out.printf(
+        "%nCluster version %s.%s%s%n",
+        releases.clusterVersion(),
+        releases.oldestClient().isEmpty()
+            ? ""
+            : " Clients need " + releases.oldestClient() + " or later.",
+        releases.advice().isEmpty() ? "" : " " + releases.advice());
+    for (NodeStatus.Clients clients : releases.clients()) {
+      List<String> names = clients.names().stream().distinct().map(Printable::printable).toList();
+      out.printf(
+          "Clients of %s: %d (%s%s)%n",
+          clients.release(),
+          clients.names().size(),
+          String.join(", ", names.subList(0, Math.min(names.size(), SHOWN_NAMES))),
+          names.size() > SHOWN_NAMES ? ", and more in --json" : "");
+    }
   }
 
   private static void printTable(List<List<String>> rows, PrintWriter out) {

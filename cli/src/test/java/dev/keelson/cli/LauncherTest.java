@@ -58,6 +58,16 @@ class LauncherTest {
   }
 
   @Test
+  void anArchiveThatWasUnpackedOverAnotherRunsOnlyItsOwnJars() throws Exception {
+    Files.delete(checkout.resolve("pom.xml"));
+    script(checkout.resolve("lib/keelson-cli-0.4.0.jar"), "");
+    script(checkout.resolve("lib/0.5.0/keelson-cli-0.5.0.jar"), "");
+    script(checkout.resolve("lib/release.txt"), "0.6.0\n");
+    assertThat(finish(launch("status")))
+        .containsSequence("-cp", checkout.toRealPath() + "/lib/0.6.0/*");
+  }
+
+  @Test
   void buildsOnceForEachStateOfTheSources() throws Exception {
     for (Process concurrent : List.of(launch("status"), launch("status"), launch("build"))) {
       finish(concurrent);

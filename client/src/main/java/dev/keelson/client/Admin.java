@@ -34,6 +34,22 @@ public interface Admin extends AutoCloseable {
    */
   void drainNode(int node);
 
+  /**
+   * Lets the cluster use the formats of the release that its nodes run. Until then a node can go
+   * back to the earlier release, and afterwards it cannot. It may be repeated.
+   *
+   * @throws KeelsonException if a node runs another release than the rest, or does not answer
+   */
+  void finishUpgrade();
+
+  /**
+   * Turns away clients of earlier releases, whose calls then throw {@link AccessDeniedException}.
+   *
+   * @param release such as "0.6" or "0.6.1", or "0.0" to take any
+   * @throws IllegalArgumentException if it is later than this client's, which could not undo it
+   */
+  void setOldestClient(String release);
+
   /** Shuts out every certificate with this name, and ends its claims. */
   void revoke(String name);
 

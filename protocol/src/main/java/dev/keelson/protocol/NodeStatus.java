@@ -27,7 +27,41 @@ public record NodeStatus(
     List<Contended> contended,
     List<Slow> slow,
     List<Histogram> latencies,
-    Standing standing) {
+    Standing standing,
+    Releases releases) {
+  /** The release that the node runs, such as "0.5.1". */
+  public String release() {
+    return releases.node();
+  }
+
+  /**
+   * The releases of the node, of the cluster and of the node's clients.
+   *
+   * @param clusterVersion the release whose formats the cluster uses
+   * @param newestVersion the cluster version that finishing an upgrade to the node's release gives
+   * @param oldestClient the oldest release that may connect, or empty if any may
+   */
+  public record Releases(
+      String node,
+      String clusterVersion,
+      String newestVersion,
+      String oldestClient,
+      List<Clients> clients) {
+    /** Of a node of this build. */
+    public static Releases of(
+        FormatVersion cluster, ReleaseNumber oldestClient, List<Clients> clients) {
+      return new Releases(
+          ReleaseNumber.CURRENT.toString(),
+          cluster.release(),
+          FormatVersion.NEWEST.release(),
+          oldestClient.equals(ReleaseNumber.NONE) ? "" : oldestClient.toString(),
+          clients);
+    }
+  }
+
+  /** The clients of one release, with a name for each session. */
+  public record Clients(String release, List<String> names) {}
+
   /**
    * The majorities that cannot count on this node.
    *

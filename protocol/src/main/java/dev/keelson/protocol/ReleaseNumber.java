@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,16 +13,19 @@ import java.util.regex.Pattern;
 public record ReleaseNumber(int major, int minor, int patch) implements Comparable<ReleaseNumber> {
   private static final Pattern TEXT =
       Pattern.compile("(\\d{1,4})\\.(\\d{1,4})(?:\\.(\\d{1,4}))?(?:-[\\w.]+)?");
-  private static final Comparator<ReleaseNumber> ORDER =
-      Comparator.comparingInt(ReleaseNumber::major)
-          .thenComparingInt(ReleaseNumber::minor)
-          .thenComparingInt(ReleaseNumber::patch);
 
   /** Before every release. */
   public static final ReleaseNumber NONE = new ReleaseNumber(0, 0, 0);
 
   /** This build's. */
   public static final ReleaseNumber CURRENT = ofThisBuild();
+
+  public ReleaseNumber {
+    if (Math.min(major, Math.min(minor, patch)) < 0
+        || Math.max(major, Math.max(minor, patch)) > 9999) {
+      throw new MalformedException("a release's numbers go from 0 to 9999");
+    }
+  }
 
   /** Takes "0.6" as 0.6.0, and ignores a suffix such as "-SNAPSHOT". */
   public static ReleaseNumber parse(String text) {
@@ -43,7 +45,9 @@ public record ReleaseNumber(int major, int minor, int patch) implements Comparab
 
   @Override
   public int compareTo(ReleaseNumber other) {
-    return ORDER.compare(this, other);
+    int byMajor = Integer.compare(major, other.major);
+    int byMinor = byMajor != 0 ? byMajor : Integer.compare(minor, other.minor);
+    return byMinor != 0 ? byMinor : Integer.compare(patch, other.patch);
   }
 
   @Override

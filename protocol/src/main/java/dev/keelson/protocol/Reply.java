@@ -250,6 +250,8 @@ public sealed interface Reply {
     LOCK_LOST,
     LIMIT,
     DENIED,
-    INVALID
+    INVALID,
+    /** The client's release is older than the operator allows, so trying again cannot help. */
+    OUTDATED
   }
 }

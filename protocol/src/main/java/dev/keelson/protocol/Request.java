@@ -471,6 +471,14 @@ public sealed interface Request {
     @Tag(34)
     record Revoke(String name) implements Change {}
 
+    /** Raises the cluster version to the newest of the release that every node runs. */
+    @Tag(110)
+    record FinishUpgrade() implements Change {}
+
+    /** Turns away the clients of earlier releases. */
+    @Tag(111)
+    record SetOldestClient(ReleaseNumber release) implements Change {}
+
     /** Takes pages for objects that bring their own ids. Answered {@link Reply.Allocated}. */
     @Tag(51)
     record Allocate(int pages) implements Change {}

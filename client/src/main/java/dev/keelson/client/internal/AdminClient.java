@@ -20,6 +20,7 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
@@ -98,6 +99,22 @@ public final class AdminClient implements Admin {
   @Override
   public void drainNode(int node) {
     change(new Request.Admin.DrainNode(node));
+  }
+
+  @Override
+  public void finishUpgrade() {
+    change(new Request.Admin.FinishUpgrade());
+  }
+
+  @Override
+  public void setOldestClient(String release) {
+    ReleaseNumber oldest = ReleaseNumber.parse(release);
+    if (ReleaseNumber.CURRENT.isBefore(oldest)) {
+      throw new IllegalArgumentException(
+          "This tool has Keelson %s, and would shut itself out. Use one of %s or later"
+              .formatted(ReleaseNumber.CURRENT, oldest));
+    }
+    change(new Request.Admin.SetOldestClient(oldest));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.server.core;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -163,6 +165,20 @@ final class Gateways implements LedgerView.Listener {
 
   int sessions() {
     return links.stream().mapToInt(link -> link.report.sessions()).sum();
+  }
+
+  List<NodeStatus.Clients> clients() {
+    Map<ReleaseNumber, List<String>> names = new TreeMap<>();
+    for (Link link : links) {
+      link.report
+          .clients()
+          .forEach(
+              (release, some) ->
+                  names.computeIfAbsent(release, _ -> new ArrayList<>()).addAll(some));
+    }
+    return names.entrySet().stream()
+        .map(of -> new NodeStatus.Clients(of.getKey().toString(), of.getValue()))
+        .toList();
   }
 
   List<NodeStatus.Contended> contended() {

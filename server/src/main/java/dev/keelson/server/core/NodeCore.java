@@ -63,6 +63,7 @@ public final class NodeCore implements NodeLogic {
   private final RollCall rollCall;
   private final Soundings soundings;
   private final Readmission readmission;
+  private final LedgerDigests digests;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private @Nullable Sequencer sequencer;
@@ -162,6 +163,9 @@ public final class NodeCore implements NodeLogic {
     locate(feed.ledger().topology());
     // An election may need a node that only the log's unapplied end has the address of.
     raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
+    digests = new LedgerDigests(context, raft, feed);
+    feed.subscribe(digests);
+    feed.subscribe(new VersionFollower(host, feed));
     rollCall = new RollCall(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
@@ -191,6 +195,7 @@ public final class NodeCore implements NodeLogic {
         }
       }
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
+      case PeerMessage.Digest digest -> digests.onDigest(from, digest);
       case PeerMessage.Shed shed -> gateways.onShed(from, shed);
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
@@ -314,7 +319,9 @@ public final class NodeCore implements NodeLogic {
         gateways.contended(),
         outliers.status(),
         AgentContext.latencies(agents),
-        standing());
+        standing(),
+        NodeStatus.Releases.of(
+            ledger.version(), ledger.releases().oldestClient(), gateways.clients()));
   }
 
   @Override
@@ -370,6 +377,7 @@ public final class NodeCore implements NodeLogic {
     if (context.host().diskIsFull()) {
       waiting.add("is out of disk space, and refuses writes");
     }
+    waiting.addAll(digests.waiting());
     waiting.addAll(outliers.waiting());
     if (shards.hasDamagedPages()) {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
@@ -407,6 +415,7 @@ public final class NodeCore implements NodeLogic {
       announceChanges();
       // While its disk hangs it can store nothing, so the leader should take it for silent.
       if (raft.leader() != 0 && !outliers.isDiskHung()) {
+        context.send(raft.leader(), PeerMessage.Running.ofThisBuild(feed.identity()));
         context.send(
             raft.leader(),
             new PeerMessage.Report(

@@ -62,6 +62,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final Heartbeats heartbeats;
   private final Revocations revocations;
   private final Openings openings;
+  private final ClientReleases releases;
   private final Period housekeeping = new Period(1_000_000);
   private final Ticker ticker = new Ticker();
   private final Period reporting = new Period(REPORT_MICROS);
@@ -103,7 +104,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
-    this.openings = new Openings(context, feed, sessions, readIndex, revocations);
+    this.releases = new ClientReleases(feed, sessions);
+    this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
     feed.subscribe(this);
     feed.subscribe(openings);
   }
@@ -202,7 +204,11 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   /** What the node's status shows of this gateway. */
   public ToCore.Report takeReport() {
     return new ToCore.Report(
-        sessions.all().size(), gauges(), commits.takeConflicts(), commits.areHeldBack());
+        sessions.all().size(),
+        gauges(),
+        commits.takeConflicts(),
+        commits.areHeldBack(),
+        releases.names());
   }
 
   private void onReceived(int from, PeerMessage message) {
@@ -233,6 +239,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     if (housekeeping.isDue(now)) {
       sessions.expireSilent();
       revocations.endSessions();
+      releases.endOutdatedSessions();
       heartbeats.renewPins();
     }
     if (reporting.isDue(now)) {
@@ -272,6 +279,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
               Reason.DENIED,
               "%s has %s rights, and this needs %s"
                   .formatted(session.name, session.link.principal().role(), roleFor(request)));
+        } else if (releases.refuses(session, request)) {
+          sessions.answer(session, call, releases.refusalOf(session));
         } else {
           serve(session, call, request);
         }

@@ -24,6 +24,7 @@ final class Openings implements LedgerView.Listener {
   private final Sessions sessions;
   private final ReadIndex readIndex;
   private final Revocations revocations;
+  private final ClientReleases releases;
   private List<String> announcedGateways = List.of();
   private boolean draining;
 
@@ -32,12 +33,14 @@ final class Openings implements LedgerView.Listener {
       LedgerView feed,
       Sessions sessions,
       ReadIndex readIndex,
-      Revocations revocations) {
+      Revocations revocations,
+      ClientReleases releases) {
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
     this.readIndex = readIndex;
     this.revocations = revocations;
+    this.releases = releases;
   }
 
   void open(Session session, long call, Request.Open request) {
@@ -109,6 +112,9 @@ final class Openings implements LedgerView.Listener {
     session.wanted = request.wanted();
     if (objection(session) instanceof String why) {
       turnAway(session, call, Reason.UNAVAILABLE, why);
+      return;
+    } else if (releases.isOutdated(session)) {
+      turnAway(session, call, Reason.OUTDATED, releases.refusalOf(session).message());
       return;
     }
     revocations.inform(session);

@@ -1,9 +1,11 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
+import java.util.Map;
 
 /** What a gateway asks of its node's core. */
 public sealed interface ToCore {
@@ -35,8 +37,13 @@ public sealed interface ToCore {
    * The gateway's part of the node's status.
    *
    * @param conflicts the objects that commits have lost on since the last report
+   * @param clients by release, the name of each open session
    */
   record Report(
-      int sessions, List<NodeStatus.Measure> gauges, long[] conflicts, boolean holdsWritesBack)
+      int sessions,
+      List<NodeStatus.Measure> gauges,
+      long[] conflicts,
+      boolean holdsWritesBack,
+      Map<ReleaseNumber, List<String>> clients)
       implements ToCore {}
 }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Since;
 import dev.keelson.server.limits.SequencerLimits;
@@ -20,6 +21,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +169,20 @@ public final class Ledger {
 
   public Image image() {
     return image(clients().image(), locks.image(), claims.image(), deferred());
+  }
+
+  /**
+   * Captures the ledger now, for a checksum on any thread. It leaves out the times, which a node
+   * that was upgraded from 0.3.0 has only from its own last checkpoint on.
+   */
+  public IntSupplier checksum() {
+    Ledger rest = outline();
+    Image image = rest.image(clients().image(), locks.image(), claims.image(), deferred());
+    return () -> {
+      CRC32C checksum = new CRC32C();
+      checksum.update(Feed.CODEC.encode(new Feed.Image(image, List.of(), 0)));
+      return (int) checksum.getValue();
+    };
   }
 
   private Image image(
@@ -439,6 +456,9 @@ public final class Ledger {
           shards.add(ShardNotes.NEW);
         }
       }
+      case Command.Upgrade(int format) -> releases = new Releases(format, releases.oldestClient());
+      case Command.OldestClient(ReleaseNumber oldest) ->
+          releases = new Releases(releases.folderFormat(), oldest);
       case Command.FixCopies _ -> topology = topology.withFixedCopies();
       case Command.Restoring(boolean begins) -> {
         restoredAt = restoring && !begins ? commitNumber : restoredAt;

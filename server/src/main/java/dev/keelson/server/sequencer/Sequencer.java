@@ -52,6 +52,7 @@ public final class Sequencer {
   private final Balancer balancer;
   private final Tickets tickets;
   private final LockLeases leases;
+  private final Upgrades upgrades;
   private final Period expiring = new Period(50_000);
 
   /** What has come in while the time was awaited, in order. Any of it may date a commit. */
@@ -75,6 +76,7 @@ public final class Sequencer {
             numbered -> reservations.release(numbered.name(), numbered.reservation()));
     this.tickets = new Tickets(speculative.ledger().epoch());
     this.leases = new LockLeases(context, speculative);
+    this.upgrades = new Upgrades(context, speculative);
     this.balancer = new Balancer(context);
     this.placer = new Placer(context, raft, speculative, deferred);
   }
@@ -124,6 +126,7 @@ public final class Sequencer {
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
       case PeerMessage.Started started -> placer.onStarted(from, started);
+      case PeerMessage.Running running -> upgrades.onRunning(from, running);
       case PeerMessage.LoadReport load -> balancer.onLoadReport(from, load);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
@@ -133,6 +136,7 @@ public final class Sequencer {
   }
 
   public void onLinkDown(int node) {
+    upgrades.onLinkDown(node);
     if (isHolding()) {
       held.add(() -> reservations.onGatewayLost(node));
     } else {
@@ -370,6 +374,8 @@ public final class Sequencer {
         speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
       }
+      case Admin.FinishUpgrade _ -> upgrades.finish();
+      case Admin.SetOldestClient oldest -> upgrades.setOldestClient(oldest.release());
       case Admin.Revoke revoke -> placer.revoke(revoke.name());
     };
   }
@@ -388,7 +394,7 @@ public final class Sequencer {
     if (!speculative.ledger().isRestoring() || commitNumber > Limits.HIGHEST_SKIPPED_COMMIT) {
       return new Refused(Reason.INVALID, "Only a restore skips commit numbers, and not that many");
     } else if (commitNumber > speculative.ledger().commitNumber()) {
-      speculative.skipTo(commitNumber);
+      speculative.logAlone(new Command.SkipTo(commitNumber));
     }
     return Reply.DONE;
   }

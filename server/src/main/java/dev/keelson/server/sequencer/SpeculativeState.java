@@ -203,10 +203,10 @@ final class SpeculativeState {
     return batch;
   }
 
-  /** In a batch of its own, since a batch's commits are numbered by counting. */
-  void skipTo(long commitNumber) {
+  /** In a batch of its own, since a batch has one version, and numbers its commits by counting. */
+  void logAlone(Command command) {
     propose();
-    log(new Command.SkipTo(commitNumber));
+    log(command);
     propose();
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.server.wire;
 import static dev.keelson.protocol.FormatVersion.V0_5;
 
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
@@ -78,6 +79,16 @@ public sealed interface Command {
   /** The operator has asked for this many copies of each shard, so they do not rise. */
   @Tag(90)
   record FixCopies() implements Command {}
+
+  /** Raises the cluster version to the one with this format. No command shares its batch. */
+  @Tag(110)
+  @Since(V0_5)
+  record Upgrade(int folderFormat) implements Command {}
+
+  /** Clients of earlier releases are turned away. */
+  @Tag(111)
+  @Since(V0_5)
+  record OldestClient(ReleaseNumber release) implements Command {}
 
   @Tag(11)
   record Revoke(String name) implements Command {}

@@ -2,8 +2,10 @@ package dev.keelson.server.wire;
 
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Tag;
@@ -327,6 +329,18 @@ public sealed interface PeerMessage {
    */
   @Tag(17)
   record Started(long identity, long call) implements ToSequencer {}
+
+  /** A node's periodic word on its release, and on the newest format that this knows. */
+  @Tag(110)
+  record Running(long identity, ReleaseNumber release, int folderFormat) implements ToSequencer {
+    public static Running ofThisBuild(long identity) {
+      return new Running(identity, ReleaseNumber.CURRENT, FormatVersion.NEWEST.folderFormat());
+    }
+  }
+
+  /** A checksum of a voter's ledger, after the first batch with this time on the log's clock. */
+  @Tag(111)
+  record Digest(long identity, long epoch, long millis, int checksum) implements PeerMessage {}
 
   /** How many sessions a gateway has. Only one that is ready for more says. */
   @Tag(15)

@@ -9,6 +9,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
@@ -35,6 +36,7 @@ final class Client implements ClientLink {
   long epoch;
   long through;
   boolean closed;
+  ReleaseNumber release = ReleaseNumber.CURRENT;
 
   private final Cluster cluster;
   private final String name;
@@ -166,6 +168,11 @@ final class Client implements ClientLink {
   @Override
   public Principal principal() {
     return new Principal(name, name.equals("admin") ? Principal.Role.ADMIN : Principal.Role.WRITER);
+  }
+
+  @Override
+  public ReleaseNumber release() {
+    return release;
   }
 
   @Override

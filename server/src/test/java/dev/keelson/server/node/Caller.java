@@ -71,6 +71,10 @@ final class Caller implements AutoCloseable {
     return write(frame(Wire.CALL, new Call(id, request)));
   }
 
+  byte[] readBytes(int count) throws IOException {
+    return in.readNBytes(count);
+  }
+
   <T> T read(Codec<T> codec) throws IOException {
     T message = codec.decode(in.readNBytes(in.readInt()));
     boolean progress = message instanceof Answer answer && answer.reply() instanceof Reply.Progress;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -119,6 +120,32 @@ class ClientConnectionsTest {
       longName.greet(new Hello.Client("n".repeat(Limits.NAME_CHARS + 1))).expectEnd();
     }
     assertThat(node.connected).isEmpty();
+  }
+
+  @Test
+  void aCallerOfTheReleaseBeforeOffersIsToldWhatToDo() throws IOException {
+    byte[] magic = {'K', 'E', 'E', 'L', 'S', 'O', 'N', 6};
+    try (Caller client = new Caller(node)) {
+      client.write(magic).write(Caller.length(2)).write(new byte[] {1, 0});
+      assertThat(client.readBytes(magic.length)).isEqualTo(magic);
+      assertThat(client.read(Wire.ANSWER.at(FormatVersion.V0_5)).reply().toString())
+          .contains("DENIED", "cannot work with 0.4.0", "Upgrade this program's Keelson library");
+    }
+    assertThat(node.connected).isEmpty();
+  }
+
+  @Test
+  void aCommitThatTurnsOutToBeTooNewIsRefusedWholeAndTheConnectionGoesOn() throws IOException {
+    Request piece = new Request.CommitPiece(List.of(new Write(64, Write.Kind.PUT, new byte[1])));
+    var head =
+        new Request.Commit(new TxId(1, 0, 1), 0, ObjectSet.EMPTY, List.of(), 0, 0, new long[0]);
+    try (Caller caller = Caller.client(node)) {
+      caller.send(1, new Request.CommitHead(head, 3)).send(1, piece);
+      caller.send(1, new Request.Unsupported("Write.colour needs Keelson 9.0.0")).send(1, piece);
+      assertThat(caller.read(Wire.ANSWER).reply().toString())
+          .contains("INVALID", "Write.colour", "keelson upgrade finish");
+      caller.expectService();
+    }
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.ClientLink;
@@ -172,7 +174,8 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
         List.of(),
         List.of(),
         List.of(),
-        NodeStatus.Standing.GOOD);
+        NodeStatus.Standing.GOOD,
+        NodeStatus.Releases.of(FormatVersion.NEWEST, ReleaseNumber.NONE, List.of()));
   }
 
   /** Fails if the node had halted. */

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Contended;
 import dev.keelson.protocol.NodeStatus.Histogram;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.protocol.NodeStatus.Member;
 import dev.keelson.protocol.NodeStatus.Shard;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import java.io.File;
 import java.io.IOException;
@@ -150,7 +152,8 @@ class WebTest {
         List.of(new Contended(128, 31, HOLDER)),
         List.of(new NodeStatus.Slow(1, "disk", "has a slow disk")),
         List.of(new Histogram("commit", commitCounts(400 * seconds), 1_000_000 * seconds)),
-        NodeStatus.Standing.GOOD);
+        NodeStatus.Standing.GOOD,
+        NodeStatus.Releases.of(FormatVersion.NEWEST, ReleaseNumber.NONE, List.of()));
   }
 
   /** All of them took between 2 and 3 ms. */

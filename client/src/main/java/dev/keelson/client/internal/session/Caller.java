@@ -141,7 +141,7 @@ public final class Caller {
       case OUT_OF_REACH -> new OutOfReachException(message);
       case LOCKED, LOCK_LOST -> new LockedException(message);
       case LIMIT -> new LimitExceededException(message);
-      case DENIED -> new AccessDeniedException(message);
+      case DENIED, OUTDATED -> new AccessDeniedException(message);
       case UNKNOWN_CLIENT, INVALID -> new KeelsonException(message);
     };
   }

@@ -64,6 +64,9 @@ public final class Session {
   /** No pause before connecting is this long, unless its timer was lost. */
   private static final int UNCONNECTED_TICKS = 8;
 
+  /** For this long after it was turned away for its release, the client does not ask again. */
+  private static final long OUTDATED_NANOS = 60_000_000_000L;
+
   /** A part of the client with business of its own. Called under the lock; it may post. */
   public interface Tenant {
     default void onOpened() {}
@@ -122,6 +125,11 @@ public final class Session {
   private volatile boolean closed;
   private String trouble = "no node has answered yet";
   private @Nullable String denial;
+
+  /** Why the cluster refuses this release, or null. Only a later call makes it connect again. */
+  private @Nullable String outdated;
+
+  private long outdatedNanos;
 
   /** The addresses at which a stranger answered last, since the last session. */
   private final Set<String> strangers = new HashSet<>();
@@ -294,6 +302,14 @@ public final class Session {
       scheduleTick(0);
       platform.supervise(this::reviveTicks);
       started = true;
+      connect();
+    } else if (outdated instanceof String why) {
+      if (platform.nanoTime() - outdatedNanos < OUTDATED_NANOS) {
+        exchange.failure = () -> new AccessDeniedException(why);
+        exchange.wake();
+        return;
+      }
+      outdated = null;
       connect();
     }
     if (!window.hold(exchange, platform.nanoTime())) {
@@ -486,7 +502,7 @@ public final class Session {
   }
 
   private void connect() {
-    if (!closed && !failed && connection == null) {
+    if (!closed && !failed && outdated == null && connection == null) {
       askToOpen(new Connection(gateways.next()));
     }
   }
@@ -626,7 +642,15 @@ public final class Session {
   }
 
   private void open(Connection from, Reply reply, Answer.@Nullable Changes changes) {
-    if (reply instanceof Reply.Refused refused) {
+    if (reply instanceof Reply.Refused(Reply.Reason reason, String why)
+        && reason == Reply.Reason.OUTDATED) {
+      outdated = why;
+      outdatedNanos = platform.nanoTime();
+      closeStandby();
+      drop(from, why, false);
+      failQueued(() -> new AccessDeniedException(why));
+      return;
+    } else if (reply instanceof Reply.Refused refused) {
       drop(from, refused.message(), refused.reason() == Reply.Reason.DENIED);
       return;
     }
@@ -849,6 +873,10 @@ public final class Session {
     }
     cache.dropUnneededCopies();
     cache.budget.edits.releaseCollected();
+    if (outdated != null) {
+      lifeline.rest();
+      return;
+    }
     lifeline.tick();
     Connection current = connection;
     if (current == null) {

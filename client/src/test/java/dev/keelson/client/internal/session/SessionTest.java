@@ -3,6 +3,7 @@ package dev.keelson.client.internal.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.protocol.Answer;
@@ -38,6 +39,21 @@ class SessionTest {
     assertThat(session.await(sync, 0)).isNull();
     welcome(IDENTITY, true);
     assertThat(sync.sent).isFalse();
+  }
+
+  @Test
+  void anOutdatedClientFailsAtOnceAndAsksAgainOnlyForALaterCall() {
+    Exchange first = submit(Request.Sync.PLAIN);
+    answer(Request.Open.class, new Reply.Refused(Reply.Reason.OUTDATED, "Upgrade"));
+    assertThat(first.failure.get()).isInstanceOf(AccessDeniedException.class).hasMessage("Upgrade");
+    platform.advance(30_000_000_000L);
+    assertThat(submit(Request.Sync.PLAIN).failure.get()).hasMessage("Upgrade");
+    platform.advance(600_000_000_000L);
+    assertThat(links).hasSize(1);
+
+    Exchange later = submit(Request.Sync.PLAIN);
+    welcome(IDENTITY, true);
+    assertThat(later.sent).isTrue();
   }
 
   @Test

@@ -53,7 +53,9 @@ public enum FaultKind {
   /** A node is drained, and one is killed while shards move. */
   DRAIN_NODE(Target.MEMBERSHIP),
   /** A node is killed during a backup. */
-  BACKUP(Target.NODE);
+  BACKUP(Target.NODE),
+  /** The nodes are restarted with the next release in turn. Some go back, or it is finished. */
+  UPGRADE(Target.ALONE);
 
   /** What a fault needs for itself while others overlap it. */
   enum Target {
@@ -87,7 +89,7 @@ public enum FaultKind {
   boolean takesNodeAway() {
     return switch (this) {
       case KILL, RESTART, KILL_ALL, PAUSE, HUNG_DISK, BACKUP, REPLACE_DISKS, SMALL_DISKS -> true;
-      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK -> true;
+      case ISOLATE, SPLIT, ONE_WAY, CUT_LINK, UPGRADE -> true;
       default -> mayLoseDisk();
     };
   }

@@ -36,6 +36,7 @@ public final class Rig implements AutoCloseable {
   }
 
   final Network network = new Network();
+  final RollingUpgrade upgrade = new RollingUpgrade(this);
   final LocalCluster cluster;
   final Clocks clocks;
   final Admin admin;
@@ -129,6 +130,7 @@ public final class Rig implements AutoCloseable {
   /** Starts a new node and makes it a member, without waiting for its shards. */
   int addNode() throws InterruptedException {
     int added = cluster.prepareNode();
+    upgrade.equip(added);
     cluster.start(added);
     await("a new node to start", () -> status(added).isPresent() ? List.of() : List.of("silent"));
     insist(() -> admin.addNode(added, cluster.address(added), ""));

@@ -118,6 +118,7 @@ final class Strike {
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode();
       case BACKUP -> backUp();
+      case UPGRADE -> notes.add(rig.upgrade.advance(everyNodeLeft(), random));
     }
   }
 

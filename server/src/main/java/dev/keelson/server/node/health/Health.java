@@ -37,7 +37,8 @@ public record Health(
     List<Member> nodes,
     List<NodeStatus.Shard> shards,
     List<String> problems,
-    List<String> activity) {
+    List<String> activity,
+    Releases releases) {
 
   private static final long FOUNDING_TERM = 1;
 
@@ -62,6 +63,7 @@ public record Health(
   /**
    * One node of the cluster.
    *
+   * @param release empty if it is down
    * @param replicas how many shards it holds
    * @param waiting what it is waiting for
    * @param slow why the cluster works around it, in one word, or empty
@@ -71,6 +73,7 @@ public record Health(
       int node,
       String address,
       String zone,
+      String release,
       boolean voter,
       boolean draining,
       int replicas,
@@ -185,7 +188,16 @@ public record Health(
           });
     }
     return new Health(
-        State.UNAVAILABLE, false, "", 0, 0, List.of(), List.of(), problems, List.of());
+        State.UNAVAILABLE,
+        false,
+        "",
+        0,
+        0,
+        List.of(),
+        List.of(),
+        problems,
+        List.of(),
+        Releases.UNKNOWN);
   }
 
   private static Health of(NodeStatus view, List<Answer> answers) {
@@ -252,7 +264,16 @@ public record Health(
         nodes,
         view.shards(),
         problems,
-        activity(nodes, view.shards()));
+        activity(nodes, view.shards()),
+        Releases.of(
+            view,
+            statuses(answers)
+                .filter(one -> one.identity() == view.identity())
+                .filter(one -> nodes.stream().anyMatch(node -> node.up && node.node == one.node()))
+                .collect(Collectors.toMap(NodeStatus::node, one -> one, (first, _) -> first))
+                .values()
+                .stream()
+                .toList()));
   }
 
   private static String throttling(Member member) {
@@ -335,6 +356,7 @@ public record Health(
         id,
         member.address(),
         member.zone(),
+        own == null ? "" : own.release(),
         member.voter(),
         member.draining(),
         replicas,

@@ -5,6 +5,7 @@ import { duration, growth, latencyChart, percentile } from "./latency.js";
 const POLL_MILLIS = 1000;
 const TIMEOUT_MILLIS = 3000;
 const HEALTH_TIMEOUT_MILLIS = 20000; // The node itself waits for frozen ones.
+const SHOWN_NAMES = 20;
 const POINTS = 60;
 const SVG = "http://www.w3.org/2000/svg";
 
@@ -59,7 +60,7 @@ const charts = [
 
 function fillTable(id, rows, whenEmpty) {
   const filled = rows.map((cells) => cells.map((cell) => element("td", cell)));
-  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 11 });
+  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 12 });
   byId(id).replaceChildren(
     ...(filled.length > 0 ? filled : [[none]]).map((cells) => {
       const row = element("tr");
@@ -79,6 +80,20 @@ function showState(text, mood, stale) {
 const latencyCharts = ["sync", "commit"].map((name) => [name, latencyChart(byId(name))]);
 let lastLatencies = new Map();
 
+function showReleases({ cluster_version, oldest_client, advice, clients }) {
+  byId("version").textContent = [
+    cluster_version && `Cluster version ${cluster_version}.`,
+    oldest_client && `Clients need ${oldest_client} or later.`,
+    advice,
+  ].join(" ");
+  const some = (names) => names.slice(0, SHOWN_NAMES).join(", ") + (names.length > SHOWN_NAMES ? ", …" : "");
+  fillTable(
+    "clients",
+    clients.map(({ release, names }) => [release, some([...new Set(names)]), count(names.length)]),
+    "None connected",
+  );
+}
+
 function showHealth(health) {
   const before = lastLatencies;
   lastLatencies = new Map(health.nodes.map((m) => [m.node, m.latencies]));
@@ -88,6 +103,7 @@ function showHealth(health) {
   for (const [name, update] of latencyCharts) {
     update(health.nodes.map((m) => grown(m, name)), bounds, health.state !== "healthy");
   }
+  showReleases(health.releases);
   showState(health.headline, MOODS[health.state], false);
   const lines = [...health.problems, ...health.activity];
   byId("waiting").replaceChildren(...lines.map((line) => element("li", line)));
@@ -97,6 +113,7 @@ function showHealth(health) {
       m.node,
       m.address,
       m.zone,
+      m.release,
       m.node === health.leader ? "leader" : m.voter ? "voter" : "learner",
       m.draining ? `${m.condition}, draining` : m.condition,
       m.measures.sessions ?? "–",

@@ -2,12 +2,16 @@ package dev.keelson.server.node.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
+  private static final NodeStatus.Releases RELEASES =
+      NodeStatus.Releases.of(FormatVersion.NEWEST, ReleaseNumber.NONE, List.of());
   private static final long DATABASE = 0xabc;
   private static final List<NodeStatus.Member> MEMBERS =
       IntStream.rangeClosed(1, 4)
@@ -237,7 +241,7 @@ class HealthTest {
         address(node),
         new NodeStatus(
             node, DATABASE, 1, 5, 9, List.of(), MEMBERS, SHARDS, List.of(), List.of(), List.of(),
-            List.of(), List.of(), standing));
+            List.of(), List.of(), standing, RELEASES));
   }
 
   /** A cluster with a node in each of these zones and one shard, in which nothing is amiss. */
@@ -276,7 +280,8 @@ class HealthTest {
                             List.of(),
                             List.of(),
                             List.of(),
-                            NodeStatus.Standing.GOOD)))
+                            NodeStatus.Standing.GOOD,
+                            RELEASES)))
             .toList());
   }
 
@@ -319,7 +324,8 @@ class HealthTest {
             List.of(),
             slow,
             List.of(),
-            NodeStatus.Standing.GOOD));
+            NodeStatus.Standing.GOOD,
+            RELEASES));
   }
 
   private static String address(int node) {

@@ -1,0 +1,58 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Lists the clients by release, and turns away those that are older than the operator allows. */
+final class ClientReleases {
+  private final LedgerView feed;
+  private final Sessions sessions;
+
+  ClientReleases(LedgerView feed, Sessions sessions) {
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  /** The name of each open session. */
+  Map<ReleaseNumber, List<String>> names() {
+    Map<ReleaseNumber, List<String>> names = new TreeMap<>();
+    for (Session session : sessions.all()) {
+      if (session.open) {
+        names.computeIfAbsent(session.link.release(), _ -> new ArrayList<>()).add(session.name);
+      }
+    }
+    return names;
+  }
+
+  boolean isOutdated(Session session) {
+    return session.link.release().isBefore(feed.ledger().releases().oldestClient());
+  }
+
+  /** An outdated client may still learn what became of its commits, and ask for the status. */
+  boolean refuses(Session session, Request request) {
+    return isOutdated(session)
+        && session.open
+        && !(request instanceof Request.Resolve || request instanceof Request.Admin.Local);
+  }
+
+  Reply.Refused refusalOf(Session session) {
+    return new Reply.Refused(
+        Reply.Reason.OUTDATED,
+        "This program has Keelson %s, and the cluster takes only %s or later. Upgrade its Keelson library"
+            .formatted(session.link.release(), feed.ledger().releases().oldestClient()));
+  }
+
+  /** Waits for their calls in flight, whose outcomes they could not ask for afterwards. */
+  void endOutdatedSessions() {
+    sessions.closeAll(
+        session -> session.open && session.callsInFlight == 0 && isOutdated(session),
+        Counter.SESSIONS_DROPPED);
+  }
+}
