@@ -276,6 +276,13 @@ class ReleaseSamplesTest {
           for (Ref<Pipe> near : tx.get(tx.root(SampleShip.DECK)).pipes()) {
             tx.create(new Pipe("new", 0, Optional.empty()), near);
           }
+          // The records that wrote these read them whole, and so may replace them.
+          tx.modify(tx.root(SampleShip.SURVEY), survey -> survey);
+          if (release.hasValves()) {
+            tx.root(SampleValves.BY_FRAME)
+                .entries(tx)
+                .forEach(valve -> tx.put(valve.getValue(), SampleValves.valve(valve.getKey())));
+          }
         });
     db.write(tx -> assertWhole(release, tx));
   }

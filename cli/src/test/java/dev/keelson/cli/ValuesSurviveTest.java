@@ -168,6 +168,9 @@ class ValuesSurviveTest {
           assertThat(view.root(all).entries(view)).hasSize(accepted.size()).noneMatch(differs);
         }
       }
+      // Only what is read whole can be deleted, however the import has spelled its numbers.
+      Keelson.of(imported.connect())
+          .write(tx -> tx.root(all).entries(tx).forEach(entry -> tx.delete(entry.getValue())));
     }
   }
 

@@ -51,6 +51,11 @@ final class LineReader implements Closeable {
 
   private static final int CONTAINER_HEAP_BYTES = 128;
 
+  /**
+   * Allows for a line's own keys and the markers that are open. The exact size is checked later.
+   */
+  private static final int UNSTORED_WEIGHT = 4 * Line.MAX_DEPTH;
+
   /** Only a double has one. */
   private static final JsonNode NEGATIVE_ZERO = DoubleNode.valueOf(-0.0);
 
@@ -150,9 +155,14 @@ final class LineReader implements Closeable {
   }
 
   private Line interpret(JsonNode line) {
-    if (has(line, "id", "type", "value")) {
+    if (has(line, "id", "type", "value") || has(line, "id", "type", Line.ARRAYS, "value")) {
       if (!(line.path("value") instanceof ObjectNode fields)) {
         throw error("\"value\" must be a JSON object of fields");
+      } else if (line.has(Line.ARRAYS)) {
+        if (!Line.LISTS.equals(line.path(Line.ARRAYS).textValue())) {
+          throw error("\"%s\" must be \"%s\", or be left out".formatted(Line.ARRAYS, Line.LISTS));
+        }
+        var _ = withLists(fields);
       }
       return new Line.Typed(id(line.path("id")), new Document(text(line, "type"), fields));
     }
@@ -180,6 +190,21 @@ final class LineReader implements Closeable {
     throw error(
         "expected the keys [id, type, value], [id, bytes] or [root, id], but found %.200s"
             .formatted(line.propertyStream().map(Map.Entry::getKey).toList()));
+  }
+
+  /** Turns each array in a value that is no set into a list. It reuses the value's parts. */
+  private static JsonNode withLists(JsonNode value) {
+    if (value instanceof ObjectNode object) {
+      for (Map.Entry<String, JsonNode> field : object.properties()) {
+        field.setValue(withLists(field.getValue()));
+      }
+    } else if (value instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        array.set(i, withLists(array.get(i)));
+      }
+      return Document.isSet(array) ? array : Document.list().addAll(array);
+    }
+    return value;
   }
 
   private static boolean has(JsonNode line, String... keys) {
@@ -284,7 +309,12 @@ final class LineReader implements Closeable {
     }
     // Its spelling says nothing of its stored size.
     JsonNode value = special(marker, object);
-    weight = weightBefore + (value instanceof BinaryNode bytes ? bytes.binaryValue().length : 0);
+    if (value.isArray()) {
+      weight -= marker.length() / 2 + 1;
+      heapBytes -= 2 * CONTAINER_HEAP_BYTES;
+    } else {
+      weight = weightBefore + (value instanceof BinaryNode bytes ? bytes.binaryValue().length : 0);
+    }
     return value;
   }
 
@@ -305,8 +335,16 @@ final class LineReader implements Closeable {
       }
       return DoubleNode.valueOf(Double.parseDouble(name));
     }
+    if (object.size() == 1 && (marker.equals("$list") || marker.equals("$set"))) {
+      if (!(object.path(marker) instanceof ArrayNode items)
+          || Document.isList(items)
+          || Document.isSet(items)) {
+        throw error("\"" + marker + "\" must be a plain JSON array");
+      }
+      return (marker.equals("$set") ? Document.set() : Document.list()).addAll(items);
+    }
     throw error(
-        ("the key \"%1$.80s\" is reserved: $ref, $bytes, $double and $empty stand alone in an object."
+        ("the key \"%1$.80s\" is reserved: $ref, $bytes, $double, $empty, $list and $set stand alone in an object."
                 + " For a field of that name write \"$%1$.80s\"")
             .formatted(marker));
   }
@@ -314,7 +352,7 @@ final class LineReader implements Closeable {
   private void weigh(int storedBytes, long bytesOnHeap) {
     weight += storedBytes;
     heapBytes += bytesOnHeap;
-    if (weight > Limits.OBJECT_BYTES) {
+    if (weight > Limits.OBJECT_BYTES + UNSTORED_WEIGHT) {
       throw tooLarge(lineNumber);
     } else if (heapBytes > HEAP_BYTES / 4) {
       throw tooLargeForHeap(lineNumber);

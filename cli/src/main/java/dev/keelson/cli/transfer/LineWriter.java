@@ -24,6 +24,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes objects and roots as the lines that import reads. */
@@ -46,6 +47,9 @@ public final class LineWriter implements Closeable {
    * an object that could outgrow the limit that way, it is written as 1E-1, which stays a decimal.
    */
   private boolean marksDecimals;
+
+  /** Whether the current line says that its plain arrays are lists. */
+  private boolean arraysAreLists;
 
   /** The consumer is told of each id that is referred to. */
   LineWriter(OutputStream output, LongConsumer references) throws IOException {
@@ -83,12 +87,32 @@ public final class LineWriter implements Closeable {
       out.writeBinaryField("bytes", bytes);
     } else {
       out.writeStringField("type", document.type());
+      arraysAreLists =
+          has(document.fields(), Document::isList)
+              && !has(document.fields(), LineWriter::isUnstated);
+      if (arraysAreLists) {
+        out.writeStringField(Line.ARRAYS, Line.LISTS);
+      }
       out.writeFieldName("value");
       marksDecimals = bytes.length > Limits.OBJECT_BYTES / 4;
       write(document.fields());
     }
     endLine();
     return document != null;
+  }
+
+  private static boolean isUnstated(JsonNode node) {
+    return node.isArray() && !Document.isList(node) && !Document.isSet(node);
+  }
+
+  /** Whether this container, or any within it, passes the test. */
+  private static boolean has(JsonNode container, Predicate<JsonNode> test) {
+    for (JsonNode part : container) {
+      if (part.isContainerNode() && has(part, test)) {
+        return true;
+      }
+    }
+    return test.test(container);
   }
 
   /** The document that says all there is in these bytes, or null if there is none. */
@@ -143,11 +167,13 @@ public final class LineWriter implements Closeable {
         out.writeEndObject();
       }
       case ARRAY -> {
-        out.writeStartArray();
-        for (JsonNode item : node) {
-          write(item);
+        if (Document.isSet(node)) {
+          markedArray("$set", node);
+        } else if (Document.isList(node) && !arraysAreLists) {
+          markedArray("$list", node);
+        } else {
+          array(node);
         }
-        out.writeEndArray();
       }
       case POJO -> {
         references.accept(Document.target(node));
@@ -174,6 +200,21 @@ public final class LineWriter implements Closeable {
         }
       }
     }
+  }
+
+  private void array(JsonNode items) throws IOException {
+    out.writeStartArray();
+    for (JsonNode item : items) {
+      write(item);
+    }
+    out.writeEndArray();
+  }
+
+  private void markedArray(String marker, JsonNode items) throws IOException {
+    out.writeStartObject();
+    out.writeFieldName(marker);
+    array(items);
+    out.writeEndObject();
   }
 
   private void special(String marker, JsonNode value) throws IOException {

@@ -254,7 +254,12 @@ class TransferTest {
     cases.put("{\"id\":1,\"type\":\"T\",\"value\":{},\"extra\":1}", "expected the keys");
     cases.put("{\"id\":1.5,\"bytes\":\"\"}", "an id must be");
     cases.put("{\"id\":1,\"bytes\":\"*\"}", "\"bytes\" is not Base64");
-    cases.put("{\"keelson\":3}", "the file is in format version 3");
+    cases.put("{\"keelson\":4}", "the file is in format version 4");
+    cases.put(typed.formatted("{},\"arrays\":\"sets\""), "\"arrays\" must be \"lists\"");
+    cases.put(typed.formatted("{\"a\":{\"$set\":1}}"), "\"$set\" must be a plain JSON array");
+    cases.put(typed.formatted("{\"a\":{\"$set\":{\"$list\":[]}}}"), "\"$set\" must be a plain");
+    cases.put(typed.formatted("{\"a\":{\"$list\":[],\"b\":1}}"), "the key \"$list\" is reserved");
+    cases.put(typed.formatted("{\"a\":" + "[".repeat(1500) + "]".repeat(1500) + "}"), "");
     cases.put(typed.formatted("{\"a\":1,\"a\":2}"), "invalid JSON: Duplicate field 'a'");
     cases.put(typed.formatted("{\"a\":{\"$rfe\":1}}"), "the key \"$rfe\" is reserved");
     cases.put(typed.formatted("{\"a\":\"\\ud800\"}"), "");
