@@ -18,20 +18,20 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Issues credentials folders, also ones that a real authority would refuse to. */
-final class TestAuthority {
+public final class TestAuthority {
   private static final X500Name NAME = new X500Name("CN=Test authority");
 
   private final Path folder;
   private final KeyPair keys;
   private final byte[] certificate;
 
-  TestAuthority(Path folder) throws Exception {
+  public TestAuthority(Path folder) throws Exception {
     this.folder = folder;
     keys = newKeys();
     certificate = certify(NAME, keys, Duration.ofDays(1));
   }
 
-  Path issue(String name, String role) throws Exception {
+  public Path issue(String name, String role) throws Exception {
     return issue(name, role, Duration.ofDays(1));
   }
 

@@ -4,6 +4,7 @@ import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Mailbox;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class AgentRunner {
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private final AgentEventLoop sockets = new AgentEventLoop(this);
   private volatile Loop loop;
 
   /** The only thread that may touch the agent and its connections. None while they move. */
@@ -62,9 +64,13 @@ public final class AgentRunner {
     posted.add(event);
   }
 
-  /** Whether this is the agent's thread. Netty runs a listener where its promise was made. */
+  /** Whether this is the agent's thread. */
   public boolean isOwner() {
-    return Thread.currentThread().equals(owner);
+    return isOwner(Thread.currentThread());
+  }
+
+  boolean isOwner(Thread thread) {
+    return thread.equals(owner);
   }
 
   /** Halts the node if this is not the agent's thread, even if the caller swallows exceptions. */
@@ -130,8 +136,16 @@ public final class AgentRunner {
         .deregister()
         .addListener(
             _ -> {
-              Loop target = loop;
-              target.io().register(channel).addListener(_ -> arrive(channel, target, then));
+              channels.add(channel);
+              channel.closeFuture().addListener(_ -> channels.remove(channel));
+              sockets
+                  .register(channel)
+                  .addListener(
+                      _ -> {
+                        if (channel.isActive()) {
+                          then.run();
+                        }
+                      });
             });
   }
 
@@ -141,24 +155,36 @@ public final class AgentRunner {
 
   /** Moves the agent to another thread. Call it on the agent's thread, between iterations. */
   void moveTo(Loop target) {
-    Loop source = loop;
-    loop = target;
-    source.remove(this);
+    checkOwner();
+    loop.remove(this);
+    List<Channel> moving = deregisterChannels();
     owner = null;
+    loop = target;
     target.execute(
         () -> {
           owner = target.thread;
           target.add(this);
-          for (Channel channel : List.copyOf(channels)) {
+          for (Channel channel : moving) {
             // Flushing again makes the new thread wait for room for what is unsent.
-            target.io().register(channel).addListener(_ -> channel.flush());
+            sockets.register(channel).addListener(_ -> channel.flush());
           }
+          sockets.runTasks();
         });
   }
 
-  void deregisterChannels() {
-    for (Channel channel : channels) {
-      var _ = channel.deregister();
+  /** Netty deregisters in a task, and the tasks that run beside it may adopt further channels. */
+  private List<Channel> deregisterChannels() {
+    List<Channel> all = new ArrayList<>();
+    while (true) {
+      sockets.runTasks();
+      List<Channel> registered = channels.stream().filter(Channel::isRegistered).toList();
+      if (registered.isEmpty()) {
+        return all;
+      }
+      for (Channel channel : registered) {
+        var _ = channel.deregister();
+      }
+      all.addAll(registered);
     }
   }
 
@@ -193,17 +219,5 @@ public final class AgentRunner {
   /** Closes the sockets that were between two threads when the node stopped. */
   void closeStrayChannels() {
     channels.forEach(channel -> channel.unsafe().closeForcibly());
-  }
-
-  private void arrive(Channel channel, Loop target, Runnable then) {
-    if (!channel.isActive()) {
-      return;
-    } else if (!target.has(this)) {
-      adopt(channel, then); // The agent has moved meanwhile.
-      return;
-    }
-    channels.add(channel);
-    channel.closeFuture().addListener(_ -> channels.remove(channel));
-    then.run();
   }
 }

@@ -1,7 +1,7 @@
 package dev.keelson.server.node.loop;
 
 import dev.keelson.server.host.Batching;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class Loop {
     io = new ManualIoEventLoop(thread, handlers);
   }
 
-  EventLoop io() {
+  IoEventLoop io() {
     return io;
   }
 
@@ -77,13 +77,8 @@ final class Loop {
     runners.addFirst(runner);
   }
 
-  /** Lets go of an agent and its sockets, and leaves nothing of theirs queued on this thread. */
   void remove(AgentRunner runner) {
     runners.remove(runner);
-    runner.deregisterChannels();
-    while (io.runNonBlockingTasks(0) > 0) {
-      // A task of Netty's may queue another.
-    }
   }
 
   void iterate() {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A greeted connection, on its agent's thread. All that a step sends on it is gathered, and leaves
- * in one system call.
+ * in one system call. Every read, send, flush and completed write checks the thread, and halts the
+ * node if it is another.
  */
 abstract class Connection extends ChannelInboundHandlerAdapter implements Frames.Sink {
   final Channel channel;
@@ -37,7 +38,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     this.channel = channel;
     this.traffic = traffic;
     frames = new Frames(traffic.scratch, this);
-    outlet = new Outlet(channel, traffic.buffers, this::onWritten);
+    outlet = new Outlet(channel, traffic.buffers, bytes -> changeBacklog(-bytes));
   }
 
   /** Like the other callbacks, it may run inside the poll or a send, so it only posts events. */
@@ -98,6 +99,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
   }
 
   final void flush() {
+    traffic.runner.checkOwner();
     if (gathered instanceof Output out) {
       gathered = null;
       writes++;
@@ -130,6 +132,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
 
   final void read(ByteBuf input) {
     try {
+      traffic.runner.checkOwner();
       if (!ended) {
         gotInput = true;
         receivedBytes += input.readableBytes();
@@ -183,15 +186,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     if (out.size() > Outlet.DIRECT_BYTES) {
       outlet.write(out.array(), out.size());
       traffic.clear(out);
-    }
-  }
-
-  /** A write that waited for the socket may end on the thread that its agent has since left. */
-  private void onWritten(int bytes) {
-    if (traffic.runner.isOwner()) {
-      changeBacklog(-bytes);
-    } else {
-      traffic.runner.submit(() -> changeBacklog(-bytes));
     }
   }
 

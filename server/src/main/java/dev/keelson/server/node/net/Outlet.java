@@ -9,7 +9,6 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -42,8 +41,8 @@ final class Outlet {
   private final Buffers buffers;
   private final IntConsumer onWritten;
 
-  /** The writes that Netty has, which may end on another thread. */
-  private final AtomicInteger queued = new AtomicInteger();
+  /** The writes that Netty has. */
+  private int queued;
 
   /** {@code onWritten} hears how many more bytes the kernel has taken, or will never take. */
   Outlet(Channel channel, Buffers buffers, IntConsumer onWritten) {
@@ -60,7 +59,7 @@ final class Outlet {
     for (int done = 0; done < length; done += CHUNK_BYTES) {
       int count = Math.min(CHUNK_BYTES, length - done);
       ByteBuf chunk = channel.alloc().directBuffer(count, count).writeBytes(bytes, done, count);
-      queued.incrementAndGet();
+      queued++;
       channel.write(chunk).addListener(_ -> onDequeued(count));
     }
   }
@@ -76,7 +75,7 @@ final class Outlet {
     out.position(socket.send(out, 0, out.limit()));
     if (out.hasRemaining()) {
       ByteBuf rest = channel.alloc().directBuffer(out.remaining()).writeBytes(out);
-      queued.incrementAndGet();
+      queued++;
       (tls == null ? channel : tls).writeAndFlush(rest).addListener(_ -> onDequeued(length));
     } else {
       onWritten.accept(length);
@@ -85,7 +84,7 @@ final class Outlet {
 
   /** TLS may have queued records of its own, and a socket that is between threads must wait. */
   private boolean isIdle() {
-    return queued.get() == 0
+    return queued == 0
         && channel.isRegistered()
         && channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer waiting
         && waiting.totalPendingWriteBytes() == 0;
@@ -103,7 +102,7 @@ final class Outlet {
   }
 
   private void onDequeued(int bytes) {
-    queued.decrementAndGet();
+    queued--;
     onWritten.accept(bytes);
   }
 }
