@@ -82,11 +82,35 @@ class CertificatesTest {
 
       revoke("rita");
       admin.write(tx -> tx.put(id, new byte[] {3}));
+      assertThat(reader.read()).isEqualTo(new Answer(0, null, new Reply.Revoked()));
       Answer last = reader.read();
       assertThat(last.changes()).isNull();
       assertThat(((Reply.Refused) last.reply()).message()).contains("rita", "revoked");
       assertThatThrownBy(reader::read).isInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  void aClientThatStartsWithRevokedCredentialsErasesItsCacheFile() throws IOException {
+    Path file = scratch.resolve("ravi.cache");
+    ClientOptions options =
+        cluster.clientOptions().withCredentials(issue("ravi", "ravi", DAY)).withCacheFile(file);
+    try (Database db = Database.connect(options)) {
+      db.write(tx -> tx.create(new byte[] {1}));
+    }
+    assertThat(file).exists();
+    revoke("ravi");
+    // A gateway may hear of it a moment after the command has ended.
+    Waiting.until(
+        Duration.ofSeconds(60),
+        () -> {
+          try (Database _ = Database.connect(options)) {
+            return false;
+          } catch (AccessDeniedException e) {
+            return true;
+          }
+        });
+    assertThat(file).doesNotExist();
   }
 
   @Test

@@ -12,6 +12,7 @@ package dev.keelson.client;
  * @param reconnects sessions opened after the first
  * @param fetchWaits round trips for objects that callers waited for, one after another. Batches
  *     that are in flight together count once
+ * @param failedCacheSaves saves of the cache file that failed. Each later save tries anew
  */
 public record ClientStats(
     long commits,
@@ -24,7 +25,8 @@ public record ClientStats(
     long cachedBytes,
     long reservationWaitNanos,
     long reconnects,
-    long fetchWaits) {
+    long fetchWaits,
+    long failedCacheSaves) {
   /** The share of reads that the cache served, from 0 to 1. */
   public double hitRate() {
     return hits + misses == 0 ? 1 : (double) hits / (hits + misses);

@@ -65,6 +65,8 @@ public interface Database extends AutoCloseable {
   /**
    * A consistent, possibly old snapshot of the cache that needs no server and has no commit.
    * Reading what is not cached throws {@link UnavailableException}.
+   *
+   * @throws IllegalStateException in the body of an update or edit, as do the view's reads there
    */
   View offline();
 
@@ -125,7 +127,12 @@ public interface Database extends AutoCloseable {
   /** Counters since this client connected. */
   ClientStats stats();
 
-  /** Releases locks, saves the cache file if there is one, and disconnects. */
+  /**
+   * Releases locks and snapshots, disconnects, saves the cache file if there is one, and frees the
+   * cache.
+   *
+   * @throws KeelsonException if the cache file could not be saved. All the rest has been done
+   */
   @Override
   void close();
 }

@@ -232,6 +232,10 @@ public sealed interface Reply {
   @Tag(71)
   record Crowded(int millis) implements Reply {}
 
+  /** Sent unasked, before the refusal that ends the session: the client's name is revoked. */
+  @Tag(73)
+  record Revoked() implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -112,8 +112,9 @@ public final class Client implements Database {
       client.start();
       return client;
     } catch (RuntimeException e) {
-      client.close();
-      throw e;
+      try (client) {
+        throw e;
+      }
     }
   }
 
@@ -194,7 +195,7 @@ public final class Client implements Database {
 
   @Override
   public View offline() {
-    return new OfflineView(session, session.cache(), 0);
+    return new OfflineView(session, session.cache(), 0, bodies::checkOfflineRead);
   }
 
   @Override
@@ -281,9 +282,10 @@ public final class Client implements Database {
   @Override
   public void close() {
     watches.close();
-    locks.close(Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
-    refiller.awaitPresent(
-        session.platform.nanoTime() + Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS));
+    long patienceNanos = Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS);
+    locks.close(patienceNanos);
+    refiller.awaitPresent(session.platform.nanoTime() + patienceNanos);
+    session.releasePins(patienceNanos);
     session.close();
     try {
       if (cacheFile != null) {

@@ -8,8 +8,10 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,37 @@ class ClosingTest extends ScriptedTest {
           return page.refersTo(null);
         });
     assertThat(db.stats().cachedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsUntilTheGatewayHasReleasedItsPins(boolean isInterrupted) {
+    Database db = cluster.connect();
+    db.snapshot().close();
+    Snapshot leftOpen = db.snapshot();
+    // The first release is lost with its connection.
+    AtomicInteger releases = new AtomicInteger();
+    cluster.always(
+        Request.Heartbeat.class,
+        call -> {
+          boolean isLost =
+              ((Request.Heartbeat) call.request()).pins().length == 0
+                  && releases.incrementAndGet() == 1;
+          if (isLost) {
+            call.connection.cut();
+          }
+          return isLost;
+        });
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+
+    db.close();
+
+    assertThat(Thread.interrupted()).isEqualTo(isInterrupted);
+    assertThat(releases).hasValueGreaterThan(1);
+    assertThat(cluster.heartbeats.getLast().pins()).isEmpty();
+    leftOpen.close();
   }
 
   @Test

@@ -8,6 +8,8 @@ import java.util.List;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
+  private static final Answer REVOKED = new Answer(0, null, new Reply.Revoked());
+
   private final LedgerView feed;
   private final Sessions sessions;
 
@@ -36,6 +38,7 @@ final class Revocations {
 
   /** Answers a call of a session that is shut out, and closes it. */
   void turnAway(Session session, long call) {
+    session.link.send(REVOKED);
     sessions.answer(session, call, refusalOf(session));
     sessions.close(session);
   }
@@ -60,6 +63,7 @@ final class Revocations {
     if (seen > 0) {
       for (Session session : List.copyOf(sessions.all())) {
         if (shutsOut(session)) {
+          session.link.send(REVOKED);
           // Not as the answer to a call, since a commit that is under way may still succeed.
           session.link.send(new Answer(0, null, refusalOf(session)));
           sessions.close(session);

@@ -6,17 +6,14 @@ import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.ClientLock;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * refetch (I6). The last record names the history, which the next session checks (I10).
  *
  * <p>A large file is loaded in the background, and a page that is needed sooner by whoever needs
- * it.
+ * it. A client that is told of its revocation erases the file, and saves no more.
  */
-public final class CacheFile {
+public final class CacheFile implements Session.Tenant {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
+  private static final String THREAD = "keelson-cache-file";
   private static final long PERIOD_NANOS = 2_000_000_000;
   private static final long LONGEST_PERIOD_NANOS = 30_000_000_000L;
   private static final int ROUNDS_A_FORCED_SAVE = 15;
@@ -40,12 +38,9 @@ public final class CacheFile {
   /** Loading this much takes about as long as connecting. */
   private static final long AT_ONCE_BYTES = 32 << 20;
 
-  /** Closing a second channel on a lock file would release this process's lock on it. */
-  private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
-
   private final Path path;
   private final Session session;
-  private final FileChannel lock;
+  private final FileClaim claim;
   private final PageLog log;
 
   /** Guards the file and all below. The client's lock is taken inside it. */
@@ -60,34 +55,32 @@ public final class CacheFile {
   private volatile long periodNanos = PERIOD_NANOS;
   private int rounds;
   private int roundsSinceSave;
+  private int clearingsSeen;
+
+  /** The last of the client's own commits that the file's last checkpoint covers. */
+  private long savedFloor;
+
+  private boolean isFailing;
+  private volatile boolean revoked;
   private boolean closed;
 
-  private CacheFile(Path path, Session session, FileChannel lock) throws IOException {
-    this.path = path;
+  private CacheFile(FileClaim claim, Session session) throws IOException {
+    this.path = claim.path;
     this.session = session;
-    this.lock = lock;
+    this.claim = claim;
     this.saving = session.cache();
     this.log = new PageLog(path, saving.budget);
+    this.savedFloor = log.floor();
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
   public static CacheFile open(Path given, Session session) {
     try {
-      Path absolute = given.toAbsolutePath();
-      Path folder = Files.createDirectories(Objects.requireNonNull(absolute.getParent()));
-      Path path = realPath(folder.toRealPath().resolve(absolute.getFileName()));
-      // A lock file shows that this was a cache file, however damaged it is now.
-      if (Files.isDirectory(path)
-          || (!Files.exists(sibling(path, ".lock")) && RecordFile.isForeign(path))) {
-        throw new KeelsonException(given + " is not a cache file. Choose another path.");
-      }
-      if (!IN_USE.add(path)) {
-        throw inUse(path);
-      }
+      FileClaim claim = FileClaim.take(given);
       try {
-        return lockAndLoad(path, session);
+        return load(claim, session);
       } catch (IOException | RuntimeException | Error e) {
-        IN_USE.remove(path);
+        claim.close();
         throw e;
       }
     } catch (IOException e) {
@@ -103,47 +96,77 @@ public final class CacheFile {
     return loadedAtOnce;
   }
 
-  /** Saves what has changed and lets go of the file. */
+  @Override
+  public void onNews(Answer answer) {
+    if (answer.reply() instanceof Reply.Revoked && !revoked) {
+      revoked = true;
+      session.platform.schedule(0, () -> session.platform.startPreemptible(THREAD, this::erase));
+    }
+  }
+
+  @Override
+  public boolean isRelying() {
+    return false;
+  }
+
+  /** Saves what has changed and lets go of the file. Throws if that save fails. */
   public void close() {
     try (var held = fileLock.acquire()) {
       if (!closed) {
         closed = true;
-        saveAndRelease();
+        try (claim;
+            log) {
+          if (revoked) {
+            log.erase();
+          } else {
+            saveLast();
+          }
+        }
       }
-    }
-  }
-
-  private void saveAndRelease() {
-    try (lock;
-        log) {
-      save(true);
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot close the cache file " + path, e);
-    } finally {
-      IN_USE.remove(path);
+      String verb = revoked ? "erase" : "close";
+      throw new KeelsonException("Cannot " + verb + " the cache file " + path + ": " + e, e);
     }
   }
 
-  private static CacheFile lockAndLoad(Path path, Session session) throws IOException {
-    Path lockPath = sibling(path, ".lock");
-    RecordFile.createPrivate(lockPath);
-    FileChannel lock = FileChannel.open(lockPath, StandardOpenOption.WRITE);
+  private void erase() {
     try {
-      if (lock.tryLock() == null) {
-        throw inUse(path);
+      close();
+    } catch (KeelsonException e) {
+      LOG.log(Level.WARNING, e.getMessage(), e);
+    }
+  }
+
+  /** A file that lacks a commit of this client's must go, or the next run would hide that. */
+  private void saveLast() {
+    try {
+      save(true);
+    } catch (IOException | MalformedException e) {
+      session.counters.onFailedCacheSave();
+      String message = "Cannot save the cache file " + path + ": " + e + ". No commit is lost.";
+      if (session.callInOrder(() -> session.cache().picture.floor()) > savedFloor) {
+        try {
+          log.erase();
+          message += " The file lacked this client's commits, so it was deleted.";
+        } catch (IOException stuck) {
+          e.addSuppressed(stuck);
+          message += " The file lacks this client's commits. Delete it before working offline.";
+        }
       }
-      CacheFile opened = new CacheFile(path, session, lock);
-      try {
-        opened.load();
-      } catch (RuntimeException | Error e) {
-        opened.abandon();
-        throw e;
-      }
-      return opened;
-    } catch (IOException | RuntimeException | Error e) {
-      lock.close();
+      throw new KeelsonException(message, e);
+    }
+  }
+
+  private static CacheFile load(FileClaim claim, Session session) throws IOException {
+    CacheFile opened = new CacheFile(claim, session);
+    try {
+      opened.load();
+    } catch (RuntimeException | Error e) {
+      opened.abandon();
       throw e;
     }
+    session.addTenant(opened);
+    return opened;
   }
 
   private void abandon() throws IOException {
@@ -151,23 +174,6 @@ public final class CacheFile {
       closed = true;
       log.close();
     }
-  }
-
-  /** Where symbolic links lead, so that a file has one lock. Its last link may lead to nothing. */
-  private static Path realPath(Path path) throws IOException {
-    if (Files.isSymbolicLink(path)) {
-      Files.newByteChannel(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
-    }
-    return Files.exists(path) ? path.toRealPath() : path;
-  }
-
-  private static KeelsonException inUse(Path path) {
-    return new KeelsonException(
-        "Another client is using the cache file " + path + ". Give each client its own.");
-  }
-
-  private static Path sibling(Path path, String suffix) {
-    return path.resolveSibling(path.getFileName() + suffix);
   }
 
   private void load() {
@@ -233,42 +239,60 @@ public final class CacheFile {
   }
 
   private void schedule(Runnable task) {
-    session.platform.schedule(
-        periodNanos, () -> session.platform.startPreemptible("keelson-cache-file", task));
+    session.platform.schedule(periodNanos, () -> session.platform.startPreemptible(THREAD, task));
   }
 
+  /** A cache that cannot be saved is no reason to stop working. */
   private void round() {
     try (var held = fileLock.acquire()) {
-      if (!closed) {
-        try {
-          roundsSinceSave++;
-          save(++rounds % ROUNDS_A_FORCED_SAVE == 0);
-        } finally {
-          schedule(this::round);
-        }
+      if (closed) {
+        return;
+      }
+      try {
+        roundsSinceSave++;
+        save(++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing);
+        isFailing = false;
+      } catch (IOException | MalformedException e) {
+        session.counters.onFailedCacheSave();
+        LOG.log(isFailing ? Level.DEBUG : Level.WARNING, "Cannot save the cache file " + path, e);
+        isFailing = true;
+      } finally {
+        schedule(this::round);
       }
     }
   }
 
-  /** A cache that cannot be saved is no reason to stop working. */
-  private void save(boolean forced) {
+  private void save(boolean forced) throws IOException {
     Cache cache = session.cache();
-    try {
-      if (cache != saving) {
-        log.clear();
-        saving = cache;
-        holdsWholePicture = false;
+    log.reopen();
+    if (cache != saving) {
+      log.clear();
+      saving = cache;
+    }
+    if (clearingsSeen != log.clearings()) {
+      session.runInOrder(() -> cache.pages().forEach(page -> page.saved = false));
+      clearingsSeen = log.clearings();
+      holdsWholePicture = false;
+      savedFloor = 0;
+    }
+    if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, forced)) instanceof Save save) {
+      try {
+        write(save);
+      } finally {
+        session.runInOrder(save::end);
       }
-      if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, forced))
-          instanceof Save save) {
-        try {
-          write(save);
-        } finally {
-          session.runInOrder(save::end);
-        }
+      compactIfDue();
+    }
+  }
+
+  /** The save is complete without it. */
+  private void compactIfDue() {
+    try {
+      if (log.isMostlyGarbage()) {
+        log.compact();
       }
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot save the cache file " + path, e);
+      LOG.log(Level.WARNING, "Cannot compact the cache file " + path, e);
     }
   }
 
@@ -297,12 +321,10 @@ public final class CacheFile {
     SavedPages.Index index = save.index();
     log.appendCheckpoint(index, save.picture, save.floor, save.branches);
     holdsWholePicture = save.isWhole;
+    savedFloor = save.floor;
     roundsSinceSave = 0;
     periodNanos =
         Math.clamp(index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, LONGEST_PERIOD_NANOS);
-    if (log.isMostlyGarbage()) {
-      log.compact();
-    }
   }
 
   private void append(Save save, Page page) throws IOException {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
 
+  private static final long OPEN = -1;
   private static final long SLACK_BYTES = 16 << 20;
 
   /** A larger cache's file is rounded up to this, so that a few more bytes cost it no page. */
@@ -52,6 +53,12 @@ final class PageLog implements AutoCloseable {
   private final Path path;
   private final Account account;
   private RecordFile file;
+
+  /** The size that the file should have when it is opened again, or {@link #OPEN}. */
+  private long closedAtBytes = OPEN;
+
+  /** How often it has been emptied. */
+  private int clearings;
 
   /** The most recently used first. */
   private SequencedMap<Long, Located> pages = new LinkedHashMap<>();
@@ -176,8 +183,14 @@ final class PageLog implements AutoCloseable {
     file.appendFindable(checkpoint(pages));
   }
 
-  /** Empties the file, whose history has become void. */
+  /** Changes whenever all pages have to be saved again. */
+  int clearings() {
+    return clearings;
+  }
+
+  /** Empties the file. */
   void clear() throws IOException {
+    clearings++;
     pages.clear();
     damaged.clear();
     charge();
@@ -190,30 +203,76 @@ final class PageLog implements AutoCloseable {
         > 2 * Math.max(Math.min(pageBytes(), capacityBytes), failedAtBytes) + SLACK_BYTES;
   }
 
-  /** Replaces the file by one with only each page's last record. A failure leaves it as it was. */
+  /**
+   * Replaces the file by one with only each page's last record. A failure leaves its contents as
+   * they were, and may leave it closed until {@link #reopen}.
+   */
   void compact() throws IOException {
     failedAtBytes = file.size();
-    Path draft = path.resolveSibling(path.getFileName() + ".new");
-    Files.deleteIfExists(draft);
+    if (!deleteDraft()) {
+      throw new IOException(draft() + " is in the way of compaction. Move it away.");
+    }
     try {
-      SequencedMap<Long, Located> copied = copyTo(draft);
+      SequencedMap<Long, Located> copied = copyTo(draft());
+      long copiedBytes = Files.size(draft());
+      closedAtBytes = file.size();
       file.close(); // Windows renames no open file, nor over one.
-      try {
-        Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-        pages = copied;
-        damaged.clear();
-        failedAtBytes = 0;
-      } finally {
-        file = new RecordFile(path);
+      RecordFile.checkOurs(path);
+      Files.move(draft(), path, StandardCopyOption.ATOMIC_MOVE);
+      closedAtBytes = copiedBytes;
+      pages = copied;
+      damaged.clear();
+      failedAtBytes = 0;
+    } finally {
+      deleteDraft();
+    }
+    reopen();
+  }
+
+  /** Opens the file if compaction left it closed. If it has changed meanwhile, it is emptied. */
+  void reopen() throws IOException {
+    if (closedAtBytes != OPEN) {
+      file.close();
+      file = new RecordFile(path);
+      if (file.size() != closedAtBytes) {
+        clear();
+      }
+      closedAtBytes = OPEN;
+    }
+  }
+
+  /** Closes the file, and deletes it with any draft. Other programs' files stay. */
+  void erase() throws IOException {
+    try (RecordFile open = file) {
+      if (closedAtBytes == OPEN) {
+        open.clear(); // It may have other names.
       }
     } finally {
-      Files.deleteIfExists(draft);
+      if (RecordFile.isOurs(path)) {
+        Files.deleteIfExists(path);
+      }
+      deleteDraft();
     }
   }
 
   @Override
   public void close() throws IOException {
     file.close();
+    pages.clear();
+    charge();
+  }
+
+  private Path draft() {
+    return path.resolveSibling(path.getFileName() + ".new");
+  }
+
+  /** Tells whether the draft's name is free now. It may be another client's cache file. */
+  private boolean deleteDraft() throws IOException {
+    if (FileClaim.wasEverTaken(draft()) || !RecordFile.isOurs(draft())) {
+      return false;
+    }
+    Files.deleteIfExists(draft());
+    return true;
   }
 
   private boolean outgrowsCache() {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -7,9 +8,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,8 @@ final class RecordFile implements AutoCloseable {
   private static final int PIECE_BYTES = 1 << 20;
 
   private static final byte[] NO_BYTES = {};
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rw-------");
 
   /** A record whose first bytes have been read, and not checked. */
   record Skimmed(long position, int length, int checksum, byte[] start) {}
@@ -42,14 +48,16 @@ final class RecordFile implements AutoCloseable {
   private final RandomAccessFile file;
   private long size;
 
-  /** Opens or makes a file. One in an unknown format is emptied. */
+  /** Opens or makes a file. One with our magic and an unknown format is emptied. */
   RecordFile(Path path) throws IOException {
+    checkOurs(path);
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
     try {
       if (!tryLock()) {
-        throw new IOException("another client is using it under another name");
+        throw new IOException("another client is using it under another name, or it is locked");
       }
+      makePrivate(path);
       writeStart();
       size = file.length();
     } catch (IOException | RuntimeException | Error e) {
@@ -59,48 +67,64 @@ final class RecordFile implements AutoCloseable {
   }
 
   private void writeStart() throws IOException {
+    boolean isNew = file.length() == 0;
+    file.seek(MAGIC.length);
+    int format = file.read();
+    if (!isNew && (format < OLDEST_FORMAT || format > FORMAT)) {
+      file.setLength(MAGIC.length);
+    }
     byte[] start = Arrays.copyOf(MAGIC, START);
     start[MAGIC.length] = FORMAT;
-    byte[] found = new byte[START];
-    boolean readable =
-        file.read(found) == START
-            && Arrays.equals(found, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
-            && found[MAGIC.length] >= OLDEST_FORMAT
-            && found[MAGIC.length] <= FORMAT;
-    // Some file systems flush a file that was cut to nothing as it closes, even if it was empty.
-    if (!readable && file.length() > 0) {
-      file.setLength(0);
-    }
     file.seek(0);
     file.write(start);
+    if (isNew) {
+      sync(); // Or a power cut could leave zeros, which would be taken for another program's.
+    }
   }
 
-  /** Whether a file holds something that is not, and never was, a file of records. */
-  static boolean isForeign(Path path) throws IOException {
-    if (!Files.exists(path)) {
-      return false;
+  /** Whether there is nothing to lose here but a cache: no file, an empty one, or one of ours. */
+  static boolean isOurs(Path path) throws IOException {
+    if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
     }
-    try (var in = Files.newInputStream(path)) {
+    // Unlike a channel, this stream also works on an interrupted thread.
+    try (var in = new FileInputStream(path.toFile())) {
       byte[] found = in.readNBytes(MAGIC.length);
-      return found.length > 0 && !Arrays.equals(found, MAGIC);
+      return found.length == 0 || Arrays.equals(found, MAGIC);
     }
   }
 
-  /** Sees to it that a file exists and that only its owner can read it. */
+  static void checkOurs(Path path) throws IOException {
+    if (!isOurs(path)) {
+      throw new IOException(path + " is not a cache file. Move it away, or choose another path.");
+    }
+  }
+
+  /** Makes a file that only its owner can read, unless the name is taken. */
   static void createPrivate(Path path) throws IOException {
-    boolean posix = path.getFileSystem().supportedFileAttributeViews().contains("posix");
-    var ownerOnly = PosixFilePermissions.fromString("rw-------");
     try {
-      if (posix) {
-        Files.createFile(path, PosixFilePermissions.asFileAttribute(ownerOnly));
+      if (hasModes(path)) {
+        Files.createFile(path, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       } else {
         Files.createFile(path);
       }
     } catch (FileAlreadyExistsException e) {
-      if (posix) {
-        Files.setPosixFilePermissions(path, ownerOnly);
-      }
+      // The caller decides whether it may be used.
     }
+  }
+
+  private static void makePrivate(Path path) {
+    try {
+      if (hasModes(path)) {
+        Files.setPosixFilePermissions(path, OWNER_ONLY);
+      }
+    } catch (IOException e) {
+      // Some mounts set their files' modes themselves.
+    }
+  }
+
+  private static boolean hasModes(Path path) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
   long size() {

@@ -12,6 +12,7 @@ public final class Counters {
   private final AtomicLong hits = new AtomicLong();
   private final AtomicLong misses = new AtomicLong();
   private final AtomicLong fetchWaits = new AtomicLong();
+  private final AtomicLong failedCacheSaves = new AtomicLong();
   private final AtomicLong reservationWaitNanos = new AtomicLong();
 
   // Guarded by the client's lock.
@@ -45,6 +46,10 @@ public final class Counters {
     reservationWaitNanos.addAndGet(nanos);
   }
 
+  public void onFailedCacheSave() {
+    failedCacheSaves.incrementAndGet();
+  }
+
   void onSession() {
     sessions++;
   }
@@ -71,6 +76,7 @@ public final class Counters {
         cachedBytes,
         reservationWaitNanos.get(),
         Math.max(0, sessions - 1),
-        fetchWaits.get());
+        fetchWaits.get(),
+        failedCacheSaves.get());
   }
 }

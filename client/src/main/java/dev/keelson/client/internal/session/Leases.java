@@ -35,6 +35,7 @@ public final class Leases {
 
   private long holder;
   private long turn;
+  private boolean pinsEnded;
   private int ticksSinceHeartbeat;
   private int ticksSinceCall;
 
@@ -90,7 +91,7 @@ public final class Leases {
     idle |= ticksSinceCall >= IDLE_TICKS;
     return ticksSinceCall >= IDLE_TICKS
         || (!reservations.isEmpty() && ticksSinceHeartbeat >= RESERVING_TICKS)
-        || (hasAnnouncedPins() && !Arrays.equals(pins, announced))
+        || (announced.length > 0 && !Arrays.equals(pins, announced))
         || (pins.length > 0 && ticksSinceHeartbeat >= PINNING_TICKS)
         || (lockingClient != 0 && ticksSinceHeartbeat >= LOCKING_TICKS);
   }
@@ -108,11 +109,15 @@ public final class Leases {
     return new Request.Heartbeat(lockingClient, stamp, new long[0]);
   }
 
-  boolean hasAnnouncedPins() {
-    return announced.length > 0;
+  /** No later heartbeat has pins. Tells whether an earlier one had any, the first time. */
+  boolean endPins() {
+    boolean mayHaveAny = holder != 0 && !pinsEnded;
+    pinsEnded = true;
+    return mayHaveAny;
   }
 
-  Request.Heartbeat heartbeat(long[] pins, LongSupplier random) {
+  Request.Heartbeat heartbeat(long[] wanted, LongSupplier random) {
+    long[] pins = pinsEnded ? new long[0] : wanted;
     if (holder == 0 && pins.length > 0) {
       holder = random.getAsLong() | 1;
     }

@@ -5,6 +5,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.Platform.Link;
@@ -391,7 +392,6 @@ public final class Session {
   }
 
   public void close() {
-    releasePins();
     try (var held = lock()) {
       closed = true;
       if (failed) {
@@ -407,15 +407,29 @@ public final class Session {
     }
   }
 
-  /** If this does not arrive, the servers keep them until they expire. */
-  private void releasePins() {
+  /**
+   * Ends all pins for good, and waits for a gateway's word, since closing the link would drop what
+   * is still on its way. Pins that no gateway hears of in time stay until they expire.
+   */
+  public void releasePins(long patienceNanos) {
+    Request.Heartbeat release;
     try (var held = lock()) {
-      if (!leases.hasAnnouncedPins()) {
+      if (!leases.endPins()) {
         return;
       }
-      post(leases.heartbeat(new long[0], platform::randomLong), null);
+      release = leases.heartbeat(new long[0], platform::randomLong);
     }
-    flush();
+    // A thread that was told to stop closes things on its way out.
+    boolean interrupted = Thread.interrupted();
+    try {
+      new Caller(this, patienceNanos).call(null, release);
+    } catch (KeelsonException | IllegalStateException e) {
+      LOG.log(Level.DEBUG, "Cannot release the pinned snapshots", e);
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   public void checkNotClosed() {

@@ -208,7 +208,9 @@ public final class Editor implements EditingSession {
       EditLog shown = log;
       OverlayView.Overlay overlay = shown.overlay();
       long earliest = shown.newestRead();
-      OfflineView cached = new OfflineView(shared.session, cacheOf(shown), earliest);
+      OfflineView cached =
+          new OfflineView(
+              shared.session, cacheOf(shown), earliest, shared.bodies::checkOfflineRead);
       if (undecided && !shown.isEmpty()) {
         cached.stayBeforeChangeOf(save.witness, save.after);
         // A later own commit, most often this very save, rules out a view from before the save.

@@ -17,21 +17,26 @@ import org.jspecify.annotations.Nullable;
  * threads replace stays readable.
  */
 public final class OfflineView extends BaseView {
+  private final Runnable checkCaller;
   private long earliest;
   private long latest;
 
   /**
    * @param earliest the view refuses what it could show only as of an earlier commit, or of one
    *     before the picture's floor
+   * @param checkCaller throws if the calling thread may not read offline
    */
-  public OfflineView(Session session, Cache cache, long earliest) {
+  public OfflineView(Session session, Cache cache, long earliest, Runnable checkCaller) {
     super(session, cache);
+    checkCaller.run();
+    this.checkCaller = checkCaller;
     this.earliest = earliest;
     session.runInOrder(this::pinStart);
   }
 
   @Override
   public void locate(long id, Need need) {
+    checkCaller.run();
     cache.unloaded.load(Ids.page(id));
     session.runInOrder(() -> find(id, need));
   }

@@ -10,6 +10,7 @@ import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,7 +99,7 @@ class CacheFileTest extends ScriptedTest {
   }
 
   @Test
-  void damageAnywhereCostsARefetchAndNoWrongValue() throws IOException {
+  void damageAfterTheHeaderCostsARefetchAndNoWrongValue() throws IOException {
     long[] ids = fill(3);
     fetchedBytes("cache", ids);
     set(1, ids[0]);
@@ -113,7 +114,12 @@ class CacheFileTest extends ScriptedTest {
       damaged[trial < 30 ? Math.min(trial, damaged.length - 1) : random.nextInt(damaged.length)] ^=
           0x10;
       Files.write(folder.resolve("cache"), damaged);
-      assertThat(fetchedBytes("cache", ids)).isLessThanOrEqualTo(400L * ids.length);
+      if (Arrays.mismatch(damaged, intact) < "KEELSON CACHE".length()) {
+        assertThatThrownBy(() -> connect("cache")).hasMessageContaining("not a cache file");
+        assertThat(folder.resolve("cache")).hasBinaryContent(damaged);
+      } else {
+        assertThat(fetchedBytes("cache", ids)).isLessThanOrEqualTo(400L * ids.length);
+      }
     }
   }
 
@@ -126,6 +132,21 @@ class CacheFileTest extends ScriptedTest {
     assertThat(fetchedBytes("cache", X)).isPositive();
     assertThat(fetchedBytes("cache", X)).isZero();
     assertThat(fetchedBytes("cache", Y)).isPositive();
+  }
+
+  @Test
+  void aClientThatIsToldOfItsRevocationErasesTheFileAndSavesNoMore() throws IOException {
+    fetchedBytes("cache", X);
+    Database db = connect("cache");
+    Path copy = Files.createLink(folder.resolve("link"), folder.resolve("cache"));
+    new RecordFile(folder.resolve("cache.new")).close();
+
+    cluster.connections.getLast().tell(new Reply.Revoked());
+
+    ScriptedCluster.awaitTrue(() -> Files.notExists(folder.resolve("cache")));
+    db.close();
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("cache.lock", "link");
+    assertThat(copy).hasSize("KEELSON CACHE".length() + 1);
   }
 
   @Test

@@ -1,0 +1,103 @@
+package dev.keelson.client.internal.cachefile;
+
+import dev.keelson.client.KeelsonException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/**
+ * One client's exclusive use of a cache file's name. It locks an empty file beside it, since
+ * compaction replaces the cache file itself. That lock file is never written or deleted.
+ */
+final class FileClaim implements AutoCloseable {
+  /**
+   * Closing any channel of a file releases all of the process's locks on it. So a process must know
+   * its own claims without opening the file, also those of another class loader's copy of this
+   * class. System properties are the one table that those share.
+   */
+  private static final String PROPERTY_PREFIX = "dev.keelson.claimed:";
+
+  /** The cache file, with symbolic links resolved. */
+  final Path path;
+
+  private final FileChannel lock;
+
+  private FileClaim(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Refuses a file that is in use, or is not a cache file. */
+  static FileClaim take(Path given) throws IOException {
+    Path path = realPath(given);
+    if (System.getProperties().putIfAbsent(PROPERTY_PREFIX + path, "true") != null) {
+      throw inUse(path);
+    }
+    try {
+      RecordFile.checkOurs(path);
+      return new FileClaim(path, lock(path));
+    } catch (IOException | RuntimeException | Error e) {
+      System.clearProperty(PROPERTY_PREFIX + path);
+      throw e;
+    }
+  }
+
+  /** Whether a client has ever had its cache file here. */
+  static boolean wasEverTaken(Path path) {
+    return Files.exists(lockFileOf(path));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      lock.close();
+    } finally {
+      System.clearProperty(PROPERTY_PREFIX + path);
+    }
+  }
+
+  private static FileChannel lock(Path path) throws IOException {
+    Path lockFile = lockFileOf(path);
+    RecordFile.createPrivate(lockFile);
+    if (!Files.isRegularFile(lockFile)) {
+      throw new IOException(lockFile + " is in the way of its lock file. Choose another path.");
+    }
+    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw inUse(path);
+      }
+      return channel;
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw inUse(path);
+    } catch (IOException | RuntimeException | Error e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Where symbolic links lead, so that a file has one lock. Its last link may lead to nothing. */
+  private static Path realPath(Path given) throws IOException {
+    Path absolute = given.toAbsolutePath();
+    Path folder = Files.createDirectories(Objects.requireNonNull(absolute.getParent()));
+    Path path = folder.toRealPath().resolve(absolute.getFileName());
+    if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+      Files.newByteChannel(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+    }
+    return Files.exists(path) ? path.toRealPath() : path;
+  }
+
+  private static Path lockFileOf(Path path) {
+    return path.resolveSibling(path.getFileName() + ".lock");
+  }
+
+  private static KeelsonException inUse(Path path) {
+    return new KeelsonException(
+        "Another client is using the cache file " + path + ". Give each client its own.");
+  }
+}
