@@ -36,8 +36,24 @@ final class OldSets {
   /** A set in the bytes of a write, whose tag is at this offset. */
   record Write(CollectionBinding binding, int offset) {}
 
+  /** A field, and how many collections are inside its arrays, which tells nested sets apart. */
+  private record Slot(String field, int height) {
+    static Slot of(CollectionBinding set) {
+      return new Slot(set.field(), heightOf(set.element()));
+    }
+
+    private static int heightOf(Binding binding) {
+      return switch (binding) {
+        case CollectionBinding collection -> 1 + heightOf(collection.element());
+        case MapBinding map -> heightOf(map.value());
+        case OptionalBinding optional -> heightOf(optional.content());
+        default -> 0;
+      };
+    }
+  }
+
   /** An array as the {@link Content} of its elements, in order. */
-  private record Order(String field, List<Object> elements) {}
+  private record Order(Slot slot, List<Object> elements) {}
 
   private final byte[] bytes;
   private final List<Write> writes;
@@ -63,25 +79,30 @@ final class OldSets {
     if (reads.isEmpty() || from == to) {
       return;
     }
-    Map<String, List<List<Object>>> before = unsettled(reads, from);
-    Map<String, List<List<Object>>> after = new HashMap<>();
+    Map<Slot, List<List<Object>>> before = unsettled(reads, from);
+    Map<Slot, List<List<Object>>> after = new HashMap<>();
     List<Write> checked = new ArrayList<>();
     for (int i = from; i < to; i++) {
       Write write = writes.get(i);
-      if (!isChecked[i] && before.containsKey(write.binding.field())) {
+      if (!isChecked[i] && before.containsKey(Slot.of(write.binding))) {
         isChecked[i] = true;
         checked.add(write);
-        after.computeIfAbsent(write.binding.field(), key -> new ArrayList<>()).add(elements(write));
+        after
+            .computeIfAbsent(Slot.of(write.binding), key -> new ArrayList<>())
+            .add(elements(write));
       }
     }
     after.forEach(
-        (field, arrays) -> checkOrder(field, Objects.requireNonNull(before.get(field)), arrays));
+        (slot, arrays) -> {
+          arrays.removeIf(array -> array.size() < 2);
+          checkOrder(slot.field, Objects.requireNonNull(before.get(slot)), arrays);
+        });
     Literal head = ArrayKind.UNSTATED_HEAD;
     checked.forEach(write -> System.arraycopy(head.bytes(), 0, bytes, write.offset, head.length()));
   }
 
   /** By field, the arrays that no record inside this range has answered for. It settles them. */
-  private Map<String, List<List<Object>>> unsettled(List<Read> reads, int from) {
+  private Map<Slot, List<List<Object>>> unsettled(List<Read> reads, int from) {
     Map<Order, Integer> inner = new HashMap<>();
     settledFrom.tailMap(from).values().stream()
         .flatMap(List::stream)
@@ -89,11 +110,11 @@ final class OldSets {
         .forEach(read -> inner.merge(order(read), 1, Integer::sum));
     settledFrom.tailMap(from).clear();
     settledFrom.put(from, reads);
-    Map<String, List<List<Object>>> byField = new HashMap<>();
+    Map<Slot, List<List<Object>>> byField = new HashMap<>();
     for (Read read : reads) {
       Order order = order(read);
       if (inner.merge(order, -1, Integer::sum) < 0) {
-        byField.computeIfAbsent(order.field, key -> new ArrayList<>()).add(order.elements);
+        byField.computeIfAbsent(order.slot, key -> new ArrayList<>()).add(order.elements);
       }
     }
     return byField;
@@ -104,7 +125,7 @@ final class OldSets {
         read,
         key ->
             new Order(
-                read.binding.field(),
+                Slot.of(read.binding),
                 Stream.of(read.items)
                     .map(item -> Content.ofValue(read.binding.element(), item))
                     .toList()));

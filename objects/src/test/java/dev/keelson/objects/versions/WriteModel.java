@@ -1,0 +1,134 @@
+package dev.keelson.objects.versions;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.UnknownFields;
+import dev.keelson.objects.versions.Schema.Declaration;
+import dev.keelson.objects.versions.Schema.Field;
+import dev.keelson.objects.versions.Shape.Constant;
+import dev.keelson.objects.versions.Shape.Keyed;
+import dev.keelson.objects.versions.Shape.Many;
+import dev.keelson.objects.versions.Shape.Maybe;
+import dev.keelson.objects.versions.Shape.Nested;
+import dev.keelson.objects.versions.Shape.Numeric;
+import dev.keelson.objects.versions.Shape.Sealed;
+import dev.keelson.objects.versions.Shape.Text;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a tool means by one value that it writes, and what in it the rule may object to. */
+final class WriteModel {
+  final ObjectNode tree;
+
+  /** The records and sets in it that were read in part. */
+  final List<Object> readInPart = new ArrayList<>();
+
+  boolean hasFallback;
+
+  /** Whether it has a set that was, or was made from, an array that may be a list. */
+  boolean hasOldSet;
+
+  /** Whether the elements that stay in such a set have changed their order. */
+  boolean shufflesOldSet;
+
+  /** Whether it has the float whose exact value differs from the number that it was read from. */
+  boolean hasTenth;
+
+  private final Schema schema;
+  private final ReadModel reads;
+  private final Editor editor;
+
+  WriteModel(Schema schema, ReadModel reads, Editor editor, Object value) {
+    this.schema = schema;
+    this.reads = reads;
+    this.editor = editor;
+    tree = record(value);
+  }
+
+  private JsonNode tree(Shape shape, Object value) {
+    if (value == null) {
+      return shape instanceof Numeric ? Document.emptyNumber() : NullNode.getInstance();
+    } else if (reads.readInPart.contains(value)) {
+      readInPart.add(value);
+    }
+    hasFallback |= value.toString().equals(Schema.FALLBACK_CONSTANT);
+    return switch (shape) {
+      case Numeric _ -> DecimalNode.valueOf(number(value));
+      case Text _, Constant _ -> TextNode.valueOf(value.toString());
+      case Maybe(Shape content) -> tree(content, ((Optional<?>) value).orElse(null));
+      case Nested _ -> record(value);
+      case Sealed _ -> record(value).put("@type", value.getClass().getSimpleName());
+      case Many many -> array(many, (Collection<?>) value);
+      case Keyed keyed -> {
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        ArrayNode pairs = Document.set();
+        ((Map<?, ?>) value)
+            .forEach(
+                (key, item) -> {
+                  if (keyed.hasTextKeys()) {
+                    object.set((String) key, tree(keyed.value(), item));
+                  } else {
+                    pairs.add(Document.list().add((Integer) key).add(tree(keyed.value(), item)));
+                  }
+                });
+        yield keyed.hasTextKeys() ? object : pairs;
+      }
+    };
+  }
+
+  private BigDecimal number(Object value) {
+    hasTenth |= value.equals(0.1f);
+    return value instanceof Float single && !value.equals(0.1f)
+        ? BigDecimal.valueOf(single)
+        : new BigDecimal(value.toString());
+  }
+
+  private ArrayNode array(Many many, Collection<?> items) {
+    ArrayNode array = many.isSet() ? Document.set() : Document.list();
+    if (reads.oldSets.contains(editor.setBeforeEdit(items))) {
+      Collection<?> before = (Collection<?>) editor.setBeforeEdit(items);
+      hasOldSet = true;
+      shufflesOldSet |=
+          !items.stream()
+              .filter(before::contains)
+              .toList()
+              .equals(before.stream().filter(items::contains).toList());
+      array = JsonNodeFactory.instance.arrayNode();
+    }
+    for (Object item : items) {
+      array.add(tree(many.element(), item));
+    }
+    return array;
+  }
+
+  private ObjectNode record(Object value) {
+    ObjectNode node = JsonNodeFactory.instance.objectNode();
+    Declaration record = schema.records().get(value.getClass().getSimpleName());
+    if (reads.readInPart.contains(value)) {
+      readInPart.add(value);
+    }
+    if (record == null) {
+      hasFallback = true;
+      return node;
+    }
+    List<Object> parts = Editor.partsOf(value);
+    for (int i = 0; i < record.fields().size(); i++) {
+      Field field = record.fields().get(i);
+      node.set(field.name(), tree(field.shape(), parts.get(i)));
+    }
+    if (record.carries() && !((UnknownFields) parts.getLast()).isEmpty()) {
+      node.setAll(reads.unknown.get(parts.getLast()));
+    }
+    return node;
+  }
+}
