@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Gaps} of the live instances that have any, by identity. There is one table for each
- * class, so a class whose instances are all read whole pays for no look-up.
+ * record class, so a class whose instances are all read whole pays for no look-up.
  */
 final class GapTable {
   /** What an entry takes of the heap, roughly. */
   static final int ENTRY_BYTES = 192;
+
+  /** The table for sets of any class. */
+  static final GapTable SETS = new GapTable();
 
   private static final ReferenceQueue<Object> DEAD = new ReferenceQueue<>();
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * still be unstated.
  *
  * <p>One field can hold many arrays, as in a list of records. Which of them became which is never
- * guessed. A record instance that was passed on answers for its own arrays. Every other set that is
+ * guessed. A record or set that was passed on answers for its own arrays. Every other set that is
  * written to the field must agree with all of the field's other arrays.
  */
 final class OldSets {

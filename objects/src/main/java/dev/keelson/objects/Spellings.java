@@ -57,6 +57,20 @@ final class Spellings {
     }
   }
 
+  /**
+   * A quick test for most of the doubles that a float respells. A decimal of up to six digits is
+   * the shortest decimal of its float.
+   */
+  static boolean hasFewDigits(double stored) {
+    double size = Math.abs(stored);
+    double scale = 1;
+    // Powers of ten are exact up to 1e22, so the division gives the double nearest to the decimal.
+    while (size * scale < 1e5 && scale < 1e22) {
+      scale *= 10;
+    }
+    return size < 1e6 && Math.rint(size * scale) / scale == size;
+  }
+
   private static boolean isWrittenAs(Number value, JsonNode stored) {
     double written = value.doubleValue();
     if (stored.isDouble()) {

@@ -90,7 +90,8 @@ class ListsAndSetsTest extends SharedObjects {
         .containsExactly("strainer", "valve", "cooler", "tank", "drain");
 
     // It may still be a list, in the object and in a copy.
-    for (Ref<Visits> ref : List.of(trip, store(read(trip)))) {
+    Ref<Visits> rebuilt = store(new Visits("copy", read(trip).stops()));
+    for (Ref<Visits> ref : List.of(trip, store(read(trip)), rebuilt)) {
       for (Class<?> type : List.of(Hashed.class, InAccessor.class)) {
         assertRefused(tx -> tx.modify(ref.as(type), same -> same), "Trip.stops", "@Unordered");
         assertRefused(tx -> tx.create(tx.get(ref.as(type))), "Trip.stops", "@Unordered");
@@ -140,9 +141,7 @@ class ListsAndSetsTest extends SharedObjects {
     assertRefused(
         tx -> tx.modify(plan, old -> new Plan(List.of(old.trips().getFirst(), back))),
         "@Unordered");
-    modify(
-        plan,
-        old -> new Plan(old.trips().stream().map(trip -> new Visits("", trip.stops())).toList()));
+    modify(plan, old -> new Plan(old.trips().stream().map(trip -> trip.change(_ -> {})).toList()));
   }
 
   @Test

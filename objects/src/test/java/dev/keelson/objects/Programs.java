@@ -20,11 +20,23 @@ final class Programs {
    */
   static void run(String javaHome, String program, String scenario, Path folder, String... options)
       throws IOException, InterruptedException {
+    runOn(System.getProperty("java.class.path"), javaHome, program, scenario, folder, options);
+  }
+
+  /** The same, with this class path. */
+  static void runOn(
+      String classPath,
+      String javaHome,
+      String program,
+      String scenario,
+      Path folder,
+      String... options)
+      throws IOException, InterruptedException {
     try (TestDatabase database = TestDatabase.start()) {
       List<String> command = new ArrayList<>();
       command.add(Path.of(javaHome, "bin", "java").toString());
       command.addAll(List.of(options));
-      command.addAll(List.of("-cp", System.getProperty("java.class.path"), program));
+      command.addAll(List.of("-cp", classPath, program));
       command.addAll(List.of(scenario, database.addresses().getFirst(), folder.toString()));
       Path output = folder.resolve("output");
       Process process =

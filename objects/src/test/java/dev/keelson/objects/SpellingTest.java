@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,22 @@ class SpellingTest extends SharedObjects {
     modify(curve.as(FloatCurve.class), old -> new FloatCurve(points, old.knots(), "b"));
     assertThat(read(curve).points()).containsExactly(new Wide(0.2f), new Wide(0.1));
     assertThat(read(curve).knots()).containsExactly(0.7, Double.NaN);
+  }
+
+  @Test
+  void theQuickTestAcceptsOnlyShortestDecimals() {
+    Random random = new Random(1);
+    int accepted = 0;
+    for (int i = 0; i < 200_000; i++) {
+      long digits =
+          random.nextLong(-999_999_999, 999_999_999) / (long) Math.pow(10, random.nextInt(9));
+      double stored = BigDecimal.valueOf(digits, random.nextInt(-3, 30)).doubleValue();
+      if (Spellings.hasFewDigits(stored)) {
+        accepted++;
+        assertThat(Double.parseDouble(Float.toString((float) stored))).isEqualTo(stored);
+      }
+    }
+    assertThat(accepted).isGreaterThan(50_000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,15 @@ class WholeOrRefusedTest extends SharedObjects {
     assertThatThrownBy(() -> session.write("cut", tx -> tx.put(pipe, BARE)))
         .hasMessageContaining("heat");
     assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void theCacheCountsWhatItTakesToRememberTheInstances() {
+    var many = store(new New.Pipe("many", Collections.nCopies(500, PIPE.fittings().getFirst())));
+    read(many);
+    long current = db.stats().cachedBytes();
+    read(many, Old.Pipe.class);
+    assertThat(db.stats().cachedBytes() - current).isGreaterThan(500 * GapTable.ENTRY_BYTES);
   }
 
   @Test

@@ -122,7 +122,7 @@ final class ReadModel {
       }
       case Maybe(Shape content) ->
           check(field, content, stored, ((Optional<?>) value).orElseThrow());
-      case Many many -> checkItems(field, many, stored, (Collection<?>) value);
+      case Many many -> checkItems(field, many, stored, value);
       case Keyed keyed -> {
         Map<?, ?> map = (Map<?, ?>) value;
         assertThat((Object) map.keySet()).isEqualTo(entries(stored).keySet());
@@ -156,7 +156,8 @@ final class ReadModel {
             && BigDecimal.valueOf(value.doubleValue()).compareTo(stored) == 0);
   }
 
-  private boolean checkItems(Field field, Many many, JsonNode stored, Collection<?> items) {
+  private boolean checkItems(Field field, Many many, JsonNode stored, Object value) {
+    Collection<?> items = (Collection<?>) value;
     boolean hides = many.isSet() && items.size() < stored.size();
     if (hides || (many.isSet() && Document.isList(stored))) {
       readInPart.add(items);
@@ -171,7 +172,7 @@ final class ReadModel {
       return false;
     }
     assertThat(items).hasSize(stored.size());
-    boolean isWhole = !readInPart.contains(items);
+    boolean isWhole = !readInPart.contains(value);
     int at = 0;
     for (Object item : items) {
       isWhole &= check(field, many.element(), stored.get(at++), item);

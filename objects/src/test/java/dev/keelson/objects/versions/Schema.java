@@ -117,7 +117,7 @@ record Schema(
                 absence == 2 || absence == 3,
                 random.nextInt(3) == 0));
       }
-      fields.removeIf(_ -> differs.getAsBoolean() || differs.getAsBoolean());
+      fields.removeIf(_ -> random.nextInt(oneIn) < 2);
       if (random.nextBoolean()) {
         Collections.shuffle(fields, random);
       }
