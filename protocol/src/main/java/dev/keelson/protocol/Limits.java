@@ -37,7 +37,7 @@ public final class Limits {
   /** A commit's message is longest for a save, which has its edits' messages and its own. */
   public static final int COMMIT_MESSAGE_CHARS = SESSION_MESSAGE_CHARS + MESSAGE_CHARS;
 
-  /** Half of the numbers that the log of commits can hold. */
+  /** How far a restore may move the commit numbers on. */
   public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
 
   /** The most commits in one answer about the log. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *
  * <p>The records are kept as the versions of a shard that exists only in the {@link History}, one
  * object for each commit. So they are saved, dropped and fetched from peers like any old version.
+ * That shard has all ids above the real ones, since a real shard's 2^40 would run out within a year.
  */
 public final class CommitLog {
   public static final int SHARD = Ids.MAX_SHARDS;
@@ -80,6 +81,16 @@ public final class CommitLog {
 
   static long idOf(long number) {
     return Ids.firstOf(SHARD) + number;
+  }
+
+  /** The shard of an object's id, or of a record's. */
+  static int shardOf(long id) {
+    return Math.min(Ids.shard(id), SHARD);
+  }
+
+  /** The id after a shard's last, for this shard too. */
+  static long endOf(int shard) {
+    return shard == SHARD ? Long.MAX_VALUE : Ids.firstOf(shard + 1);
   }
 
   long applied() {

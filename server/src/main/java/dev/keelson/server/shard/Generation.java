@@ -137,7 +137,7 @@ final class Generation {
   void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
     long[] places = new long[Ids.SLOTS];
     for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
-      if (!wantsShard.test(Ids.shardOfPage(page))) {
+      if (!wantsShard.test(CommitLog.shardOf(Ids.of(page, 0)))) {
         continue;
       }
       long found = 0;
@@ -162,7 +162,7 @@ final class Generation {
   /** Visits every version, by id and then newest first. Any thread may, once nothing is added. */
   void forEachVersion(IntPredicate wantsShard, ObjectVisitor visitor) {
     for (long page : pagesIn(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
-      if (wantsShard.test(Ids.shardOfPage(page)) && !forEachVersion(page, visitor)) {
+      if (wantsShard.test(CommitLog.shardOf(Ids.of(page, 0))) && !forEachVersion(page, visitor)) {
         return;
       }
     }

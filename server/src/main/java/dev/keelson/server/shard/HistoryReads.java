@@ -247,7 +247,7 @@ final class HistoryReads {
   }
 
   private List<HistoryFile> files(int shard, long fromId, long after, long through) {
-    return history.files(shard, fromId, Ids.firstOf(shard + 1), after, through);
+    return history.files(shard, fromId, CommitLog.endOf(shard), after, through);
   }
 
   private void run(
@@ -357,7 +357,7 @@ final class HistoryReads {
         closeObject();
       }
       boolean wanted = number > query.after() && number <= query.through();
-      if (Ids.shard(id) != shard) {
+      if (CommitLog.shardOf(id) != shard) {
         return false;
       }
       reachedId = id;

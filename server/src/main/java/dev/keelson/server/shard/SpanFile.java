@@ -78,7 +78,7 @@ final class SpanFile {
     generation.forEachVersion(
         shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
         (id, number, bytes, offset, length) ->
-            (number > through.get(Ids.shard(id)) && number <= followedAfter.get(Ids.shard(id)))
+            (number > through.get(CommitLog.shardOf(id)) && number <= followedAfter.get(CommitLog.shardOf(id)))
                 || visitor.visit(id, number, bytes, offset, length));
   }
 }
