@@ -1,5 +1,6 @@
 package dev.keelson.server.host;
 
+import dev.keelson.protocol.Ids;
 import java.util.List;
 
 /**
@@ -19,6 +20,16 @@ public interface StoredObjects {
   /** The same as {@link #scan}, but it need not visit deleted objects. */
   default void scanLive(long fromId, long toId, ObjectVisitor visitor) {
     scan(fromId, toId, visitor);
+  }
+
+  /** Shows a lookup the slots that it misses, and perhaps others of its page. */
+  default void read(PageLookup lookup) {
+    long slots = lookup.missing();
+    scanNewer(
+        Ids.of(lookup.page(), Long.numberOfTrailingZeros(slots)),
+        Ids.of(lookup.page() + 1, 0) - Long.numberOfLeadingZeros(slots),
+        lookup.since(),
+        lookup);
   }
 
   /**

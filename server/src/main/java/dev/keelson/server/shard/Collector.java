@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers a page's versions at a snapshot. Each object's must be shown to it newest first. */
 final class Collector implements PageLookup {
+  private static final byte[] NO_BYTES = {};
+
   private final @Nullable Version[] byRank;
   private final long page;
   private final long mask;
@@ -78,6 +80,15 @@ final class Collector implements PageLookup {
       }
     }
     return Arrays.asList(count == byRank.length ? byRank : Arrays.copyOf(byRank, count));
+  }
+
+  @Override
+  public boolean takesWithoutValue(long id, long number, int length) {
+    if (length <= longest && budget.wouldAdmit(length)) {
+      return false;
+    }
+    visit(id, number, NO_BYTES, 0, length); // It withholds the value, and so copies nothing.
+    return true;
   }
 
   @Override

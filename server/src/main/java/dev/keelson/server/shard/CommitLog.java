@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>The records are kept as the versions of a shard that exists only in the {@link History}, one
  * object for each commit. So they are saved, dropped and fetched from peers like any old version.
- * That shard has all ids above the real ones, since a real shard's 2^40 would run out within a year.
+ * That shard has all ids above the real ones, since a real shard's 2^40 would run out within a
+ * year.
  */
 public final class CommitLog {
   public static final int SHARD = Ids.MAX_SHARDS;

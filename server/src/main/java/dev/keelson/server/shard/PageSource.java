@@ -44,6 +44,11 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
       return hasCredit.test(bytes);
     }
 
+    /** What {@link #admits} would say. */
+    boolean wouldAdmit(int length) {
+      return !isSpent() && hasCredit.test(bytes + length);
+    }
+
     boolean isSpent() {
       return bytes >= limitBytes;
     }
@@ -58,12 +63,7 @@ record PageSource(long page, List<Generation.Chain> newestFirst, StoredObjects s
     walkChains(collector);
     stored.tryRead(List.of(collector));
     if (collector.gaveUp() && collector.missing() != 0) {
-      long rest = collector.missing();
-      stored.scanNewer(
-          Ids.of(page, Long.numberOfTrailingZeros(rest)),
-          Ids.of(page + 1, 0) - Long.numberOfLeadingZeros(rest),
-          since,
-          collector);
+      stored.read(collector);
     }
     return collector.versions();
   }

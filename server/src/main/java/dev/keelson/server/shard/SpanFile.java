@@ -1,6 +1,5 @@
 package dev.keelson.server.shard;
 
-import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.shard.HistoryImage.SpanImage;
@@ -78,7 +77,8 @@ final class SpanFile {
     generation.forEachVersion(
         shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
         (id, number, bytes, offset, length) ->
-            (number > through.get(CommitLog.shardOf(id)) && number <= followedAfter.get(CommitLog.shardOf(id)))
+            (number > through.get(CommitLog.shardOf(id))
+                    && number <= followedAfter.get(CommitLog.shardOf(id)))
                 || visitor.visit(id, number, bytes, offset, length));
   }
 }

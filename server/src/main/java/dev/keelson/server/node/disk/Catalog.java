@@ -32,7 +32,7 @@ final class Catalog {
   private final ManifestLog log;
   private final Snapshots snapshots;
   private final Tables tables;
-  private final ClockCache indexes;
+  private final IndexCaches indexes;
 
   /** Whether damage to a table is left to the reads that meet it. */
   private final boolean stopped;
@@ -44,7 +44,7 @@ final class Catalog {
       ManifestLog log,
       Snapshots snapshots,
       Tables tables,
-      ClockCache indexes,
+      IndexCaches indexes,
       boolean stopped) {
     this.manifest = manifest;
     this.log = log;
@@ -151,13 +151,12 @@ final class Catalog {
     }
   }
 
-  /** Reads the indexes that reads are likely to need, as far as the cache has room to spare. */
+  /** Reads the indexes that reads are likely to need. See {@link Run#warm}. */
   void warm(List<Run> runs) throws IOException {
     for (Run run : runs) {
-      if (run.place().mayHoldValues()
-          && indexes.hasRoomFor(RunIndex.heapBytes(run.place().blocks()))) {
+      if (run.place().mayHoldValues()) {
         try {
-          run.index();
+          run.warm();
         } catch (UncheckedIOException e) {
           if (!(e.getCause() instanceof ClosedChannelException)) { // If so, it is merged already.
             throw e.getCause();

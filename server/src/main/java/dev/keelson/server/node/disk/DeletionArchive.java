@@ -20,7 +20,7 @@ final class DeletionArchive {
 
   private final Table table;
   private final Place place;
-  private final ClockCache indexes;
+  private final IndexCaches indexes;
   private final ClockCache.Slot<Run[]> directory;
   private final BitSet extents = new BitSet();
 
@@ -30,12 +30,12 @@ final class DeletionArchive {
    * @param mayBeDamaged whether to do without a directory that cannot be read. It may then have any
    *     extent, and only the reads that need its deletions fail
    */
-  DeletionArchive(Table table, Place place, ClockCache indexes, boolean mayBeDamaged)
+  DeletionArchive(Table table, Place place, IndexCaches indexes, boolean mayBeDamaged)
       throws IOException {
     this.table = table;
     this.place = place;
     this.indexes = indexes;
-    directory = indexes.slot();
+    directory = indexes.whole().slot();
     try {
       readDirectory().runs().forEach(run -> extents.set(inRegion(run.extent())));
     } catch (IOException e) {

@@ -140,7 +140,7 @@ final class MappedReader {
     long slots = lookup.missing();
     for (int i = 0; i < newestFirst.size() && slots != 0; i++) {
       Run run = newestFirst.get(i);
-      if (!(run.cachedIndex() instanceof RunIndex index)) {
+      if (!(run.cachedIndexOf(page) instanceof RunIndex index)) {
         return false;
       }
       for (int block = index.firstBlockOf(page);
@@ -148,7 +148,9 @@ final class MappedReader {
           block++) {
         long here = index.mask(block) & slots;
         slots &= ~here;
-        if (here == 0 || index.newest(block) <= lookup.since()) {
+        if (here == 0
+            || index.newest(block) <= lookup.since()
+            || Overlay.withholds(index, block, lookup)) {
           continue;
         } else if (index.length(block) > bytes.length) {
           return false;

@@ -54,7 +54,7 @@ final class ObjectStore implements Closeable {
   /** Whether it is open only to be read, with no node that could repair it. */
   private final boolean stopped;
 
-  private final ClockCache indexes;
+  private final IndexCaches indexes;
   private final Manifest manifest = new Manifest();
   private final ManifestLog log;
   private final Snapshots snapshots;
@@ -78,7 +78,7 @@ final class ObjectStore implements Closeable {
   private ObjectStore(Path folder, StoreLimits limits, boolean stopped) {
     this.stopped = stopped;
     this.folder = folder;
-    indexes = new ClockCache(limits.indexBytes());
+    indexes = IndexCaches.within(limits);
     tables = new Tables(folder, limits.openTables());
     log = new ManifestLog(folder);
     snapshots = new Snapshots(this, manifest);
@@ -277,7 +277,8 @@ final class ObjectStore implements Closeable {
         new Measure("store_tables", tables.all().size()),
         new Measure("store_open_tables", tables.openFiles()),
         new Measure("store_runs", manifest.size()),
-        new Measure("store_index_bytes", indexes.weight()),
+        new Measure("store_index_bytes", indexes.whole().weight()),
+        new Measure("store_index_summary_bytes", indexes.summaries().weight()),
         new Measure("store_merge_lag", merger.lag()),
         new Measure("store_merges_behind", merger.lag() > TOLERATED_LAG ? 1 : 0));
   }
@@ -321,7 +322,11 @@ final class ObjectStore implements Closeable {
     log.record().snapshots().forEach(kept -> recovered.put(kept.name(), snapshots.recover(kept)));
     catalog.recover(entries);
     if (!stopped) {
-      catalog.warm(manifest.runs().filter(run -> !run.isRetired()).toList());
+      for (Run run : manifest.runs().toList()) {
+        if (!run.isRetired() && run.hasRoomForIndex()) { // A start must not wait for all indexes.
+          catalog.warm(List.of(run));
+        }
+      }
       tables.deleteUnknown();
       log.deleteUnknown();
     }

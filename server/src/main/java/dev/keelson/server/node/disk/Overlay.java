@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.PageLookup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -74,6 +75,31 @@ final class Overlay {
     return true;
   }
 
+  /** Shows a lookup its slots. It reads no run below those that have them, and no other block. */
+  static void read(List<Run> newestFirst, PageLookup lookup) {
+    long firstId = Ids.of(lookup.page(), 0);
+    int page = Run.pageInExtent(firstId);
+    long missing = lookup.missing();
+    for (int i = 0; i < newestFirst.size() && missing != 0; i++) {
+      Cursor cursor = new Cursor(newestFirst.get(i), page, page, lookup.since());
+      long here = cursor.enter(page) & missing;
+      missing &= ~here;
+      for (long slots = cursor.narrowTo(here, lookup); slots != 0; slots &= slots - 1) {
+        cursor.visit(firstId + Long.numberOfTrailingZeros(slots), lookup);
+      }
+    }
+  }
+
+  /** Whether a block holds a large value that the lookup has now taken from the index alone. */
+  static boolean withholds(RunIndex index, int block, PageLookup lookup) {
+    int length = index.largeValueLength(block);
+    return length > 0
+        && lookup.takesWithoutValue(
+            Ids.of(lookup.page(), Long.numberOfTrailingZeros(index.mask(block))),
+            index.newest(block),
+            length);
+  }
+
   private static int nextPage(Cursor[] cursors) {
     int page = Run.EXTENT_PAGES;
     for (Cursor cursor : cursors) {
@@ -92,6 +118,9 @@ final class Overlay {
     private int nextPageBlock;
     private int verifiedBlock = -1;
 
+    /** It reads ahead only through blocks that have one of these slots. */
+    private long wantedSlots = Ids.ALL_SLOTS;
+
     // Holds the blocks from its offset in the table up to but not including one.
     private ByteBuffer buffer = NOTHING;
     private long bufferOffset;
@@ -99,7 +128,7 @@ final class Overlay {
 
     Cursor(Run run, int firstPage, int lastPage, long since) {
       table = run.table();
-      index = firstPage == lastPage ? run.index() : run.indexOnce();
+      index = firstPage == lastPage ? run.indexOf(firstPage) : run.indexOnce();
       this.lastPage = lastPage;
       this.since = since;
       nextPageBlock = index.firstBlockFrom(firstPage);
@@ -116,6 +145,21 @@ final class Overlay {
         mask |= index.mask(nextPageBlock);
       }
       return mask;
+    }
+
+    /**
+     * Of these slots of the page, settles the values that the lookup withholds. Returns the rest.
+     */
+    long narrowTo(long slots, PageLookup lookup) {
+      wantedSlots = slots;
+      for (int at = block; at < nextPageBlock; at++) {
+        if ((index.mask(at) & slots) != 0
+            && index.newest(at) > since
+            && withholds(index, at, lookup)) {
+          wantedSlots &= ~index.mask(at);
+        }
+      }
+      return wantedSlots;
     }
 
     boolean visit(long id, ObjectVisitor visitor) {
@@ -162,6 +206,7 @@ final class Overlay {
       unreadBlock = block + 1;
       while (pageAt(unreadBlock) <= lastPage
           && index.newest(unreadBlock) > since
+          && (index.mask(unreadBlock) & wantedSlots) != 0
           && index.offset(unreadBlock + 1) - bufferOffset <= Table.READ_BYTES) {
         unreadBlock++;
       }

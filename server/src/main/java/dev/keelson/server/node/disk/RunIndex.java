@@ -1,32 +1,35 @@
 package dev.keelson.server.node.disk;
 
-import dev.keelson.protocol.Input;
-import dev.keelson.protocol.Output;
+import dev.keelson.protocol.Limits;
 import dev.keelson.server.node.disk.Place.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Where the blocks of a {@link Run} are, and which objects each holds. It never changes.
  *
- * <p>On disk it is a series of entries, each of five variable-length numbers: the step from the
- * last block's page, the length, the slot mask, the step from the last block's highest commit
- * number, and how many blocks in a row are so described. So pages that were deleted together take
- * one entry. In data folder format 3 each block had its offset (8 bytes), mask (8), highest commit
- * number (8) and page (2).
+ * <p>On disk it is {@link IndexEntries}. In data folder format 3 each block had its offset (8
+ * bytes), mask (8), highest commit number (8) and page (2).
  */
 final class RunIndex {
   /** What a block took on disk in format 3. */
   static final int BLOCK_BYTES = 3 * Long.BYTES + Character.BYTES;
+
+  /** The index of a page that a run lacks. */
+  static final RunIndex EMPTY = new RunIndex(0);
+
+  /** What a block has for each object beside its value. */
+  static final int OBJECT_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
 
   private static final int OVERHEAD_BYTES = 208;
   private static final int SHORT_RUN_BLOCKS = 64;
 
   /** A block, as the writer describes it. */
   record Block(int page, int length, long mask, long newest) {
-    private boolean follows(Block last, int pageStep, long newestStep) {
+    boolean follows(Block last, int pageStep, long newestStep) {
       return mask == last.mask
           && length == last.length
           && page == last.page + pageStep
@@ -58,12 +61,20 @@ final class RunIndex {
   }
 
   static RunIndex read(Table table, Place place) throws IOException {
-    byte[] bytes = table.readSection(place.indexOffset(), place.indexBytes());
+    return decode(table.readSection(place.indexOffset(), place.indexBytes()), place);
+  }
+
+  static RunIndex decode(byte[] bytes, Place place) {
     RunIndex index = new RunIndex(place.blocks());
     if (place.kind() == Kind.FORMAT_3) {
       index.decodeFormat3(ByteBuffer.wrap(bytes).order(Table.ORDER), place.indexOffset());
     } else {
-      index.decode(new Input(bytes, 0, bytes.length), place.offset());
+      IndexEntries stored =
+          new IndexEntries(bytes, bytes.length - Table.CHECKSUM_BYTES, place.offset(), 0, 0);
+      for (int block = 0; stored.next(); block++) {
+        index.set(block, stored.offset(), stored.mask(), stored.newest(), stored.page());
+      }
+      index.setEnd(stored.endOffset());
     }
     for (int block = index.groups.length == 0 ? -1 : index.blocks() - 1; block >= 0; block--) {
       int group = index.page(block) / Long.SIZE * 2;
@@ -73,25 +84,25 @@ final class RunIndex {
     return index;
   }
 
-  static byte[] encode(List<Block> blocks) {
-    Output out = new Output();
-    Block last = new Block(0, 0, 0, 0);
-    for (int at = 0; at < blocks.size(); ) {
-      Block first = blocks.get(at);
-      int pageStep = first.page - last.page;
-      long newestStep = first.newest - last.newest;
-      int count = 0;
-      do {
-        last = blocks.get(at++);
-        count++;
-      } while (at < blocks.size() && blocks.get(at).follows(last, pageStep, newestStep));
-      out.writeVarLong(pageStep);
-      out.writeVarLong(first.length);
-      out.writeVarLong(zigzag(first.mask));
-      out.writeVarLong(zigzag(newestStep));
-      out.writeVarLong(count);
+  /** An index of only one page's blocks. */
+  static RunIndex ofPage(IndexEntries stored, int page) {
+    List<Block> found = new ArrayList<>();
+    long offset = 0;
+    while (stored.next() && stored.page() <= page) {
+      if (stored.page() == page) {
+        offset = found.isEmpty() ? stored.offset() : offset;
+        int length = (int) (stored.endOffset() - stored.offset());
+        found.add(new Block(page, length, stored.mask(), stored.newest()));
+      }
     }
-    return out.toArray();
+    RunIndex index = new RunIndex(found.size());
+    for (int at = 0; at < found.size(); at++) {
+      Block block = found.get(at);
+      index.set(at, offset, block.mask, block.newest, page);
+      offset += block.length;
+    }
+    index.setEnd(offset);
+    return index;
   }
 
   static long heapBytes(int blocks) {
@@ -109,6 +120,12 @@ final class RunIndex {
   /** It is 0 if all the block's objects were deleted by one commit, its newest. */
   int length(int block) {
     return (int) (offset(block + 1) - offset(block));
+  }
+
+  /** The length of a block's value if that is large, and so alone in it. Otherwise 0. */
+  int largeValueLength(int block) {
+    int length = length(block) - OBJECT_OVERHEAD_BYTES - Table.CHECKSUM_BYTES;
+    return length > Limits.SMALL_OBJECT_BYTES && Long.bitCount(mask(block)) == 1 ? length : 0;
   }
 
   long mask(int block) {
@@ -164,44 +181,20 @@ final class RunIndex {
     return blocks <= SHORT_RUN_BLOCKS ? 0 : Run.EXTENT_PAGES / Long.SIZE * 2;
   }
 
-  private void decode(Input in, long firstOffset) {
-    long offset = firstOffset;
-    long page = 0;
-    long number = 0;
-    for (int block = 0; block < blocks(); ) {
-      long pageStep = in.readVarLong();
-      long length = in.readVarLong();
-      long mask = unzigzag(in.readVarLong());
-      long newestStep = unzigzag(in.readVarLong());
-      for (long end = block + in.readVarLong(); block < end; block++) {
-        page += pageStep;
-        number += newestStep;
-        set(block, offset, mask, number, (int) page);
-        offset += length;
-      }
-    }
-    entries[blocks * ENTRY_LONGS] = offset * Run.EXTENT_PAGES;
-  }
-
   private void decodeFormat3(ByteBuffer in, long endOffset) {
     for (int block = 0; block < blocks(); block++) {
       set(block, in.getLong(), in.getLong(), in.getLong(), in.getChar());
     }
-    entries[blocks * ENTRY_LONGS] = endOffset * Run.EXTENT_PAGES;
+    setEnd(endOffset);
+  }
+
+  private void setEnd(long offset) {
+    entries[blocks * ENTRY_LONGS] = offset * Run.EXTENT_PAGES;
   }
 
   private void set(int block, long offset, long mask, long newest, int page) {
     entries[block * ENTRY_LONGS] = offset * Run.EXTENT_PAGES + page;
     entries[block * ENTRY_LONGS + MASK] = mask;
     entries[block * ENTRY_LONGS + NEWEST] = newest;
-  }
-
-  /** Makes numbers near zero short, such as the mask of a full page. */
-  private static long zigzag(long value) {
-    return (value << 1) ^ (value >> 63);
-  }
-
-  private static long unzigzag(long value) {
-    return (value >>> 1) ^ -(value & 1);
   }
 }

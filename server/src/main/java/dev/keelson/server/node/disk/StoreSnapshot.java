@@ -102,18 +102,27 @@ final class StoreSnapshot implements StoredObjects {
   private void scan(
       long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
     long[] nextId = {fromId};
+    ObjectVisitor noting =
+        (id, number, bytes, offset, length) -> {
+          nextId[0] = id + 1;
+          return visitor.visit(id, number, bytes, offset, length);
+        };
+    outlastMerges(() -> tryScan(nextId[0], toId, since, wanted, noting));
+  }
+
+  @Override
+  public void read(PageLookup lookup) {
+    long extent = Run.extentOf(Ids.of(lookup.page(), 0));
+    outlastMerges(
+        () -> Overlay.read(runsToRead(extent, place -> place.newest() > lookup.since()), lookup));
+  }
+
+  /** Repeats a read if a merge has closed a table under it, and reports any damage. */
+  private void outlastMerges(Runnable read) {
     while (true) {
       long changes = manifest.changes();
       try {
-        tryScan(
-            nextId[0],
-            toId,
-            since,
-            wanted,
-            (id, number, bytes, offset, length) -> {
-              nextId[0] = id + 1;
-              return visitor.visit(id, number, bytes, offset, length);
-            });
+        read.run();
         return;
       } catch (UncheckedIOException | DamagedBlockException e) {
         if (!(e.getCause() instanceof ClosedChannelException) || changes == manifest.changes()) {
@@ -137,13 +146,19 @@ final class StoreSnapshot implements StoredObjects {
     for (long extent = Run.extentOf(fromId);
         extent <= last;
         extent = extent == last ? last + 1 : nextExtent(extent + 1, wanted)) {
-      List<Run> runs = manifest.runsToRead(extent, sequenceAt(extent), wanted);
-      if (released) {
-        throw new IllegalStateException("A store snapshot was scanned after its release");
-      } else if (!runs.isEmpty() && !Overlay.scan(runs, fromId, toId, since, visitor)) {
+      List<Run> runs = runsToRead(extent, wanted);
+      if (!runs.isEmpty() && !Overlay.scan(runs, fromId, toId, since, visitor)) {
         return;
       }
     }
+  }
+
+  private List<Run> runsToRead(long extent, Predicate<Place> wanted) {
+    List<Run> runs = manifest.runsToRead(extent, sequenceAt(extent), wanted);
+    if (released) {
+      throw new IllegalStateException("A store snapshot was read after its release");
+    }
+    return runs;
   }
 
   private long sequenceAt(long extent) {

@@ -88,8 +88,12 @@ final class Table implements Closeable {
     crc.update(bytes, start, length - CHECKSUM_BYTES);
     int stored = ByteBuffer.wrap(bytes).order(ORDER).getInt(start + length - CHECKSUM_BYTES);
     if (stored != checksum(crc, number, offset)) {
-      throw UnusableFolderException.damaged(path, "the checksum is wrong at byte " + offset);
+      throw wrongChecksum(offset);
     }
+  }
+
+  IOException wrongChecksum(long offset) {
+    return UnusableFolderException.damaged(path, "the checksum is wrong at byte " + offset);
   }
 
   /** Makes every read fail from now on, so that the file may be reused. */

@@ -178,7 +178,7 @@ final class TableWriter {
       }
       endBlock();
       long indexOffset = position();
-      int indexBytes = addSection(RunIndex.encode(index));
+      int indexBytes = addSection(IndexEntries.encode(index));
       places.add(
           new Place(
               hasValues ? Kind.VALUES : Kind.DELETIONS,

@@ -20,8 +20,6 @@ final class Waste {
   /** A read of the disk costs about as much as looking at this many blocks of an index. */
   static final int WORK_PER_READ = 64;
 
-  private static final int OBJECT_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
-
   /**
    * See {@link Tier}.
    *
@@ -105,7 +103,8 @@ final class Waste {
       long blockBytes = index.length(block) + entryBytes;
       long rest = mask & found[page];
       if (run.place().kind() == Kind.FORMAT_3
-          && index.length(block) == objects * OBJECT_OVERHEAD_BYTES + Table.CHECKSUM_BYTES) {
+          && index.length(block)
+              == objects * RunIndex.OBJECT_OVERHEAD_BYTES + Table.CHECKSUM_BYTES) {
         byHidingTier[own] += blockBytes;
         rest = 0;
       }

@@ -2,11 +2,8 @@ package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,45 +20,21 @@ class StoreCostTest {
   private static final int BUSY_EXTENTS = 20;
   private static final int CHECKPOINTS = 30;
 
-  /** What this thread has done. */
-  private record Work(long allocatedBytes, long writtenBytes, long reads) {
-    static Work soFar() throws IOException {
-      return new Work(
-          ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes(),
-          io("wchar"),
-          io("syscr"));
-    }
-
-    private static long io(String name) throws IOException {
-      return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
-          .filter(line -> line.startsWith(name + ": "))
-          .mapToLong(line -> Long.parseLong(line.substring(name.length() + 2)))
-          .sum();
-    }
-
-    Work since(Work start) {
-      return new Work(
-          allocatedBytes - start.allocatedBytes,
-          writtenBytes - start.writtenBytes,
-          reads - start.reads);
-    }
-  }
-
   @TempDir Path folder;
   private long number;
 
   @Test
   void checkpointsAndMergesCostWhatTheyChangeHoweverManyRunsAndSnapshotsThereAre()
       throws Exception {
-    Work small = workBeside(BUSY_EXTENTS, 1);
-    Work large = workBeside(100 * BUSY_EXTENTS, 8);
-    assertThat(large.writtenBytes).isLessThan(2 * small.writtenBytes);
-    assertThat(large.allocatedBytes).isLessThan(2 * small.allocatedBytes);
-    assertThat(large.reads).isLessThan(2 * small.reads);
+    ThreadWork small = workBeside(BUSY_EXTENTS, 1);
+    ThreadWork large = workBeside(100 * BUSY_EXTENTS, 8);
+    assertThat(large.writtenBytes()).isLessThan(2 * small.writtenBytes());
+    assertThat(large.allocatedBytes()).isLessThan(2 * small.allocatedBytes());
+    assertThat(large.reads()).isLessThan(2 * small.reads());
   }
 
   /** Each checkpoint leaves a snapshot that goes with the next, as on a node. */
-  private Work workBeside(int extents, int snapshots) throws Exception {
+  private ThreadWork workBeside(int extents, int snapshots) throws Exception {
     Path own = Files.createDirectory(folder.resolve("of-" + extents));
     ObjectStore.create(own);
     try (ObjectStore store = ObjectStore.open(own, LIMITS)) {
@@ -73,13 +46,13 @@ class StoreCostTest {
       for (int round = 0; round < 2 * snapshots; round++) { // Lets the tallies catch up.
         write(store, 0);
       }
-      Work start = Work.soFar();
+      ThreadWork start = ThreadWork.soFar();
       for (int round = 0; round < CHECKPOINTS; round++) {
         StoreSnapshot before = store.snapshot();
         write(store, BUSY_EXTENTS);
         before.release();
       }
-      Work work = Work.soFar().since(start);
+      ThreadWork work = ThreadWork.soFar().since(start);
       assertThat(store.counters())
           .anyMatch(total -> total.name().equals("store_merged_bytes") && total.value() > 0);
       return work;
