@@ -22,6 +22,12 @@ final class ShipOptions {
   int objectBytes = 400;
 
   @Option(
+      names = "--load-small",
+      description =
+          "Load parts with 8 bytes each. A part gets its full size when it is first written.")
+  boolean loadSmall;
+
+  @Option(
       names = "--plan-bytes",
       paramLabel = "N",
       description = "The deck plan's size; a change replaces 100 bytes. Default: 4096.")
@@ -51,6 +57,6 @@ final class ShipOptions {
             // Four times what each holds, so that workstations do not all hold the same ones.
             4 * size.coldPages())
         .storedAs(size.workload.layout(), size.typed)
-        .withCompressible(size.workload == Workload.SWARM);
+        .withValues(size.workload == Workload.SWARM, loadSmall);
   }
 }

@@ -7,9 +7,12 @@ import dev.keelson.bench.run.Machine;
 import dev.keelson.bench.run.Roster;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Endpoint;
+import dev.keelson.bench.store.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -77,8 +80,16 @@ final class WorkerOptions {
                 Caches.ampleBytes(roster.ship()),
                 (long) (MEMORY_SHARE * Machine.memoryBytes() / working))
             : (long) (Require.within("--cache-mb", cacheMegabytes, 0, 1 << 20) * (1 << 20));
+    // Evenly among the workstations, so that each machine of a run has its share.
+    int all = roster.traffic().working();
+    int full = Require.within("--full-caches", fullCaches, 0, all);
     return new Caches(
-        bytes, !coldStart, coldPages, Require.within("--full-caches", fullCaches, 0, 10_000));
+        bytes,
+        !coldStart,
+        coldPages,
+        IntStream.range(0, full)
+            .mapToObj(i -> Parallel.share(all, i, full))
+            .collect(Collectors.toSet()));
   }
 
   int processes(int cores) {

@@ -128,7 +128,7 @@ class BenchTest {
   void farEngineersStayBehindTheirLinkWhenTheyMoveToAnotherNode() throws IOException {
     JsonNode result =
         keelson(
-                "bench --seconds 3 --objects 8000 --server-cores 0 --server-heap-mb 256 --far-share 0.5 --far-round-trip-ms 50 --restart-node 1 --down-seconds 0 --json"
+                "bench --seconds 3 --objects 8000 --load-small --server-cores 0 --server-heap-mb 256 --far-share 0.5 --far-round-trip-ms 50 --restart-node 1 --down-seconds 0 --json"
                     + SMALL
                     + " --folder",
                 folder.toString())

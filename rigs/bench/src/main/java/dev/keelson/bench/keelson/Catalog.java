@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param borders the first assembly of each piece
  */
 record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
-  private static final long FORMAT = 3;
+  private static final long FORMAT = 4;
   private static final List<Layout> LAYOUTS = List.of(Layout.FLAT, Layout.LINKED, Layout.SCATTERED);
 
   /** Some of a ship has been loaded, and some has not. */
@@ -47,7 +47,10 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
     Piece(Ship ship, int from, int to) {
       root = prefix(ship.seed()) + "%010d".formatted(from);
       words.add(FORMAT).add(LAYOUTS.indexOf(ship.layout()));
-      words.add(ship.compressible() ? 1 : 0).add(ship.typed() ? 1 : 0);
+      words
+          .add(ship.compressible() ? 1 : 0)
+          .add(ship.loadedSmall() ? 1 : 0)
+          .add(ship.typed() ? 1 : 0);
       words.add(ship.plans()).add(ship.planBytes()).add(ship.objectBytes());
       words.add(ship.catalogue()).add(ship.zones()).add(ship.coldPages()).add(from).add(to);
     }
@@ -136,6 +139,7 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
     }
     Layout layout = LAYOUTS.get((int) words.get());
     boolean compressible = words.get() == 1;
+    boolean loadedSmall = words.get() == 1;
     boolean typed = words.get() == 1;
     int[] shape = new int[6];
     Arrays.setAll(shape, _ -> (int) words.get());
@@ -149,6 +153,7 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
         shape[5],
         layout,
         compressible,
+        loadedSmall,
         typed);
   }
 

@@ -12,6 +12,8 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
+import java.io.Reader;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +85,11 @@ final class KeelsonClient implements Client {
         stats.bytesReceived(),
         0,
         stats.fetchWaits());
+  }
+
+  @Override
+  public long cachedBytes() {
+    return database.stats().cachedBytes();
   }
 
   @Override

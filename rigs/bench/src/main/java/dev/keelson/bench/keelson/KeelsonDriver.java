@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
@@ -42,8 +43,8 @@ final class KeelsonDriver implements Driver {
     int end = Math.clamp(ship.firstColdPage(), from, to);
     loadFlat(from, first);
     loadFlat(end, to);
-    if (first < end) {
-      new GraphLoader(options, ship, first, end).load(LOADERS);
+    for (int next = first; next < end; next += Graph.STRETCH) {
+      new GraphLoader(options, ship, next, Math.min(end, next + Graph.STRETCH)).load(LOADERS);
     }
     try (Database database = Database.connect(options)) {
       GraphLoader.join(database, catalog());

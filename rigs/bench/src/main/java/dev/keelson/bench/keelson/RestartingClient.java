@@ -5,7 +5,9 @@ import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Navigator;
 import dev.keelson.cli.deploy.FileTrees;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.Lock;
@@ -70,6 +72,11 @@ final class RestartingClient implements Client {
   @Override
   public Stats stats() {
     return earlier.plus(current.stats());
+  }
+
+  @Override
+  public long cachedBytes() {
+    return current.cachedBytes();
   }
 
   @Override

@@ -1,13 +1,15 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.ship.Footprint;
-import dev.keelson.bench.ship.Layout;
+import dev.keelson.bench.ship.Graph;
+import dev.keelson.bench.ship.Homes;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Driver;
 import dev.keelson.bench.store.Parallel;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The final audit. With empty caches it reads the ship, which must be whole and hold exactly the
@@ -31,16 +33,35 @@ public final class Audit {
 
   /** Returns the run's evidence, with what the audit finds wrong added. */
   public static Evidence check(Driver driver, Ship ship, Traffic traffic, int run, Evidence told) {
-    int written =
-        ship.firstColdPage() * ship.assemblyBytes() <= WHOLE_SHIP_BYTES
-            ? ship.firstColdPage()
-            : ship.home(traffic.working() - 1, traffic.workstations()) + ship.homeSize();
+    boolean whole = ship.firstColdPage() * ship.assemblyBytes() <= WHOLE_SHIP_BYTES;
+    IntStream assemblies =
+        whole ? IntStream.range(0, ship.firstColdPage()) : writable(ship, traffic, told.seconds());
+    return check(driver, ship, assemblies.toArray(), run, told);
+  }
+
+  /** Every assembly that a load of this length can have written, in ascending order. */
+  static IntStream writable(Ship ship, Traffic traffic, double seconds) {
+    Homes homes = traffic.homes(ship);
+    IntStream always =
+        IntStream.concat(
+            IntStream.range(0, ship.plans()),
+            IntStream.range(0, homes.places()).map(homes::assembly));
+    IntStream elsewhere =
+        traffic.workload().isLinked()
+            ? new Walks(ship, traffic, 1).writableElsewhere(seconds)
+            : IntStream.empty();
+    return IntStream.concat(always, elsewhere).sorted().distinct();
+  }
+
+  static Evidence check(Driver driver, Ship ship, int[] assemblies, int run, Evidence told) {
     var audit = new Audit(ship, run);
-    boolean linked = ship.layout() != Layout.FLAT;
-    if (linked) {
-      new GraphAudit(driver, ship, run, audit.found).read();
+    int[] linked = IntStream.of(assemblies).filter(ship::isLinked).toArray();
+    for (int from = 0; from < linked.length; from += Graph.STRETCH) {
+      int[] stretch =
+          Arrays.copyOfRange(linked, from, Math.min(linked.length, from + Graph.STRETCH));
+      new GraphAudit(driver, ship, stretch, run, audit.found).read();
     }
-    int end = linked ? ship.plans() : written;
+    int[] flat = IntStream.of(assemblies).filter(assembly -> !ship.isLinked(assembly)).toArray();
     Parallel.run(
         THREADS,
         THREADS,
@@ -48,17 +69,23 @@ public final class Audit {
           try (Client client =
               driver.connect("audit-" + part, 16 * BATCH_BYTES + Caches.planBytes(ship))) {
             audit.read(
-                client, Parallel.share(end, part, THREADS), Parallel.share(end, part + 1, THREADS));
+                client,
+                Arrays.copyOfRange(
+                    flat,
+                    Parallel.share(flat.length, part, THREADS),
+                    Parallel.share(flat.length, part + 1, THREADS)));
           }
         });
     return audit.compareWith(told);
   }
 
-  private void read(Client client, int from, int to) {
+  private void read(Client client, int[] assemblies) {
     int batch = (int) Math.max(1, BATCH_BYTES / ship.assemblyBytes());
     byte[] buffer = new byte[Math.max(ship.objectBytes(), ship.planBytes())];
-    for (int first = from; first < to; first += batch) {
-      Footprint footprint = Footprint.whole(ship, first, Math.min(to, first + batch));
+    for (int first = 0; first < assemblies.length; first += batch) {
+      var footprint = new Footprint();
+      Arrays.stream(assemblies, first, Math.min(assemblies.length, first + batch))
+          .forEach(assembly -> footprint.add(assembly, ship.slotsOf(assembly)));
       long[] objects = footprint.toArray();
       int[] writes = new int[objects.length];
       client.warm(footprint);
@@ -78,7 +105,9 @@ public final class Audit {
   /** How often this run wrote the object, or -1 if it is not whole. */
   private int writes(Client.Reader reader, long object, byte[] buffer) {
     int bytes = ship.objectBytesIn(Ship.assemblyOf(object));
-    return reader.read(object, buffer) == bytes && Part.isIntact(buffer, bytes, object)
+    int length = reader.read(object, buffer);
+    return (length == bytes || length == Part.SMALL_BYTES)
+            && Part.checkAndPad(buffer, length, object)
         ? Part.writesInRun(buffer, run)
         : -1;
   }
@@ -94,6 +123,6 @@ public final class Audit {
       found.violation("Lost update: the ship holds other writes than those acknowledged");
     }
     Evidence all = found.evidence();
-    return told.plus(new Evidence(0, 0, 0, all.violations(), all.examples()));
+    return told.plus(new Evidence(0, 0, 0, 0, all.violations(), all.examples()));
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The adjoining assemblies on which a swarm works, as of a time since the load began. */
 final class BusyArea {
@@ -23,7 +24,21 @@ final class BusyArea {
   }
 
   int first(double seconds) {
-    long stay = (long) (seconds / swarm.busySeconds());
+    return firstInStay(stay(seconds));
+  }
+
+  /** Every assembly that has been busy up to this time. */
+  IntStream allUntil(double seconds) {
+    return IntStream.rangeClosed(0, stay(seconds))
+        .map(this::firstInStay)
+        .flatMap(first -> IntStream.range(first, first + size));
+  }
+
+  private int stay(double seconds) {
+    return (int) (seconds / swarm.busySeconds());
+  }
+
+  private int firstInStay(int stay) {
     return ship.firstOfZones()
         + new SplittableRandom(Part.weight(ship.seed()) + stay).nextInt(ship.zones() - size + 1);
   }

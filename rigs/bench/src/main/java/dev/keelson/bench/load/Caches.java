@@ -1,6 +1,7 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.ship.Ship;
+import java.util.Set;
 
 /**
  * The workstations' caches.
@@ -8,9 +9,9 @@ import dev.keelson.bench.ship.Ship;
  * @param bytes each one's size, beside the room for its cold pages
  * @param warm whether they are filled before the first transaction
  * @param coldPages how many of the ship's cold pages each also holds
- * @param full how many workstations instead have a cache of 2 GiB, filled from the whole ship
+ * @param full the workstations that instead have a cache of 2 GiB, and fill it
  */
-public record Caches(long bytes, boolean warm, int coldPages, int full) {
+public record Caches(long bytes, boolean warm, int coldPages, Set<Integer> full) {
   static final long FULL_BYTES = 2L << 30;
 
   /** Allowances for a cache's own bookkeeping. */
@@ -35,12 +36,12 @@ public record Caches(long bytes, boolean warm, int coldPages, int full) {
 
   /** The size of this workstation's cache. */
   public long bytesOf(int workstation) {
-    return workstation < full ? FULL_BYTES : bytes + (long) coldPages * COLD_PAGE_BYTES;
+    return full.contains(workstation) ? FULL_BYTES : bytes + (long) coldPages * COLD_PAGE_BYTES;
   }
 
-  /** How many assemblies this workstation's cache holds with little risk of eviction. */
-  int assembliesOf(int workstation, Ship ship) {
-    long room = (workstation < full ? FULL_BYTES : bytes) - planBytes(ship);
+  /** How many assemblies a usual cache holds with little risk of eviction. */
+  int assemblies(Ship ship) {
+    long room = bytes - planBytes(ship);
     return (int) Math.max(0, room / assemblyBytes(ship) * 19 / 20);
   }
 

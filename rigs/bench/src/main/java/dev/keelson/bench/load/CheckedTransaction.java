@@ -39,6 +39,7 @@ final class CheckedTransaction extends CheckedJob {
   private int[] witnessed = new int[0];
   private int[] seen = new int[0];
   private int[] writesInRun = new int[0];
+  private int[] sizes = new int[0];
 
   CheckedTransaction(
       Edits edits,
@@ -60,12 +61,7 @@ final class CheckedTransaction extends CheckedJob {
 
   @Override
   public long bytesRead() {
-    long bytes = 0;
-    for (int visit = 0; visit < script.reads.visits(); visit++) {
-      long objects = Long.bitCount(script.reads.mask(visit));
-      bytes += objects * ship.objectBytesIn(script.reads.assembly(visit));
-    }
-    return bytes;
+    return Arrays.stream(sizes, 0, script.reads.objects()).asLongStream().sum();
   }
 
   @Override
@@ -80,13 +76,17 @@ final class CheckedTransaction extends CheckedJob {
     synchronized (holdings) {
       for (int visit = 0, position = 0; visit < reads.visits(); visit++) {
         int assembly = reads.assembly(visit);
-        int length = ship.objectBytesIn(assembly);
+
         holdings.visit(assembly);
         for (long left = reads.mask(visit); left != 0; left &= left - 1, position++) {
           int slot = Long.numberOfTrailingZeros(left);
           bytes +=
               holdings.read(
-                  Ship.object(assembly, slot), slot, length, seen[position], writesInRun[position]);
+                  Ship.object(assembly, slot),
+                  slot,
+                  sizes[position],
+                  seen[position],
+                  writesInRun[position]);
         }
       }
       for (int i = 0; i < script.writeCount; i++) {
@@ -129,6 +129,7 @@ final class CheckedTransaction extends CheckedJob {
       witnessed = new int[room];
       seen = new int[room];
       writesInRun = new int[room];
+      sizes = new int[room];
     }
     int position = 0;
     for (int visit = 0; visit < reads.visits(); visit++) {
@@ -185,7 +186,9 @@ final class CheckedTransaction extends CheckedJob {
   }
 
   private void check(long object, byte[] value, int length, int position) {
-    if (length != value.length || !Part.isIntact(value, length, object)) {
+    sizes[position] = length;
+    if (!Part.checkAndPad(value, length, object)
+        || (length != value.length && length != Part.SMALL_BYTES)) {
       flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
     }
     seen[position] = Part.version(value);

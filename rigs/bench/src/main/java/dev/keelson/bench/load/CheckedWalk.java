@@ -230,7 +230,7 @@ final class CheckedWalk extends CheckedJob {
   }
 
   private void check(long object, int position, byte[] value, int length) {
-    if (length < 0 || length > value.length || !Part.isIntact(value, length, object)) {
+    if (!Part.checkAndPad(value, length, object)) {
       flaw = "Wrong bytes: object " + object + (length < 0 ? " is missing" : " is damaged");
     } else {
       note(position, value, length);
@@ -278,8 +278,13 @@ final class CheckedWalk extends CheckedJob {
         advanced(write, head.header);
         navigator.writeHead(id, head);
       } else {
-        byte[] value = Arrays.copyOf(buffers[0], navigator.readPart(id, buffers[0]));
-        edits.apply(value, objectAt(written.get(write)), random);
+        long object = objectAt(written.get(write));
+        int length = navigator.readPart(id, buffers[0]);
+        byte[] value =
+            length == Part.SMALL_BYTES
+                ? graph.newPart(object, 0, random)
+                : Arrays.copyOf(buffers[0], length);
+        edits.apply(value, object, random);
         navigator.writePart(id, advanced(write, value));
       }
     }

@@ -38,6 +38,8 @@ public enum Count {
   BYTES_UNCACHED,
   /** See {@link Holdings}. */
   BYTES_NEEDED,
+  /** What the full caches hold as a step ends. */
+  FULL_CACHE_BYTES,
   NOTIFICATIONS,
   FROZEN_WORKSTATIONS,
   /** Transactions frozen in the middle of a rerun, which is when they hold a reservation. */

@@ -80,7 +80,7 @@ public final class Crew implements AutoCloseable {
               traffic.upheaval().restart()
                   ? driver.connectWithFile(name, caches.bytesOf(number))
                   : driver.connect(name, caches.bytesOf(number));
-          var holdings = new Holdings(edits, caches.assembliesOf(number, ship));
+          var holdings = new Holdings(edits, caches.assemblies(ship));
           warmUp.assemblies(number).forEach(holdings::warmed);
           connected[i] =
               new Workstation(
@@ -151,6 +151,8 @@ public final class Crew implements AutoCloseable {
     countUse(runner.tally, 1);
     runner.finish();
     upheaval.join();
+    findings.lasted(seconds());
+    countFullCaches(runner.tally);
     Result result = runner.tally.result(findings.evidence());
     if (!freezes) {
       return result;
@@ -170,8 +172,8 @@ public final class Crew implements AutoCloseable {
 
   private Role engineerRole(int number) {
     if (!traffic.workload().isLinked()) {
-      int home = ship.home(number, traffic.workstations());
-      return Role.scripted((script, random) -> scripts.engineer(script, home, random));
+
+      return Role.scripted((script, random) -> scripts.engineer(script, number, random));
     }
     var model = new ModelCache(ship, assignment.caches().bytesOf(number));
     warmUp.favourites(number).forEach(assembly -> model.read(assembly, -1L));
@@ -271,6 +273,14 @@ public final class Crew implements AutoCloseable {
       Client.Stats stats = engineer.client.stats();
       tally.add(Count.FETCH_WAITS, sign * stats.fetchWaits());
       tally.add(Count.BYTES_SHIPPED, sign * stats.bytesReceived());
+    }
+  }
+
+  private void countFullCaches(Tally tally) {
+    for (Workstation engineer : engineers) {
+      if (assignment.caches().full().contains(engineer.number)) {
+        tally.add(Count.FULL_CACHE_BYTES, engineer.client.cachedBytes());
+      }
     }
   }
 

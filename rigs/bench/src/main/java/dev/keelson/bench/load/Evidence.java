@@ -9,11 +9,17 @@ import java.util.stream.Stream;
  * @param writes acknowledged writes of objects
  * @param weight the sum of the weights of the objects of those writes, which pins down which
  * @param writesInDoubt writes that may or may not have happened
+ * @param seconds how long the load has lasted, which tells where it can have written
  * @param examples the first few violations, in words
  */
 public record Evidence(
-    long writes, long weight, long writesInDoubt, long violations, List<String> examples) {
-  public static final Evidence NONE = new Evidence(0, 0, 0, 0, List.of());
+    long writes,
+    long weight,
+    long writesInDoubt,
+    double seconds,
+    long violations,
+    List<String> examples) {
+  public static final Evidence NONE = new Evidence(0, 0, 0, 0, 0, List.of());
   static final int EXAMPLES = 10;
 
   public Evidence plus(Evidence other) {
@@ -21,6 +27,7 @@ public record Evidence(
         writes + other.writes,
         weight + other.weight,
         writesInDoubt + other.writesInDoubt,
+        Math.max(seconds, other.seconds),
         violations + other.violations,
         Stream.concat(examples.stream(), other.examples.stream()).limit(EXAMPLES).toList());
   }

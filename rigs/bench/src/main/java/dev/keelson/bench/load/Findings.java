@@ -12,6 +12,7 @@ final class Findings {
   private final LongAdder writesInDoubt = new LongAdder();
   private final List<String> examples = new ArrayList<>();
   private long violations;
+  private double seconds;
 
   void written(long object, int times) {
     writes.add(times);
@@ -22,6 +23,10 @@ final class Findings {
     writesInDoubt.add(objects);
   }
 
+  synchronized void lasted(double loadSeconds) {
+    seconds = Math.max(seconds, loadSeconds);
+  }
+
   synchronized void violation(String what) {
     if (violations++ < Evidence.EXAMPLES) {
       examples.add(what);
@@ -30,6 +35,11 @@ final class Findings {
 
   synchronized Evidence evidence() {
     return new Evidence(
-        writes.sum(), weight.sum(), writesInDoubt.sum(), violations, List.copyOf(examples));
+        writes.sum(),
+        weight.sum(),
+        writesInDoubt.sum(),
+        seconds,
+        violations,
+        List.copyOf(examples));
   }
 }

@@ -12,8 +12,8 @@ import java.util.Arrays;
 import java.util.function.Supplier;
 
 /**
- * The audit's reading of a linked ship: every head, then every part that a head lists. Both go in
- * the order of their ids, so that even a scattered ship is shipped only twice.
+ * The audit's reading of some linked assemblies: every head, then every part that a head lists.
+ * Both go in the order of their ids, so that even a scattered ship is shipped only twice.
  */
 final class GraphAudit {
   private static final int THREADS = 8;
@@ -30,26 +30,31 @@ final class GraphAudit {
   private final int run;
   private final Findings found;
 
-  /** Ids by place: {@link Graph#SLOTS} places for each assembly. 0 where there is no object. */
+  private final int[] assemblies;
+
+  /**
+   * Ids by place: {@link Graph#SLOTS} places for each of those assemblies. 0 where there is no
+   * object.
+   */
   private final long[] heads;
 
   private final long[] parts;
 
-  GraphAudit(Driver driver, Ship ship, int run, Findings found) {
+  GraphAudit(Driver driver, Ship ship, int[] assemblies, int run, Findings found) {
     this.driver = driver;
     this.ship = ship;
     this.run = run;
     this.found = found;
     graph = new Graph(ship);
-    heads = new long[ship.firstColdPage()];
+    this.assemblies = assemblies;
+    heads = new long[assemblies.length];
     parts = new long[Math.multiplyExact(heads.length, Graph.SLOTS)];
   }
 
   void read() {
     try (Client client = driver.connect("audit", 0)) {
       client.navigate(
-          false,
-          navigator -> Arrays.setAll(heads, at -> ship.isLinked(at) ? navigator.find(at) : 0));
+          false, navigator -> Arrays.setAll(heads, at -> navigator.find(assemblies[at])));
     }
     inspectAll(heads, 1, BATCH_BYTES / ship.assemblyBytes(), this::headInspector);
     inspectAll(parts, Graph.SLOTS, BATCH_BYTES / ship.objectBytes(), this::partInspector);
@@ -57,17 +62,18 @@ final class GraphAudit {
 
   private Inspector headInspector() {
     var head = new Head();
-    return (navigator, id, assembly) -> {
+    return (navigator, id, index) -> {
+      int assembly = assemblies[index];
       if (!navigator.readHead(id, head) || !head.isIntact(assembly)) {
         return -1;
       }
       for (int direction = 0; direction < Graph.NEIGHBOURS; direction++) {
-        if (head.neighbours[direction] != heads[graph.neighbour(assembly, direction)]) {
+        if (head.neighbours[direction] != navigator.find(graph.neighbour(assembly, direction))) {
           return -1;
         }
       }
       for (int part = 0; part < head.partCount; part++) {
-        parts[assembly * Graph.SLOTS + head.slotOf(part)] = head.parts[part];
+        parts[index * Graph.SLOTS + head.slotOf(part)] = head.parts[part];
       }
       return Part.writesInRun(head.header, run);
     };
@@ -77,10 +83,8 @@ final class GraphAudit {
     byte[] buffer = new byte[graph.largestPart()];
     return (navigator, id, place) -> {
       int length = navigator.readPart(id, buffer);
-      long object = graph.object(place / Graph.SLOTS, place % Graph.SLOTS);
-      return length >= 0 && length <= buffer.length && Part.isIntact(buffer, length, object)
-          ? Part.writesInRun(buffer, run)
-          : -1;
+      long object = graph.object(assemblies[place / Graph.SLOTS], place % Graph.SLOTS);
+      return Part.checkAndPad(buffer, length, object) ? Part.writesInRun(buffer, run) : -1;
     };
   }
 
@@ -119,7 +123,7 @@ final class GraphAudit {
           }
         });
     for (int i = 0; i < ids.length; i++) {
-      int assembly = places[i] / placesAnAssembly;
+      int assembly = assemblies[places[i] / placesAnAssembly];
       if (writes[i] < 0) {
         found.violation(
             "Wrong bytes: the audit found an object of assembly %d missing or damaged"

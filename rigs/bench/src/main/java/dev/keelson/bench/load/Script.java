@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Ship;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** What one transaction is going to do, the same in every attempt. Reusable. */
 final class Script {
@@ -21,12 +22,13 @@ final class Script {
   /** For a range of assemblies, the last visit to each, or -1. Witnesses are looked up here. */
   private int[] visitOf = new int[0];
 
-  private int rangeStart;
+  private IntUnaryOperator indexInRange = _ -> -1;
   private int rangeSize;
 
-  void begin(Kind kind, int rangeStart, int rangeSize) {
+  /** The function gives an assembly's index in the range, or any other number if it is outside. */
+  void begin(Kind kind, IntUnaryOperator indexInRange, int rangeSize) {
     this.kind = kind;
-    this.rangeStart = rangeStart;
+    this.indexInRange = indexInRange;
     this.rangeSize = rangeSize;
     if (visitOf.length < rangeSize) {
       visitOf = new int[rangeSize];
@@ -39,24 +41,25 @@ final class Script {
 
   void visit(int assembly, long mask) {
     if (isInRange(assembly)) {
-      visitOf[assembly - rangeStart] = reads.visits();
+      visitOf[indexInRange.applyAsInt(assembly)] = reads.visits();
     }
     reads.add(assembly, mask);
   }
 
   boolean isInRange(int assembly) {
-    return assembly >= rangeStart && assembly < rangeStart + rangeSize;
+    int index = indexInRange.applyAsInt(assembly);
+    return index >= 0 && index < rangeSize;
   }
 
   boolean hasVisited(int assembly) {
-    return visitOf[assembly - rangeStart] >= 0;
+    return visitOf[indexInRange.applyAsInt(assembly)] >= 0;
   }
 
   /** Where an object is read, or -1 if it is not, or lies outside the range. */
   int position(long object) {
-    int assembly = Ship.assemblyOf(object);
-    return isInRange(assembly) && hasVisited(assembly)
-        ? reads.position(visitOf[assembly - rangeStart], Ship.slotOf(object))
+    int index = indexInRange.applyAsInt(Ship.assemblyOf(object));
+    return index >= 0 && index < rangeSize && visitOf[index] >= 0
+        ? reads.position(visitOf[index], Ship.slotOf(object))
         : -1;
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Homes;
 import dev.keelson.bench.ship.Ship;
 import java.util.random.RandomGenerator;
 
@@ -9,18 +10,24 @@ final class Scripts {
   private final Traffic traffic;
   private final Zipf catalogue;
   private final Zipf home;
+  private final Homes homes;
 
   Scripts(Ship ship, Traffic traffic) {
     this.ship = ship;
     this.traffic = traffic;
+    homes = traffic.homes(ship);
     catalogue = new Zipf(ship.catalogue(), traffic.catalogueSkew());
     home = new Zipf(ship.homeSize(), traffic.homeSkew());
   }
 
-  /** An engineer's transaction, at the workstation whose home starts at this assembly. */
-  void engineer(Script script, int homeStart, RandomGenerator random) {
+  /** An engineer's transaction. */
+  void engineer(Script script, int workstation, RandomGenerator random) {
+    int homeStart = homes.start(workstation);
     boolean updates = random.nextDouble() < traffic.updateShare();
-    script.begin(updates ? Kind.UPDATE : Kind.READ, homeStart, ship.homeSize());
+    script.begin(
+        updates ? Kind.UPDATE : Kind.READ,
+        assembly -> homes.offset(assembly, homeStart),
+        ship.homeSize());
     script.computeNanos = (long) (traffic.computeMillis() * 1e6);
     if (random.nextDouble() < traffic.planShare()) {
       visitPlans(script, random);
@@ -45,7 +52,7 @@ final class Scripts {
 
   /** A change of the deck plan, or of two neighbouring ones if there are several. */
   void hotWrite(Script script, RandomGenerator random) {
-    script.begin(Kind.HOT_WRITE, 0, ship.plans());
+    script.begin(Kind.HOT_WRITE, plan -> plan, ship.plans());
     visitPlans(script, random);
     for (int position = 0; position < script.reads.objects(); position++) {
       script.write(position);
@@ -54,13 +61,12 @@ final class Scripts {
 
   /** A long read of adjoining assemblies among the homes. */
   void report(Script script, RandomGenerator random) {
-    int homes = ship.home(traffic.working() - 1, traffic.workstations()) + ship.homeSize();
-    int size = Math.min(Math.ceilDiv(traffic.reportObjects(), Ship.SLOTS), ship.zones());
-    int first =
-        random.nextInt(ship.firstOfZones(), Math.max(ship.firstOfZones(), homes - size) + 1);
-    script.begin(Kind.REPORT, first, size);
-    for (int assembly = first; assembly < first + size; assembly++) {
-      script.visit(assembly, -1L);
+    int size = Math.min(Math.ceilDiv(traffic.reportObjects(), Ship.SLOTS), homes.places());
+    int end = homes.start(traffic.working() - 1) + ship.homeSize();
+    int first = random.nextInt(Math.max(0, end - size) + 1);
+    script.begin(Kind.REPORT, assembly -> homes.offset(assembly, first), size);
+    for (int place = first; place < first + size; place++) {
+      script.visit(homes.assembly(place), -1L);
     }
   }
 
@@ -79,9 +85,9 @@ final class Scripts {
     if (random.nextDouble() < traffic.catalogueShare()) {
       return ship.firstOfCatalogue() + catalogue.draw(random);
     }
-    int assembly = homeStart + home.draw(random);
+    int assembly = homes.assembly(homeStart + home.draw(random));
     for (int tries = 0; tries < 8 && script.hasVisited(assembly); tries++) {
-      assembly = homeStart + home.draw(random);
+      assembly = homes.assembly(homeStart + home.draw(random));
     }
     return assembly;
   }
@@ -100,7 +106,7 @@ final class Scripts {
       }
     }
     if (script.writeCount == 0) {
-      script.visit(homeStart + home.draw(random), 1);
+      script.visit(homes.assembly(homeStart + home.draw(random)), 1);
       script.write(script.reads.objects() - 1);
     }
   }

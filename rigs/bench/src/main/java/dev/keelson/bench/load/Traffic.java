@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.ship.Homes;
 import dev.keelson.bench.ship.Ship;
 import java.util.random.RandomGenerator;
 
@@ -48,6 +49,10 @@ public record Traffic(
     Upheaval upheaval) {
   public int working() {
     return workload.working(workstations);
+  }
+
+  public Homes homes(Ship ship) {
+    return new Homes(ship, workstations, crowd.assemblies());
   }
 
   /** Draws the slots that a visit reads. */

@@ -1,9 +1,11 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.ship.Graph;
+import dev.keelson.bench.ship.Homes;
 import dev.keelson.bench.ship.Ship;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Draws the transactions of a linked ship, as of a time since the load began. */
 final class Walks {
@@ -31,8 +33,7 @@ final class Walks {
   private final boolean swarms;
   private final BusyArea busyArea;
 
-  /** How many zones the homes slide over. The common zone and the counters come after them. */
-  private final int zones;
+  private final Homes homes;
 
   /** The share of the ship's counter raises that are drawn here, and when the next one is due. */
   private final double share;
@@ -40,10 +41,10 @@ final class Walks {
   private double raiseDueSeconds;
 
   /** The catalogue and the zones, from the most visited ship-wide to the least. */
-  private final int[] byPopularity;
+  private final Tour byPopularity;
 
   /** The zones, in the order in which they come under review. */
-  private final int[] reviewQueue;
+  private final Tour reviewQueue;
 
   /** For each rank under review, its turn in the cycle of replacement. */
   private final int[] reviewTurns;
@@ -52,10 +53,7 @@ final class Walks {
   Walks(Ship ship, Traffic traffic, double share) {
     this.share = share;
     crowd = traffic.crowd();
-    zones = ship.zones() - crowd.assemblies();
-    if (crowd.assemblies() > 0 && zones < ship.homeSize()) {
-      throw new IllegalArgumentException("The ship is too small for its common zone");
-    }
+    homes = traffic.homes(ship);
     counter = new Zipf(Math.max(1, crowd.counters()), traffic.catalogueSkew());
     this.ship = ship;
     this.traffic = traffic;
@@ -65,9 +63,9 @@ final class Walks {
     catalogue = new Zipf(ship.catalogue(), traffic.catalogueSkew());
     home = new Zipf(ship.homeSize(), traffic.homeSkew());
     review = new Zipf(UNDER_REVIEW, traffic.catalogueSkew());
-    byPopularity = Graph.shuffled(ship.catalogue() + ship.zones(), ~ship.seed());
-    anywhere = new Zipf(byPopularity.length, traffic.anywhereSkew());
-    reviewQueue = Graph.shuffled(ship.zones(), ~ship.seed() - 1);
+    byPopularity = new Tour(ship.catalogue() + ship.zones(), ~ship.seed());
+    anywhere = new Zipf(ship.catalogue() + ship.zones(), traffic.anywhereSkew());
+    reviewQueue = new Tour(ship.zones(), ~ship.seed() - 1);
     reviewTurns = Graph.shuffled(UNDER_REVIEW, ~ship.seed() - 2);
   }
 
@@ -143,7 +141,7 @@ final class Walks {
   /** What a workstation is likely to visit when the load begins, roughly the likeliest first. */
   IntStream favourites(int workstation) {
     int homeStart = homeStart(workstation, 0);
-    IntStream own = IntStream.range(0, ship.homeSize()).map(i -> zone(homeStart + i));
+    IntStream own = IntStream.range(0, ship.homeSize()).map(i -> homes.assembly(homeStart + i));
     IntStream reviewed =
         crowd.zone() > 0
             ? IntStream.range(0, workstation < crowd.holders() ? crowd.zone() : 0)
@@ -151,7 +149,7 @@ final class Walks {
             : IntStream.range(0, swarms ? 0 : UNDER_REVIEW).map(rank -> underReview(rank, 0));
     IntStream others =
         traffic.anywhereShare() > 0 && !swarms
-            ? IntStream.of(byPopularity).map(i -> ship.firstOfCatalogue() + i)
+            ? IntStream.range(0, ship.catalogue() + ship.zones()).map(this::popular)
             : IntStream.range(ship.firstOfCatalogue(), ship.firstOfZones());
     return IntStream.concat(IntStream.concat(own, reviewed), others).distinct();
   }
@@ -159,27 +157,35 @@ final class Walks {
   int underReview(int rank, double seconds) {
     long oldest = (long) (seconds * REPLACED_A_SECOND);
     long place = oldest + Math.floorMod(reviewTurns[rank] - oldest, UNDER_REVIEW);
-    return ship.firstOfZones() + reviewQueue[(int) (place % reviewQueue.length)];
+    return ship.firstOfZones() + reviewQueue.stop(place);
   }
 
-  /** Where a home starts among the zones. One that slides off the stern comes in at the bow. */
+  /** What can have been written outside the homes, up to this time. */
+  IntStream writableElsewhere(double seconds) {
+    if (swarms) {
+      return busyArea.allUntil(seconds);
+    }
+    if (crowd.zone() > 0) {
+      return IntStream.range(0, crowd.assemblies()).map(this::commonZone);
+    }
+    long reviewed = Math.min(ship.zones(), (long) (seconds * REPLACED_A_SECOND) + UNDER_REVIEW);
+    return LongStream.range(0, reviewed)
+        .mapToInt(place -> ship.firstOfZones() + reviewQueue.stop(place));
+  }
+
+  private int popular(int rank) {
+    return ship.firstOfCatalogue() + byPopularity.stop(rank);
+  }
+
+  /** The place at which a home starts. One that slides off the stern comes in at the bow. */
   private int homeStart(int workstation, double seconds) {
     long slid = swarms ? 0 : (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
-    int first = ship.home(workstation, traffic.workstations()) - ship.firstOfZones();
-    return (int) ((first + slid) % zones);
+    return (int) ((homes.start(workstation) + slid) % homes.places());
   }
 
-  private int zone(int index) {
-    return ship.firstOfZones() + index % zones;
-  }
-
+  /** The common zone and then the counters are the last of the ship's zones. */
   private int commonZone(int index) {
-    return ship.firstOfZones() + zones + index;
-  }
-
-  private boolean isHome(int assembly, int homeStart) {
-    int index = assembly - ship.firstOfZones();
-    return index >= 0 && index < zones && Math.floorMod(index - homeStart, zones) < ship.homeSize();
+    return ship.firstColdPage() - crowd.assemblies() + index;
   }
 
   private void visitSingly(
@@ -219,15 +225,15 @@ final class Walks {
         first = busyArea.draw(seconds, random);
         end = busyArea.end(seconds);
       } else if (where < swarm.visitShare() + traffic.anywhereShare()) {
-        first = ship.firstOfCatalogue() + byPopularity[anywhere.draw(random)];
+        first = popular(anywhere.draw(random));
         end = ship.firstColdPage();
       } else if (random.nextDouble() < traffic.catalogueShare()) {
         first = ship.firstOfCatalogue() + catalogue.draw(random);
         end = ship.firstOfZones();
       } else {
-        first = zone(homeStart + home.draw(random));
+        first = homes.assembly(homeStart + home.draw(random));
         end = first + 1;
-        while (end < first + swarm.longestRun() && isHome(end, homeStart)) {
+        while (end < first + swarm.longestRun() && homes.contains(homeStart, end)) {
           end++;
         }
         writable = !writesBusy;
@@ -246,7 +252,7 @@ final class Walks {
   private void visit(Walk walk, long mask, int homeStart, double seconds, RandomGenerator random) {
     double where = random.nextDouble();
     if (where < traffic.anywhereShare()) {
-      walk.visit(ship.firstOfCatalogue() + byPopularity[anywhere.draw(random)], mask, Walk.NO_LINK);
+      walk.visit(popular(anywhere.draw(random)), mask, Walk.NO_LINK);
     } else if (crowd.zone() == 0 && where < traffic.anywhereShare() + REVIEW_SHARE) {
       walk.visit(underReview(review.draw(random), seconds), mask, Walk.NO_LINK);
     } else if (random.nextDouble() < traffic.catalogueShare()) {
@@ -263,13 +269,14 @@ final class Walks {
       for (int turn = 0; turn < Graph.NEIGHBOURS; turn++) {
         int direction = (first + turn) % Graph.NEIGHBOURS;
         int next = graph.neighbour(walk.visits.get(from).assembly(), direction);
-        if (isHome(next, homeStart) && walk.visitOf(next) < 0) {
+        if (homes.contains(homeStart, next) && walk.visitOf(next) < 0) {
           walk.writable.add(walk.visit(next, mask, Walk.link(from, direction)));
           return;
         }
       }
     }
-    walk.writable.add(walk.visit(zone(homeStart + home.draw(random)), mask, Walk.NO_LINK));
+    walk.writable.add(
+        walk.visit(homes.assembly(homeStart + home.draw(random)), mask, Walk.NO_LINK));
   }
 
   private void write(Walk walk, int parts, RandomGenerator random) {

@@ -79,6 +79,11 @@ public final class Report implements Figures {
       addThroughput();
       addLatencies();
       addCosts();
+      if (!caches.full().isEmpty()) {
+        add(
+            "full_cache_mb",
+            (double) result.count(Count.FULL_CACHE_BYTES) / caches.full().size() / (1 << 20));
+      }
       if (roster.traffic().farOffice().share() > 0) {
         addFarOffice(roster.traffic().farOffice());
       }
@@ -225,10 +230,11 @@ public final class Report implements Figures {
     fields.put("objects", ship.objects());
     fields.put("seconds", run.step().seconds());
     fields.put("typed", ship.typed());
+    fields.put("loaded_small", ship.loadedSmall());
     fields.put("seed", ship.seed());
     fields.put("saturated", run.step().saturates());
     add("offered_per_s", run.step().rate());
-    add("home_stride", ship.homeStride(traffic.workstations()));
+    add("home_stride", traffic.homes(ship).distance());
     add("cache_mb", caches.bytes() / (double) (1 << 20));
   }
 

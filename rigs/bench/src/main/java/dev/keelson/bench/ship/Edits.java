@@ -43,6 +43,9 @@ public record Edits(Ship ship, double rewriteShare) {
     if (Ship.slotOf(object) == 0 && ship.isLinked(Ship.assemblyOf(object))) {
       return Math.min(length, header + LIST_CHANGE_BYTES * (newer - older));
     }
+    if (older == 0 && ship.loadedSmall() && Ship.assemblyOf(object) >= ship.plans()) {
+      return length;
+    }
     int words = bodyWords(length);
     var differing = new BitSet(words);
     for (int version = newer; version > older && differing.nextClearBit(0) < words; version--) {

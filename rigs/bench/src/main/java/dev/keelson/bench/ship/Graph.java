@@ -20,6 +20,9 @@ public record Graph(Ship ship) {
   /** No neighbour's number is further away. */
   public static final int REACH = 25;
 
+  /** The most assemblies that are loaded or audited together, which takes memory for each part. */
+  public static final int STRETCH = 400_000;
+
   /** Assemblies fill a hull with a cross-section of five by five. */
   private static final int[] STEPS = {-1, 1, -5, 5, -REACH, REACH};
 
@@ -68,7 +71,9 @@ public record Graph(Ship ship) {
 
   /** What a part holds when it is loaded. */
   public byte[] initialPart(long object) {
-    return newPart(object, 0, new SplittableRandom(Part.weight(object) ^ ship.seed()));
+    return ship.loadedSmall()
+        ? Part.small(object)
+        : newPart(object, 0, new SplittableRandom(Part.weight(object) ^ ship.seed()));
   }
 
   /** An assembly's head as it is loaded, given the ids of its slots and of all heads. */

@@ -3,6 +3,7 @@ package dev.keelson.bench.ship;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,9 +17,12 @@ import java.util.random.RandomGenerator;
  * 20  witness version  what the last writer's commit made the version of ...
  * 24  witness          ... this other object
  * </pre>
+ *
+ * <p>A small value is the seal alone. It has never been written.
  */
 public final class Part {
   public static final int MIN_BYTES = 40;
+  public static final int SMALL_BYTES = 8;
 
   private static final int VERSION = 8;
   private static final int RUN = 12;
@@ -49,6 +53,14 @@ public final class Part {
     return sum(value, length) == weight(object);
   }
 
+  /** Like {@link #isIntact}. It also clears the header's room behind a small value. */
+  public static boolean checkAndPad(byte[] buffer, int length, long object) {
+    if (length == SMALL_BYTES) {
+      Arrays.fill(buffer, SMALL_BYTES, BODY, (byte) 0);
+    }
+    return length >= 0 && length <= buffer.length && isIntact(buffer, length, object);
+  }
+
   public static int version(byte[] value) {
     return (int) INT.get(value, VERSION);
   }
@@ -73,6 +85,12 @@ public final class Part {
     INT.set(value, WITNESS_VERSION, witnessVersion);
     LONG.set(value, WITNESS, witness);
     seal(value, object);
+  }
+
+  static byte[] small(long object) {
+    byte[] value = new byte[SMALL_BYTES];
+    seal(value, object);
+    return value;
   }
 
   static void countWrites(byte[] value, int run, int writes) {

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
  * @param zones assemblies from which the workstations' homes are cut
  * @param coldPages pages that workstations cache and never read, to load the servers' bookkeeping
  * @param compressible whether half of each part compresses
+ * @param loadedSmall whether parts have only {@link Part#SMALL_BYTES} until their first write
  * @param typed whether a linked ship's heads and parts are records
  */
 public record Ship(
@@ -23,6 +24,7 @@ public record Ship(
     int coldPages,
     Layout layout,
     boolean compressible,
+    boolean loadedSmall,
     boolean typed) {
   public static final int SLOTS = 64;
   public static final int CATALOGUE = 1000;
@@ -51,6 +53,7 @@ public record Ship(
         coldPages,
         Layout.FLAT,
         false,
+        false,
         false);
   }
 
@@ -65,10 +68,11 @@ public record Ship(
         coldPages,
         layout,
         compressible,
+        loadedSmall,
         typed);
   }
 
-  public Ship withCompressible(boolean compressible) {
+  public Ship withValues(boolean compressible, boolean loadedSmall) {
     return new Ship(
         seed,
         plans,
@@ -79,6 +83,7 @@ public record Ship(
         coldPages,
         layout,
         compressible,
+        loadedSmall,
         typed);
   }
 
@@ -137,22 +142,22 @@ public record Ship(
     return (long) SLOTS * objectBytes;
   }
 
+  /** About what the objects of an assembly among the catalogue or the zones take when loaded. */
+  public long loadedAssemblyBytes() {
+    return loadedSmall
+        ? SLOTS * Part.SMALL_BYTES + (layout == Layout.FLAT ? 0 : Head.MAX_BYTES)
+        : assemblyBytes();
+  }
+
   public int homeSize() {
     return Math.min(HOME, zones);
   }
 
-  /** How far apart homes start: less than {@link #HOME_STRIDE} if the ship is too small. */
-  public double homeStride(int workstations) {
-    return Math.min(HOME_STRIDE, (double) (zones - homeSize()) / Math.max(1, workstations - 1));
-  }
-
-  /** The first assembly of a workstation's home. */
-  public int home(int workstation, int workstations) {
-    return firstOfZones() + (int) (workstation * homeStride(workstations));
-  }
-
   /** What an object holds when it is loaded. */
   public byte[] initialValue(long object) {
+    if (loadedSmall && objectsIn(assemblyOf(object)) == SLOTS) {
+      return Part.small(object);
+    }
     byte[] value = new byte[objectBytesIn(assemblyOf(object))];
     Part.initialize(value, object, false, new SplittableRandom(Part.weight(object) ^ seed));
     return value;

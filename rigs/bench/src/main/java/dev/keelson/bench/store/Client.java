@@ -81,6 +81,11 @@ public interface Client extends AutoCloseable {
     return everyRunIsConsistent();
   }
 
+  /** What the cache holds, with its overhead; 0 if the store does not say. */
+  default long cachedBytes() {
+    return 0;
+  }
+
   Stats stats();
 
   @Override

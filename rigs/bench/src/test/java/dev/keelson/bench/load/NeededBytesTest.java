@@ -89,7 +89,7 @@ class NeededBytesTest {
       if (workload.isLinked()) {
         walks.engineer(walking.walk, 0, 0, random);
       } else {
-        scripts.engineer(scripted.script, ship.home(0, 2), random);
+        scripts.engineer(scripted.script, 0, random);
       }
       Job job = workload.isLinked() ? walking : scripted;
       job.execute(round % 3 == 0 ? own : colleague);

@@ -14,14 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The transactions drawn are those that docs/benchmarks.md describes. */
 class ScriptsTest {
   private static final Ship SHIP = Ship.of(1, Ship.objectsFor(200), 400, 1, 4096, 0);
-  private static final int HOME = SHIP.home(7, 200);
-
-  @Test
-  void eachHalfOfAHomeIsSharedWithANeighbour() {
-    assertThat(SHIP.home(8, 200) - HOME).isEqualTo(SHIP.homeSize() / 2).isEqualTo(100);
-    assertThat(SHIP.home(199, 200) + SHIP.homeSize()).isEqualTo(SHIP.assemblies());
-    assertThat(SHIP.home(2999, 3000) + SHIP.homeSize()).isLessThanOrEqualTo(SHIP.assemblies());
-  }
+  private static final int HOME = SHIP.firstOfZones() + 700;
 
   @Test
   void peakAReadsMostlyAtHome() {
@@ -70,7 +63,7 @@ class ScriptsTest {
     var scripts = new Scripts(SHIP, Fixtures.traffic(workload, 200, workload.updateShare()));
     var random = new SplittableRandom(1);
     List<Script> drawn = Stream.generate(Script::new).limit(10_000).toList();
-    drawn.forEach(script -> scripts.engineer(script, HOME, random));
+    drawn.forEach(script -> scripts.engineer(script, 7, random));
     return drawn;
   }
 

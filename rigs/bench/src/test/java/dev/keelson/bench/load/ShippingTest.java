@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,7 +75,8 @@ class ShippingTest {
         new Measurement(
             Workload.DRIFT, Load.open(1, 10).at(0, 0, 1, false), result, servers, false);
     var roster = new Roster(1, SHIP, Fixtures.traffic(Workload.DRIFT, 1, 0), Slice.WHOLE, 0);
-    var report = new Report("keelson", roster, new Caches(0, false, 0, 0), 1, run, Evidence.NONE);
+    var report =
+        new Report("keelson", roster, new Caches(0, false, 0, Set.of()), 1, run, Evidence.NONE);
     JsonNode json = Json.read(report.json(), JsonNode.class);
     assertThat(json.get("fetch_waits_per_tx").asDouble()).isEqualTo(2.5);
     assertThat(json.get("shipped_per_byte_read").asDouble()).isEqualTo(0.5);

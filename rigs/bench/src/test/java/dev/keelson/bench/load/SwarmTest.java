@@ -24,9 +24,9 @@ class SwarmTest {
   private static final Ship SHIP =
       Ship.of(1, Ship.objectsFor(1000), 400, 1, 4096, 0)
           .storedAs(Layout.LINKED, false)
-          .withCompressible(true);
+          .withValues(true, false);
   private static final Traffic TRAFFIC = Fixtures.traffic(Workload.SWARM, 1000, 1);
-  private static final int HOME = SHIP.home(7, 1000);
+  private static final int HOME = SHIP.firstOfZones() + 700;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final BusyArea busy = new BusyArea(SHIP, TRAFFIC.swarm());

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** On a linked ship too, each check fails on a store that has its flaw, and on no other. */
 @ParameterizedClass
-@EnumSource(names = {"DRIFT", "SWARM"})
+@CsvSource({"DRIFT, false", "SWARM, false", "DRIFT, true"})
 class WalkChecksTest {
   private static final int RUN = 7;
 
@@ -35,12 +35,12 @@ class WalkChecksTest {
 
   @TempDir Path folder;
 
-  WalkChecksTest(Workload workload) {
+  WalkChecksTest(Workload workload, boolean loadedSmall) {
     this.workload = workload;
     ship =
         Ship.of(1, 2000, 64, 2, 512, 0)
             .storedAs(Layout.LINKED, false)
-            .withCompressible(workload == Workload.SWARM);
+            .withValues(workload == Workload.SWARM, loadedSmall);
     traffic = Fixtures.traffic(workload, 2, 1);
   }
 

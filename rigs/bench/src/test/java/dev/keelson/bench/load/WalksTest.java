@@ -88,7 +88,7 @@ class WalksTest {
       drift.engineer(walk, 7, 30, random);
       walk.writable.forEach(visit -> home.accept(walk.visits.get(visit).assembly()));
     }
-    assertThat(home.getMin()).isEqualTo(SHIP.home(7, 200) + 60);
+    assertThat(home.getMin()).isEqualTo(SHIP.firstOfZones() + 700 + 60);
     assertThat(home.getMax()).isEqualTo(home.getMin() + Ship.HOME - 1);
   }
 

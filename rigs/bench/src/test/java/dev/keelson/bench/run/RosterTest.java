@@ -11,6 +11,7 @@ import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.ship.Ship;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,8 @@ class RosterTest {
     Traffic traffic = Fixtures.traffic(Workload.DRIFT, 200, 1, new FarOffice(0.25, 80));
 
     List<Assignment> all =
-        new Roster(1, ship, traffic, new Slice(0, 2), 0).assign(1, new Caches(0, true, 0, 0));
+        new Roster(1, ship, traffic, new Slice(0, 2), 0)
+            .assign(1, new Caches(0, true, 0, Set.of()));
 
     assertThat(all).extracting(Assignment::far).containsExactly(false, true);
     assertThat(all.getFirst().workstations()).isEqualTo(IntStream.range(0, 75).boxed().toList());
@@ -40,7 +42,7 @@ class RosterTest {
     List<Assignment> all =
         IntStream.range(0, slices)
             .mapToObj(index -> new Roster(1, ship, traffic, new Slice(index, slices), frozen))
-            .flatMap(roster -> roster.assign(processes, new Caches(0, true, 0, 0)).stream())
+            .flatMap(roster -> roster.assign(processes, new Caches(0, true, 0, Set.of())).stream())
             .toList();
     assertThat(all.stream().flatMap(one -> one.workstations().stream()).sorted())
         .isEqualTo(IntStream.range(0, 3000).boxed().toList());
