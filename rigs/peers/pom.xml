@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>keelson-peers</artifactId>
-  <description>PostgreSQL and Ignite as stores for the benchmark</description>
+  <description>PostgreSQL, Valkey and Ignite as stores for the benchmark</description>
 
   <dependencies>
     <dependency>

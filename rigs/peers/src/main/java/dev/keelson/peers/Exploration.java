@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Exploration implements Navigator {
   /** What a peer needs for this, beside its side of an attempt with a known footprint. */
   public interface Backend extends CachingClient.Backend {
-    byte[] fetchHead(int assembly);
+    /** A head by itself. Empty if the store keeps an assembly under one key, and sends it whole. */
+    Optional<byte[]> fetchHead(int assembly);
 
     /** Commits a snapshot's writes, or returns false if something that it read has changed. */
     boolean commit(CacheSnapshot snapshot);
@@ -202,7 +204,7 @@ public final class Exploration implements Navigator {
     } else {
       if (ship.isLinked(number)) {
         // Only the head tells which parts there are. They then come in one batch.
-        meter.missed(backend.fetchHead(number).length);
+        backend.fetchHead(number).ifPresent(head -> meter.missed(head.length));
       }
       fetchWhole(List.of(number));
     }

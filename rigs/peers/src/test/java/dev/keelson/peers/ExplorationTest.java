@@ -7,6 +7,7 @@ import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -65,8 +66,8 @@ class ExplorationTest implements Exploration.Backend {
   }
 
   @Override
-  public byte[] fetchHead(int assembly) {
-    return new byte[1];
+  public Optional<byte[]> fetchHead(int assembly) {
+    return Optional.of(new byte[1]);
   }
 
   @Override

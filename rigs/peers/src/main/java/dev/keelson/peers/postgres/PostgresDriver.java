@@ -27,6 +27,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -112,8 +113,8 @@ final class PostgresDriver implements Driver, Exploration.Backend {
   }
 
   @Override
-  public byte[] fetchHead(int assembly) {
-    return withSession(session -> session.head(assembly), false);
+  public Optional<byte[]> fetchHead(int assembly) {
+    return Optional.of(withSession(session -> session.head(assembly), false));
   }
 
   @Override
