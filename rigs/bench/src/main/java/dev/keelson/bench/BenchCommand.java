@@ -6,6 +6,7 @@ import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.load.Audit;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.Overload;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.oo7.Oo7;
@@ -126,7 +127,7 @@ final class BenchCommand implements Callable<Integer> {
       size.raiseDefaultTo(WorkerOptions.ampleCaches(shipOptions.ship(size)));
     }
     Traffic traffic = trafficOptions.traffic(size);
-    Load load = trafficOptions.load(traffic, store);
+    Load load = trafficOptions.load(traffic, store).with(trafficOptions.overload());
     Load saturation = trafficOptions.saturation(traffic, store);
     int warmUpSeconds = trafficOptions.warmUpSeconds(store);
 
@@ -184,6 +185,9 @@ final class BenchCommand implements Callable<Integer> {
       }
       if (fault != null) {
         report.addRecovery();
+        conductor
+            .secondsToRejoin()
+            .ifPresent(seconds -> report.add("node_counts_again_s", seconds));
       }
     }
     return report;
@@ -212,7 +216,11 @@ final class BenchCommand implements Callable<Integer> {
       conductor.warmUp(saturation, flatOut);
     }
     if (!trafficOptions.searches()) {
-      return conductor.run(load, (warmUpSeconds - flatOut) * 1000L, seconds, false);
+      return conductor.run(
+          withOverloadRate(load, conductor, saturation),
+          (warmUpSeconds - flatOut) * 1000L,
+          seconds,
+          false);
     }
     RateSearch.Runner runner =
         (next, trial) ->
@@ -226,6 +234,18 @@ final class BenchCommand implements Callable<Integer> {
       case WORKSTATIONS ->
           RateSearch.find(runner, saturation, rate -> enough(rate, each), working * each);
     };
+  }
+
+  /** Unless its rate is given, an overload is twice what a closed loop carries. */
+  private static Load withOverloadRate(Load load, Conductor conductor, Load saturation)
+      throws IOException, InterruptedException {
+    Overload overload = load.overload();
+    if (overload.seconds() == 0 || overload.rate() > 0) {
+      return load;
+    }
+    double capacity =
+        conductor.run(saturation, LEAD_IN_MILLIS, TRIAL_SECONDS, true).committedPerSecond();
+    return load.with(new Overload(2 * Math.max(1, capacity), overload.seconds()));
   }
 
   private static Load enough(double rate, double each) {

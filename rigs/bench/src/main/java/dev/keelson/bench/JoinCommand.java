@@ -69,7 +69,7 @@ final class JoinCommand implements Callable<Integer> {
       List<List<SliceResult>> runs = new ArrayList<>();
       for (double rate : rates.isEmpty() ? List.of(usual.rate()) : rates) {
         Step step =
-            new Load(usual.working(), rate, rate == 0 ? usual.concurrency() : 0)
+            new Load(usual.working(), rate, rate == 0 ? usual.concurrency() : 0, usual.overload())
                 .at(
                     awaitAll(meeting) + NOTICE_MILLIS + usual.leadInMillis(),
                     usual.leadInMillis(),

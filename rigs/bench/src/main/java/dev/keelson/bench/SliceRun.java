@@ -2,6 +2,7 @@ package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.load.Caches;
+import dev.keelson.bench.load.Overload;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.run.Conductor;
@@ -42,10 +43,14 @@ final class SliceRun {
   Step stepAt(long millis) {
     size.requireShip();
     Require.that(!trafficOptions.searches(), "--rate max needs a run on one machine");
+    Overload overload = trafficOptions.overload();
+    Require.that(
+        overload.seconds() == 0 || overload.rate() > 0, "On many machines, give --overload-rate");
     var store = new KeelsonStore();
     long warmUpMillis = trafficOptions.warmUpSeconds(store) * 1000L;
     return trafficOptions
         .load(trafficOptions.traffic(size), store)
+        .with(overload)
         .at(millis + warmUpMillis, warmUpMillis, trafficOptions.seconds(), false);
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.bench;
 
 import dev.keelson.bench.load.Crowd;
 import dev.keelson.bench.load.FarOffice;
+import dev.keelson.bench.load.Overload;
 import dev.keelson.bench.load.Swarm;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
@@ -217,6 +218,18 @@ final class TrafficOptions {
   int latecomers;
 
   @Option(
+      names = "--overload-seconds",
+      paramLabel = "N",
+      description = "A third of the way in, offer more for this long.")
+  int overloadSeconds;
+
+  @Option(
+      names = "--overload-rate",
+      paramLabel = "N",
+      description = "How much. Default: twice what a closed loop carried just before the run.")
+  @Nullable Double overloadRate;
+
+  @Option(
       names = "--far-share",
       paramLabel = "0..1",
       description = "Engineers who work behind a long link. The deck plan's writers never do.")
@@ -308,6 +321,20 @@ final class TrafficOptions {
         rate.matches("\\d{1,8}(\\.\\d+)?") && Double.parseDouble(rate) > 0,
         "--rate must be a positive number, max or saturate");
     return Load.open(traffic.working(), Double.parseDouble(rate));
+  }
+
+  /** The overload that is asked for. Its rate is 0 if that is to be twice the capacity. */
+  Overload overload() {
+    if (overloadSeconds == 0) {
+      Require.that(overloadRate == null, "--overload-rate needs --overload-seconds");
+      return Overload.NONE;
+    }
+    Require.that(
+        !searches() && !"saturate".equals(rate),
+        "--overload-seconds needs a --rate that is a number");
+    return new Overload(
+        overloadRate == null ? 0 : Require.within("--overload-rate", overloadRate, 1, 100_000_000),
+        Require.within("--overload-seconds", overloadSeconds, 1, seconds() / 2));
   }
 
   Load saturation(Traffic traffic, Store store) {

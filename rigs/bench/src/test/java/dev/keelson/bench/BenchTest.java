@@ -214,6 +214,8 @@ class BenchTest {
     "bench --kill-node 4, --kill-node must be",
     "bench --typed, --typed needs",
     "bench --far-share 0.5, go together",
+    "bench --overload-seconds 15, --overload-seconds must be",
+    "bench --overload-seconds 5 --rate max, needs a --rate",
     "bench --far-share 2 --far-round-trip-ms 80, --far-share must be",
     "bench load, --cluster",
     "bench load --slice 2/2, --slice"

@@ -89,10 +89,9 @@ final class KeelsonServers implements Servers {
   }
 
   @Override
-  public void suffer(NodeFault fault) throws IOException, InterruptedException {
+  public Optional<Duration> suffer(NodeFault fault) throws IOException, InterruptedException {
     if (local == null) {
-      Servers.super.suffer(fault);
-      return;
+      return Servers.super.suffer(fault);
     }
     int leader = statuses().stream().mapToInt(NodeStatus::leader).max().orElse(0);
     List<Integer> nodes =
@@ -114,8 +113,12 @@ final class KeelsonServers implements Servers {
     } else {
       nodes.forEach(local::kill);
       Thread.sleep(fault.length());
+      long restarted = System.nanoTime();
       nodes.forEach(local::start);
+      local.awaitReady(Duration.ofMinutes(10));
+      return Optional.of(Duration.ofNanos(System.nanoTime() - restarted));
     }
+    return Optional.empty();
   }
 
   @Override

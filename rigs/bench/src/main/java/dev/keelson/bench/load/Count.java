@@ -10,6 +10,9 @@ public enum Count {
   FAR_LINK_BYTES,
   /** Changes of the deck plan acknowledged while measuring. */
   HOT_WRITES,
+  /** This and the next count those that were acknowledged during an overload. */
+  OVERLOAD_COMMITTED,
+  OVERLOAD_HOT_WRITES,
   /** Changes of assemblies under review, or of the common zone, acknowledged while measuring. */
   REVIEWS,
   /** Those of the engineers' transactions that raised a counter. */

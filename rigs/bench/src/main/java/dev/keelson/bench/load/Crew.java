@@ -132,10 +132,16 @@ public final class Crew implements AutoCloseable {
     if (step.saturates()) {
       runner.closedLoop(working, (int) Math.ceil(share * step.concurrency()));
     } else {
-      runner.openLoop(working, share * step.rate(), traffic.burst(), !freezes, split());
+      runner.openLoop(
+          working,
+          share * step.rate(),
+          share * step.overload().rate(),
+          traffic.burst(),
+          !freezes,
+          split());
     }
-    runner.openLoop(hotWriters, assignment.hotRate(), 1, true, split());
-    runner.openLoop(reviewers, assignment.reviewRate(), 1, true, split());
+    runner.openLoop(hotWriters, assignment.hotRate(), assignment.hotRate(), 1, true, split());
+    runner.openLoop(reviewers, assignment.reviewRate(), assignment.reviewRate(), 1, true, split());
     runner.closedLoop(reporters, reporters.size());
 
     CompletableFuture<Void> upheaval =

@@ -9,6 +9,8 @@ public enum Kind {
   /** An engineer's update that also raises a counter. */
   COUNTER(50_000),
   REPORT(Long.MAX_VALUE),
+  /** Those of any kind that were refused or left in doubt, which also count under their own. */
+  FAILED(Long.MAX_VALUE),
   /**
    * This and the next divide the latencies of {@link #UPDATE}, by whether the deck plan was read.
    */

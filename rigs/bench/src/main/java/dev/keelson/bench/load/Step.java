@@ -17,6 +17,7 @@ public record Step(
     int working,
     double rate,
     int concurrency,
+    Overload overload,
     boolean trial) {
   public boolean saturates() {
     return rate == 0;

@@ -49,17 +49,20 @@ final class StepRunner {
     leadIn = start - Math.clamp(start - now, 0, step.leadInMillis() * MILLISECOND);
     cutOff = end + (step.trial() ? 500 * MILLISECOND : Kind.STARVED_MICROS * 1000);
     tally = new Tally(start, step.seconds(), linkRoundTripNanos > 0);
+    tally.setOverload(step.faultSecond(), step.overload().seconds());
   }
 
   /**
    * Starts random arrivals, spread evenly over the entries of the list.
    *
+   * @param overloadRate the rate during the step's overload, if it has one
    * @param burst the mean number of transactions that come together
    * @param catchesUp false to skip the arrivals that a frozen process has slept through
    */
   void openLoop(
       List<Workstation> workstations,
       double rate,
+      double overloadRate,
       double burst,
       boolean catchesUp,
       RandomGenerator random) {
@@ -67,7 +70,12 @@ final class StepRunner {
       return;
     }
     var arrivals =
-        new Arrivals(leadIn, at -> rate * shareAt(at), workstations.size(), burst, random);
+        new Arrivals(
+            leadIn,
+            at -> tally.isOverloaded(at) ? overloadRate : rate * shareAt(at),
+            workstations.size(),
+            burst,
+            random);
     Runnable schedule =
         () -> {
           for (var next = arrivals.next(); next.nanos() - end < 0; next = arrivals.next()) {

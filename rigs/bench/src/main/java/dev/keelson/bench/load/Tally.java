@@ -25,6 +25,9 @@ final class Tally {
   private final List<Map<Kind, Histogram>> timeline = new ArrayList<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
+  private long overloadStart;
+  private long overloadEnd;
+
   Tally(long start, int seconds, boolean far) {
     this.far = far;
     this.start = start;
@@ -33,6 +36,16 @@ final class Tally {
     for (int second = 0; second < seconds; second++) {
       timeline.add(new ConcurrentHashMap<>());
     }
+  }
+
+  /** Call before anything is recorded. */
+  void setOverload(int fromSecond, int seconds) {
+    overloadStart = start + fromSecond * SECOND;
+    overloadEnd = overloadStart + seconds * SECOND;
+  }
+
+  boolean isOverloaded(long time) {
+    return time - overloadStart >= 0 && time - overloadEnd < 0;
   }
 
   void add(Count count, long value) {
@@ -50,6 +63,9 @@ final class Tally {
             default -> Count.COMMITTED;
           },
           1);
+      if (isOverloaded(now) && kind != Kind.REVIEW) {
+        add(kind == Kind.HOT_WRITE ? Count.OVERLOAD_HOT_WRITES : Count.OVERLOAD_COMMITTED, 1);
+      }
       if (far) {
         add(Count.FAR_COMMITTED, 1);
       }
@@ -90,6 +106,7 @@ final class Tally {
     }
     if (isMeasuring(scheduled)) {
       waited(kind, readsPlan, scheduled, now);
+      recordWait(Kind.FAILED, scheduled, now);
     }
   }
 
@@ -114,15 +131,21 @@ final class Tally {
   }
 
   private void waited(Kind kind, boolean readsPlan, long scheduled, long until) {
-    long micros = Math.clamp((until - scheduled) / 1000, 0, HIGHEST);
-    record(latencies, kind, 2, micros);
+    long micros = recordWait(kind, scheduled, until);
     if (kind == Kind.UPDATE) {
       record(latencies, readsPlan ? Kind.UPDATE_WITH_PLAN : Kind.UPDATE_WITHOUT_PLAN, 2, micros);
     }
-    record(timeline.get((int) ((scheduled - start) / SECOND)), kind, 1, micros);
+
     if (micros > Kind.STARVED_MICROS && kind != Kind.REPORT) {
       add(Count.STARVED, 1);
     }
+  }
+
+  private long recordWait(Kind kind, long scheduled, long until) {
+    long micros = Math.clamp((until - scheduled) / 1000, 0, HIGHEST);
+    record(latencies, kind, 2, micros);
+    record(timeline.get((int) ((scheduled - start) / SECOND)), kind, 1, micros);
+    return micros;
   }
 
   private void record(Map<Kind, Histogram> histograms, Kind near, int digits, long value) {

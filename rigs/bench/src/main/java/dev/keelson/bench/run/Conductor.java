@@ -7,6 +7,8 @@ import dev.keelson.bench.load.Workload;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Servers;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class Conductor {
   private final @Nullable NodeFault nodeFault;
   private final Consumer<String> progress;
   private Evidence evidence = Evidence.NONE;
+  private volatile Optional<Duration> rejoining = Optional.empty();
 
   public Conductor(
       Workload workload,
@@ -80,6 +83,11 @@ public final class Conductor {
     return evidence;
   }
 
+  /** How long a killed node took from its restart until it counted. */
+  public Optional<Double> secondsToRejoin() {
+    return rejoining.map(time -> time.toMillis() / 1e3);
+  }
+
   private void injectFault(Step step) {
     if (nodeFault == null || step.trial()) {
       return;
@@ -87,7 +95,7 @@ public final class Conductor {
     try {
       ServerMeter.sleepUntil(step.startMillis() + step.faultSecond() * 1000L);
       progress.accept("  " + nodeFault.describe());
-      servers.suffer(nodeFault);
+      rejoining = servers.suffer(nodeFault);
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("The node's fault could not be carried out", e);
     }

@@ -25,6 +25,7 @@ import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.FarOffice;
 import dev.keelson.bench.load.Kind;
+import dev.keelson.bench.load.Overload;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
@@ -87,7 +88,11 @@ public final class Report implements Figures {
       if (roster.traffic().farOffice().share() > 0) {
         addFarOffice(roster.traffic().farOffice());
       }
-      if (!roster.traffic().upheaval().equals(Upheaval.NONE)) {
+      if (run.step().overload().seconds() > 0) {
+        addOverload(run.step().overload());
+      }
+      if (!roster.traffic().upheaval().equals(Upheaval.NONE)
+          || run.step().overload().seconds() > 0) {
         addRecovery();
       }
     }
@@ -115,16 +120,16 @@ public final class Report implements Figures {
     this.floor = floor;
   }
 
-  /** Adds how the run got over its fault. */
+  /** Adds how the run got over its fault, counting from its start, or from an overload's end. */
   public void addRecovery() {
-    int struck = run.step().faultSecond();
+    int struck = run.step().faultSecond() + run.step().overload().seconds();
     int from = struck;
     for (int second = struck;
         second < from + STEADY_SECONDS && second < result.timeline().size();
         second++) {
       from = isSlow(second) ? second + 1 : from;
     }
-    fields.put("fault_at_s", struck);
+    fields.put("fault_at_s", run.step().faultSecond());
     if (from < result.timeline().size()) {
       fields.put("limits_hold_again_s", from - struck);
     }
@@ -195,6 +200,12 @@ public final class Report implements Figures {
           out,
           "frozen",
           "{frozen_workstations} workstations, {frozen_holders} in a rerun; longest writer wait {longest_writer_wait_ms} ms");
+    }
+    if (run.step().overload().seconds() > 0) {
+      row(
+          out,
+          "overload",
+          "{overload_committed_per_s} of {overload_offered_per_s} tx/s committed, and {overload_hot_writes_per_s} changes/s of the deck plan");
     }
     if (fields.containsKey("fault_at_s")) {
       row(
@@ -275,6 +286,16 @@ public final class Report implements Figures {
     add(
         "plan_losses_per_update",
         (double) result.count(PLAN_LOSSES) / Math.max(1, result.count(PLAN_READERS)));
+  }
+
+  private void addOverload(Overload overload) {
+    add("overload_offered_per_s", overload.rate());
+    add(
+        "overload_committed_per_s",
+        (double) result.count(Count.OVERLOAD_COMMITTED) / overload.seconds());
+    add(
+        "overload_hot_writes_per_s",
+        (double) result.count(Count.OVERLOAD_HOT_WRITES) / overload.seconds());
   }
 
   private void addFarOffice(FarOffice office) {
@@ -387,7 +408,8 @@ public final class Report implements Figures {
   }
 
   private boolean isSlow(int second) {
-    return !Result.slowKinds(result.timeline().get(second), run.hasFarReads()).isEmpty();
+    Map<Kind, Histogram> waits = result.timeline().get(second);
+    return waits.containsKey(Kind.FAILED) || !Result.slowKinds(waits, run.hasFarReads()).isEmpty();
   }
 
   private double millis(Kind kind, double percentile) {

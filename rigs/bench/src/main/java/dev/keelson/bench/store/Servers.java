@@ -2,6 +2,7 @@ package dev.keelson.bench.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,8 +27,8 @@ public interface Servers extends AutoCloseable {
     return Map.of();
   }
 
-  /** Returns once the fault is over. */
-  default void suffer(NodeFault fault) throws IOException, InterruptedException {
+  /** Returns once the fault is over, with how long killed nodes took from their start to count. */
+  default Optional<Duration> suffer(NodeFault fault) throws IOException, InterruptedException {
     throw new IllegalArgumentException("A node's fault needs a Keelson cluster that bench started");
   }
 

@@ -18,9 +18,27 @@ class StepRunnerTest {
 
   @TempDir Path folder;
 
+  private final Findings findings = new Findings();
+
   @Test
   void aFarWorkstationThatCommitsWithoutCrossingItsLinkFailsTheRun() throws Exception {
-    var findings = new Findings();
+    run(Load.open(1, 20), 1, 600_000);
+
+    assertThat(findings.evidence().examples())
+        .isNotEmpty()
+        .allMatch(example -> example.startsWith("Too soon"));
+  }
+
+  @Test
+  void anOverloadRaisesTheRateForItsStretchAlone() throws Exception {
+    Result result = run(Load.open(1, 100).with(new Overload(1000, 1)), 3, 0);
+
+    assertThat(result.timeline())
+        .map(second -> Math.round(Math.log10((double) second.get(Kind.READ).getTotalCount())))
+        .containsExactly(2L, 3L, 2L);
+  }
+
+  private Result run(Load load, int seconds, double linkRoundTripMillis) throws Exception {
     var ledger = new Ledger(Files.createTempFile(folder, "ledger", ""), SHIP);
     var random = new SplittableRandom(1);
     var edits = new Edits(SHIP, 1);
@@ -30,19 +48,26 @@ class StepRunnerTest {
             new CheckedWalk(edits, 1, ledger, findings, (_, _) -> {}, random));
     var scripts = new Scripts(SHIP, Fixtures.traffic(Workload.PEAK_A, 1, 0));
     Client client = new FakeStore(SHIP, FakeStore.Flaw.NONE).connect("near", 0);
-    var workstation = new Workstation(0, client, 1, Workstation.Role.scripted(scripts::hotWrite));
+    var workstation =
+        new Workstation(
+            0,
+            client,
+            1,
+            Workstation.Role.scripted((script, _) -> scripts.engineer(script, 0, random)));
     var runner =
         new StepRunner(
-            Load.open(1, 20).at(System.currentTimeMillis(), 0, 1, false),
-            600_000,
+            load.at(System.currentTimeMillis(), 0, seconds, false),
+            linkRoundTripMillis,
             () -> blank,
             findings);
-
-    runner.openLoop(List.of(workstation), 20, 1, true, new SplittableRandom(1));
+    runner.openLoop(
+        List.of(workstation),
+        load.rate(),
+        load.overload().rate(),
+        1,
+        true,
+        new SplittableRandom(1));
     runner.finish();
-
-    assertThat(findings.evidence().examples())
-        .isNotEmpty()
-        .allMatch(example -> example.startsWith("Too soon"));
+    return runner.tally.result(findings.evidence());
   }
 }

@@ -21,7 +21,9 @@ public enum Slowdown {
   FSYNC,
   /** Its log's fsync does not return. */
   HUNG_DISK,
-  FREEZE;
+  FREEZE,
+  /** Nothing passes to it or from it, and no connection closes. */
+  CUT_OFF;
 
   /** What a cluster's nodes must be started with for their disks to be slowed. */
   public static String jvmOption(Path clusterFolder) {
@@ -30,7 +32,7 @@ public enum Slowdown {
 
   /** Whether the nodes must be behind a {@link Network}'s proxies. */
   public boolean needsProxies() {
-    return this == NETWORK || this == LOSS;
+    return this == NETWORK || this == LOSS || this == CUT_OFF;
   }
 
   public String label() {
@@ -48,6 +50,7 @@ public enum Slowdown {
       case FSYNC -> brake(cluster, pid, 100, millis);
       case HUNG_DISK -> brake(cluster, pid, Long.MAX_VALUE, millis);
       case FREEZE -> Signals.freeze(pid, millis);
+      case CUT_OFF -> cutOff(network, node, millis);
     }
   }
 
@@ -55,6 +58,14 @@ public enum Slowdown {
       throws InterruptedException {
     String sender = Network.node(node);
     try (Network.Rule _ = network.disturb((from, _) -> from.equals(sender), effect)) {
+      Thread.sleep(millis);
+    }
+  }
+
+  private static void cutOff(Network network, int node, long millis) throws InterruptedException {
+    String name = Network.node(node);
+    try (Network.Rule _ =
+        network.disturb((from, to) -> from.equals(name) || to.equals(name), new Effect.Hold())) {
       Thread.sleep(millis);
     }
   }
