@@ -236,7 +236,10 @@ final class BenchCommand implements Callable<Integer> {
     };
   }
 
-  /** Unless its rate is given, an overload is twice what a closed loop carries. */
+  /**
+   * Unless its rate is given, an overload is twice what a closed loop carries, or the usual rate if
+   * that is more.
+   */
   private static Load withOverloadRate(Load load, Conductor conductor, Load saturation)
       throws IOException, InterruptedException {
     Overload overload = load.overload();
@@ -245,7 +248,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     double capacity =
         conductor.run(saturation, LEAD_IN_MILLIS, TRIAL_SECONDS, true).committedPerSecond();
-    return load.with(new Overload(2 * Math.max(1, capacity), overload.seconds()));
+    return load.with(new Overload(2 * Math.max(load.rate(), capacity), overload.seconds()));
   }
 
   private static Load enough(double rate, double each) {

@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.capacity.SixServers;
 import dev.keelson.simulation.model.Bounds;
 import dev.keelson.simulation.model.Search;
 import dev.keelson.simulation.model.Shortcut;
@@ -91,6 +92,28 @@ public final class SimulationMain implements Callable<Integer> {
         "%,d states, %s%n",
         result.states(), result.counterexample().isEmpty() ? "all safe" : "one wrong");
     return result.counterexample().isEmpty() ? 0 : 1;
+  }
+
+  @Command(
+      name = "capacity",
+      description = "Offers updates to six simulated servers, at each rate in turn.")
+  int capacity(
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(names = "--seconds", defaultValue = "3", description = "For each rate.")
+          double seconds,
+      @Parameters(paramLabel = "RATE", arity = "1..*") int[] rates) {
+    if (!(seconds > 0) || Arrays.stream(rates).anyMatch(rate -> rate < 0)) {
+      throw new CommandLine.ParameterException(
+          new CommandLine(this), "--seconds must be positive, and no rate negative");
+    }
+    var servers = new SixServers(seed);
+    for (int rate : rates) {
+      out.println(servers.offer(rate, seconds).describe());
+      out.flush();
+    }
+    servers.audit();
+    out.println("The ship holds every write that was acknowledged.");
+    return 0;
   }
 
   private void report(Simulation.Result result) {

@@ -87,6 +87,10 @@ public final class Cluster {
     return world;
   }
 
+  static boolean isNode(int site) {
+    return site < FIRST_WORKSTATION;
+  }
+
   public Network network() {
     return network;
   }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Carries bytes between sites, each of which is a node's id or a workstation's. */
 public final class Network {
@@ -29,6 +30,8 @@ public final class Network {
     private final boolean lossy;
     private final ArrayDeque<Runnable> held = new ArrayDeque<>();
     private long lastArrivalMicros;
+    private long packetStartMicros = -1;
+    private long packetDelayMicros;
 
     Pipe(int from, int to, boolean lossy) {
       this.route = route(from, to);
@@ -49,6 +52,10 @@ public final class Network {
       if (lossOf(route >> 16) > 0 && world.chance(lossOf(route >> 16))) {
         micros += world.spread(2 * conditions.latencyMicros(), RESEND_MICROS);
       }
+      if (cards != null) {
+        sendThrough(cards, bytes, micros, delivery);
+        return;
+      }
       long bytesPerSecond = bandwidths.get(route);
       long sendingMicros = bytesPerSecond == 0 ? 0 : bytes * World.SECONDS / bytesPerSecond;
       lastArrivalMicros = Math.max(lastArrivalMicros, now + micros) + sendingMicros;
@@ -62,6 +69,24 @@ public final class Network {
             });
       }
       world.after(lastArrivalMicros - now, () -> arrive(delivery));
+    }
+
+    /** All that is sent on a pipe at one moment is one packet. */
+    private void sendThrough(Cards cards, int bytes, long delayMicros, Runnable delivery) {
+      long now = world.nowMicros();
+      int from = route >> 16;
+      int to = route & 0xffff;
+      boolean startsPacket = now != packetStartMicros;
+      if (startsPacket) {
+        packetStartMicros = now;
+        packetDelayMicros = delayMicros;
+      }
+      double work = cards.workMicros(from, to, bytes, startsPacket);
+      lastArrivalMicros =
+          Math.max(lastArrivalMicros, now + cards.queue(from, work) + packetDelayMicros);
+      world.after(
+          lastArrivalMicros - now,
+          () -> world.after(cards.queue(to, work), () -> arrive(delivery)));
     }
 
     private void arrive(Runnable delivery) {
@@ -91,6 +116,7 @@ public final class Network {
   private final Int2DoubleOpenHashMap losses = new Int2DoubleOpenHashMap();
   private final Set<Pipe> stalled = new LinkedHashSet<>();
   private Conditions conditions;
+  private @Nullable Cards cards;
 
   Network(World world, Conditions conditions) {
     this.world = world;
@@ -103,6 +129,15 @@ public final class Network {
 
   public void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** From now on all messages pass the nodes' cards, which takes the place of {@link #narrow}. */
+  public void setCards(Cards cards) {
+    this.cards = cards;
+  }
+
+  long reportedBytesPerSecond() {
+    return cards == null ? 0 : cards.reportedBytesPerSecond();
   }
 
   /** Blocks one direction. */

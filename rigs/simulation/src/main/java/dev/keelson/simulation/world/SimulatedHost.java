@@ -75,6 +75,11 @@ final class SimulatedHost implements Host {
     core.busyMicrosPerEvent = coreMicros;
   }
 
+  @Override
+  public long bytesPerSecond() {
+    return cluster.network().reportedBytesPerSecond();
+  }
+
   /** Hands an event to the core. */
   void post(Runnable event) {
     core.post(event);
