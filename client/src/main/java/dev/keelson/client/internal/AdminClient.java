@@ -295,8 +295,11 @@ public final class AdminClient implements Admin {
         new Platform.Listener() {
           @Override
           public void onAnswer(Answer answer) {
-            result.complete(answer.reply());
-            done.raise();
+            // Of what is sent unasked, only a refusal ends the call.
+            if (answer.id() != 0 || answer.reply() instanceof Reply.Refused) {
+              result.complete(answer.reply());
+              done.raise();
+            }
           }
 
           @Override
