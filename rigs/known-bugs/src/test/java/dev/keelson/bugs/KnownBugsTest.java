@@ -71,7 +71,8 @@ class KnownBugsTest {
   private static void install(Path folder) throws IOException {
     Files.copy(
         CHECKOUT.resolve("keelson"), folder.resolve("keelson"), StandardCopyOption.COPY_ATTRIBUTES);
-    Path lib = Files.createDirectory(folder.resolve("lib"));
+    Path lib = Files.createDirectories(folder.resolve("lib/current"));
+    Files.writeString(lib.resolveSibling("release.txt"), "current");
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       if (entry.endsWith(".jar")) {
         Files.createSymbolicLink(lib.resolve(Path.of(entry).getFileName()), Path.of(entry));
