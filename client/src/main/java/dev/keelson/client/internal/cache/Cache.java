@@ -177,7 +177,7 @@ public final class Cache {
   }
 
   public long bytes() {
-    return eviction.bytes() + oldCopies.bytes();
+    return eviction.bytes() + oldCopies.bytes() + picture.indexes.bytes();
   }
 
   /** The room that can be filled without evicting. Needs no lock, and may then be stale. */
@@ -298,6 +298,9 @@ public final class Cache {
   }
 
   public void dropUnneededCopies() {
+    if (readers.isEmpty()) {
+      picture.indexes.forgetEndedViews();
+    }
     oldCopies.dropUnneeded();
   }
 
@@ -405,6 +408,7 @@ public final class Cache {
     oldCopies = newOldCopies();
     pool.clear();
     toVerify.clear();
+    picture.indexes.clear();
   }
 
   /** Empties this cache, and returns another in its place. */

@@ -34,6 +34,14 @@ public final class ChangedIndexes {
   /** A branch that keeps changing while nothing can be fetched keeps only its earliest versions. */
   private static final int MOST_VERSIONS = 16;
 
+  /** The heap that a kept version takes in its maps, and what each of its children adds. */
+  private static final int VERSION_BYTES = 240;
+
+  private static final int CHILD_BYTES = 24;
+
+  /** What a child takes in {@link #inViews}, and a node in {@link #added}. */
+  private static final int ENTRY_BYTES = 104;
+
   /** A node's children up to a commit. A leaf has none, and may be a root that has grown since. */
   public record Before(long id, List<Long> children, long until) {}
 
@@ -60,8 +68,26 @@ public final class ChangedIndexes {
   /** The part of that which the cache does not hold yet. */
   private long awaitedBytes;
 
+  // The heap that is held by changed and by inViews. A version that is in both counts twice.
+  private long changedBytes;
+  private long inViewsBytes;
+
   ChangedIndexes(Cache cache) {
     this.cache = cache;
+  }
+
+  /** The heap that all these notes take, which counts towards the cache's bound. */
+  long bytes() {
+    return changedBytes + inViewsBytes + (long) added.size() * ENTRY_BYTES;
+  }
+
+  void clear() {
+    changed.clear();
+    inViews.clear();
+    added.clear();
+    changedBytes = 0;
+    inViewsBytes = 0;
+    recount();
   }
 
   /** An object's value, which was current up to a commit, is about to be replaced. */
@@ -90,8 +116,13 @@ public final class ChangedIndexes {
       compareLater(before);
       if (cache.hasReaderIn(old.number(), until)) {
         InView inView = new InView(before, old.number());
-        before.children.forEach(
-            child -> inViews.computeIfAbsent(child, unused -> new ArrayList<>(1)).add(inView));
+        for (long child : before.children) {
+          List<InView> parents = inViews.computeIfAbsent(child, unused -> new ArrayList<>(1));
+          if (!parents.contains(inView)) { // A view fetches an evicted branch again.
+            parents.add(inView);
+            inViewsBytes += ENTRY_BYTES + CHILD_BYTES;
+          }
+        }
       }
     }
   }
@@ -99,10 +130,14 @@ public final class ChangedIndexes {
   /** Has a version compared with the one in the next picture. It may come from the cache file. */
   public void compareLater(Before before) {
     TreeMap<Long, Before> versions = changed.computeIfAbsent(before.id, unused -> new TreeMap<>());
-    versions.put(before.until, before);
+    changedBytes += weightOf(before) - weightOf(versions.put(before.until, before));
     if (versions.size() > MOST_VERSIONS) {
-      versions.pollLastEntry();
+      changedBytes -= weightOf(versions.pollLastEntry().getValue());
     }
+  }
+
+  private static long weightOf(@Nullable Before before) {
+    return before == null ? 0 : VERSION_BYTES + (long) before.children.size() * CHILD_BYTES;
   }
 
   /** The versions that a picture of this commit is still to be compared with, the oldest first. */
@@ -152,14 +187,16 @@ public final class ChangedIndexes {
         }
       }
     }
+    changedBytes =
+        changed.values().stream()
+            .flatMap(versions -> versions.values().stream())
+            .mapToLong(ChangedIndexes::weightOf)
+            .sum();
   }
 
   /** Lets go of the branches of views that have ended, and of added nodes that are deleted. */
   void tidy() {
-    inViews
-        .values()
-        .forEach(all -> all.removeIf(one -> !cache.hasReaderIn(one.from, one.before.until)));
-    inViews.values().removeIf(List::isEmpty);
+    forgetEndedViews();
     PageMasks nodes = new PageMasks();
     added.keySet().forEach(nodes::add);
     for (int i = 0; i < nodes.pageCount(); i++) {
@@ -168,6 +205,15 @@ public final class ChangedIndexes {
         dropped.add(page.id);
       }
     }
+  }
+
+  void forgetEndedViews() {
+    inViews
+        .values()
+        .forEach(all -> all.removeIf(one -> !cache.hasReaderIn(one.from, one.before.until)));
+    inViews.values().removeIf(List::isEmpty);
+    inViewsBytes =
+        inViews.values().stream().mapToLong(List::size).sum() * (ENTRY_BYTES + CHILD_BYTES);
   }
 
   /** Takes the pages that {@link #tidy} has dropped. */

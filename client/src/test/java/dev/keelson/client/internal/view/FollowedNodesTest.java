@@ -3,13 +3,16 @@ package dev.keelson.client.internal.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,27 @@ class FollowedNodesTest extends LaptopTest {
       }
     }
     assertThat(connect().stats().cachedBytes()).isLessThan(5 * bytes);
+  }
+
+  @Test
+  void whatIsNotedOfBranchesThatOpenViewsCanStillReadCountsAsCached() {
+    int views = 20;
+    long[] children = LongStream.range(Ids.of(5000, 0), Ids.of(5000, 0) + 200).toArray();
+    cluster.commit(Map.of(Y, node(1, children)));
+    Database db = connect();
+    List<Snapshot> open = new ArrayList<>();
+    for (int i = 0; i < views; i++) {
+      open.add(db.snapshot());
+      open.getLast().get(Y);
+      Arrays.setAll(children, at -> children[at] + 200);
+      cluster.commit(Map.of(Y, node(1, children)));
+      read(db, X);
+    }
+    // A map's entry, a boxed id and a list for each child take more than this.
+    long noted = views * children.length * 90L;
+    assertThat(db.stats().cachedBytes()).isGreaterThan(noted);
+    open.forEach(Snapshot::close);
+    passTimeUntil(() -> db.stats().cachedBytes() < noted);
   }
 
   private Database laptopWithIndex() {
