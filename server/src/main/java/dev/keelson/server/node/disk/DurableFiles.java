@@ -9,15 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** File operations that have reached the disk when they return. */
 public final class DurableFiles {
-  /** EINVAL and ENOTSUP, from network and shared folders. Java gives only an error's text. */
-  private static final Pattern NO_FOLDER_SYNC =
-      Pattern.compile("Invalid argument|(Operation n|N)ot supported");
-
   private DurableFiles() {}
 
   /** Syncs a file's contents, or a folder's list of names where the file system can. */
@@ -29,7 +24,8 @@ public final class DurableFiles {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     } catch (IOException e) {
-      if (!isFolder || !NO_FOLDER_SYNC.matcher(String.valueOf(e.getMessage())).matches()) {
+      // Network and shared folders cannot be synced.
+      if (!isFolder || !(SystemError.EINVAL.caused(e) || SystemError.ENOTSUP.caused(e))) {
         throw e;
       }
     }

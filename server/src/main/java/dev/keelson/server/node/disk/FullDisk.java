@@ -1,12 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -21,8 +16,6 @@ final class FullDisk {
 
   private static final Logger LOG = LoggerFactory.getLogger(FullDisk.class);
   private static final Duration RETRY = Duration.ofMillis(250);
-  private static final String NO_SPACE_IN_ENGLISH = "No space left";
-  private static final String NO_SPACE = provokeNoSpace();
 
   /** This process's threads that wait here. */
   private static final Set<Thread> WAITING = ConcurrentHashMap.newKeySet();
@@ -77,21 +70,7 @@ final class FullDisk {
     }
   }
 
-  /** The JDK passes on only the text of the error number, in the system's language. */
   static boolean isCauseOf(IOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return message.contains(NO_SPACE) || message.contains("quota exceeded");
-  }
-
-  /** What this system says of a full disk, learned from the device that is always full. */
-  private static String provokeNoSpace() {
-    try {
-      Files.write(Path.of("/dev/full"), new byte[1], StandardOpenOption.WRITE);
-      return NO_SPACE_IN_ENGLISH;
-    } catch (FileSystemException cannotOpen) {
-      return NO_SPACE_IN_ENGLISH;
-    } catch (IOException full) {
-      return Objects.requireNonNullElse(full.getMessage(), NO_SPACE_IN_ENGLISH);
-    }
+    return SystemError.ENOSPC.caused(failure) || SystemError.EDQUOT.caused(failure);
   }
 }
