@@ -80,9 +80,17 @@ public final class Main {
     }
   }
 
+  private static volatile boolean ownsProcess;
+
   private Main() {}
 
+  /** Whether the process ends with the command, which it does not if a program has called it. */
+  static boolean ownsProcess() {
+    return ownsProcess;
+  }
+
   public static void main(String[] arguments) {
+    ownsProcess = true;
     if (arguments.length > 0 && arguments[0].equals("node")) {
       Node.preload();
     }

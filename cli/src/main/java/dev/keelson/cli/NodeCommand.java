@@ -4,7 +4,10 @@ import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -12,6 +15,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node, until it is told to stop.")
 final class NodeCommand extends Subcommand {
+  private static final Duration LAST_MESSAGE_PATIENCE = Duration.ofSeconds(2);
+
   @Option(
       names = "--config",
       required = true,
@@ -30,13 +35,58 @@ final class NodeCommand extends Subcommand {
     }
     NodeConfig config = NodeConfig.read(file);
     FoundingTicket.redeem(file, config, Instant.now());
-    Node node = Node.start(config, file);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stopInOrder, "shutdown"));
+    Runnable endLog = Main.ownsProcess() ? Logging.queue() : () -> {};
+    Node node;
+    try {
+      node = Node.start(config, file);
+    } catch (RuntimeException | Error e) {
+      prepareToFail(e, endLog);
+      throw e;
+    }
+    Runnable stop =
+        () -> {
+          node.stopInOrder();
+          endLog.run();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     Optional<Throwable> failure = node.awaitStop();
     if (failure.isPresent()) {
+      prepareToFail(failure.get(), endLog);
       throw new CommandException("The node stopped itself: " + failure.get());
     }
     return 0;
+  }
+
+  /**
+   * The last message bypasses the queue, so it is never dropped. If standard error does not take
+   * it, it goes to a file, and the process ends all the same so that it can be restarted.
+   */
+  private void prepareToFail(Throwable cause, Runnable endLog) {
+    endLog.run();
+    if (!Main.ownsProcess()) {
+      return;
+    }
+    Path report = file.resolveSibling("halt_pid" + ProcessHandle.current().pid() + ".log");
+    after(LAST_MESSAGE_PATIENCE, () -> writeReport(report, cause));
+    after(LAST_MESSAGE_PATIENCE.multipliedBy(2), () -> Runtime.getRuntime().halt(1));
+  }
+
+  private static void writeReport(Path report, Throwable cause) {
+    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(report))) {
+      cause.printStackTrace(out);
+    } catch (IOException e) {
+      // There is nowhere left to say it but the exit code.
+    }
+  }
+
+  private static void after(Duration delay, Runnable task) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              Waiting.until(delay, () -> false);
+              task.run();
+            });
   }
 
   private void followParent() {

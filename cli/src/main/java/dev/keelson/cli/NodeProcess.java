@@ -69,6 +69,7 @@ public final class NodeProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options("jvm.options"));
     command.addAll(options("node.options"));
+    command.add("-XX:ErrorFile=" + Path.of(configFile()).resolveSibling("hs_err_pid%p.log"));
     command.add("-Xmx" + spec.heapMegabytes + "m");
     Stream.of(System.getenv().getOrDefault("KEELSON_JAVA_OPTS", "").split("\\s+", -1))
         .filter(option -> !option.isEmpty())
