@@ -4,7 +4,7 @@
 |---|---|---|
 | A lock file beside a file was taken as proof that it was a cache, and `NAME.new` was deleted unseen | Only an empty file or one with our header is emptied, replaced or deleted. A new header is synced, so a power cut leaves no zeros | Guessing from neighbours. The price is that a damaged header needs a person |
 | Compaction could not open the file again, and no later save worked | Each save opens it if it is closed, and writes every page if its size has changed | Keeping it open across the rename, which Windows forbids |
-| After failed saves, the next run hid the client's own commit | `close` throws, and deletes a file that lacks an own commit | Raising the file's floor needs a write, which has just failed, and would refuse the same pages offline. Deleting at every failed save would throw gigabytes away for a scanner's second |
+| After failed saves, the next run hid the client's own commit | `close` throws, and erases a file that lacks an own commit | Raising the file's floor needs a write, which has just failed, and would refuse the same pages offline. Deleting at every failed save would throw gigabytes away for a scanner's second |
 | A second class loader opened the lock file, and closing it released the process's lock | Claims are kept in system properties | A static set is one for each loader |
 | A revoked client kept its file | The gateway sends `Revoked` before its refusal | `DENIED` also means an expired certificate or a missing right, and only its text differs |
 

@@ -33,6 +33,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -96,9 +97,9 @@ class CertificatesTest {
     ClientOptions options =
         cluster.clientOptions().withCredentials(issue("ravi", "ravi", DAY)).withCacheFile(file);
     try (Database db = Database.connect(options)) {
-      db.write(tx -> tx.create(new byte[] {1}));
+      db.write(tx -> tx.create("armour plan".getBytes(StandardCharsets.UTF_8)));
     }
-    assertThat(file).exists();
+    assertThat(file).content(StandardCharsets.ISO_8859_1).contains("armour plan");
     revoke("ravi");
     // A gateway may hear of it a moment after the command has ended.
     Waiting.until(
@@ -110,7 +111,7 @@ class CertificatesTest {
             return true;
           }
         });
-    assertThat(file).doesNotExist();
+    assertThat(file).hasSize("KEELSON CACHE".length() + 1);
   }
 
   @Test

@@ -147,7 +147,7 @@ public final class CacheFile implements Session.Tenant {
       if (session.callInOrder(() -> session.cache().picture.floor()) > savedFloor) {
         try {
           log.erase();
-          message += " The file lacked this client's commits, so it was deleted.";
+          message += " The file lacked this client's commits, so it was erased.";
         } catch (IOException stuck) {
           e.addSuppressed(stuck);
           message += " The file lacks this client's commits. Delete it before working offline.";

@@ -241,16 +241,16 @@ final class PageLog implements AutoCloseable {
     }
   }
 
-  /** Closes the file, and deletes it with any draft. Other programs' files stay. */
+  /** Empties and closes the file, or else deletes it. Any draft goes too. */
   void erase() throws IOException {
     try (RecordFile open = file) {
-      if (closedAtBytes == OPEN) {
-        open.clear(); // It may have other names.
-      }
-    } finally {
+      open.clear();
+      open.sync();
+    } catch (IOException closedOrBroken) {
       if (RecordFile.isOurs(path)) {
         Files.deleteIfExists(path);
       }
+    } finally {
       deleteDraft();
     }
   }

@@ -143,9 +143,9 @@ class CacheFileTest extends ScriptedTest {
 
     cluster.connections.getLast().tell(new Reply.Revoked());
 
-    ScriptedCluster.awaitTrue(() -> Files.notExists(folder.resolve("cache")));
+    ScriptedCluster.awaitTrue(() -> Files.notExists(folder.resolve("cache.new")));
     db.close();
-    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("cache.lock", "link");
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("cache", "cache.lock", "link");
     assertThat(copy).hasSize("KEELSON CACHE".length() + 1);
   }
 

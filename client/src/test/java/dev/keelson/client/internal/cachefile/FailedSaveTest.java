@@ -83,7 +83,7 @@ class FailedSaveTest extends ScriptedTest {
         var _ = scanner.lock(0, Long.MAX_VALUE, true)) {
       putBack();
       increment(db, X);
-      assertThatThrownBy(db::close).hasMessageContaining("deleted");
+      assertThatThrownBy(db::close).hasMessageContaining("erased");
     }
     assertThatThrownBy(() -> connect().offline().get(X)).isInstanceOf(UnavailableException.class);
   }
