@@ -65,7 +65,7 @@ class FollowedNodesTest extends LaptopTest {
       read(db, X);
     }
     // A map's entry, a boxed id and a list for each child take more than this.
-    long noted = views * children.length * 90L;
+    long noted = 90L * views * children.length;
     assertThat(db.stats().cachedBytes()).isGreaterThan(noted);
     open.forEach(Snapshot::close);
     passTimeUntil(() -> db.stats().cachedBytes() < noted);
