@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,11 +65,11 @@ final class LedgerDigests implements LedgerView.Listener {
       Ledger ledger = feed.ledger();
       long identity = ledger.identity();
       long epoch = ledger.epoch();
-      IntSupplier checksum = ledger.checksum();
+      LongSupplier checksum = ledger.checksum();
       context
           .host()
           .read(
-              () -> new Digest(identity, epoch, batch.timeMillis(), checksum.getAsInt()),
+              () -> new Digest(identity, epoch, batch.timeMillis(), checksum.getAsLong()),
               this::onOwn);
     }
   }
@@ -107,7 +107,7 @@ final class LedgerDigests implements LedgerView.Listener {
 
   /** A digest of another epoch is of another history, which Raft deals with (I10). */
   private void judge(Digest own, Map<Integer, Digest> byNode) {
-    Map<Integer, List<Integer>> votersByChecksum = new TreeMap<>();
+    Map<Long, List<Integer>> votersByChecksum = new TreeMap<>();
     for (int voter : raft.voters()) {
       if (byNode.get(voter) instanceof Digest digest && digest.epoch() == own.epoch()) {
         votersByChecksum.computeIfAbsent(digest.checksum(), _ -> new ArrayList<>()).add(voter);

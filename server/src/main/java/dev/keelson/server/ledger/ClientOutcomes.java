@@ -31,6 +31,7 @@ public final class ClientOutcomes {
   public record Image(long client, String name, long[] sequences, long[] numbers, long endedLock) {}
 
   private static final class Client {
+    final long id;
     final String name;
 
     /** For each lane, its last sequence number and that one's commit number. */
@@ -39,12 +40,31 @@ public final class ClientOutcomes {
     long endedLock;
     boolean holdsLocks;
 
-    Client(String name) {
+    Client(long id, String name) {
+      this.id = id;
       this.name = name;
     }
 
     int lanes() {
       return outcomes.length / 2;
+    }
+
+    /** Its part of the checksum. */
+    long checksum() {
+      long sum = checksumOfHead();
+      for (int lane = 0; lane < lanes(); lane++) {
+        sum += checksumOf(lane);
+      }
+      return sum;
+    }
+
+    long checksumOfHead() {
+      return mix(mix(id, name.hashCode()), endedLock);
+    }
+
+    long checksumOf(int lane) {
+      long sequence = outcomes[2 * lane];
+      return sequence == 0 ? 0 : mix(mix(mix(id, lane), sequence), outcomes[2 * lane + 1]);
     }
 
     int lanesAsHolder() {
@@ -62,6 +82,9 @@ public final class ClientOutcomes {
   private final Long2ObjectLinkedOpenHashMap<Client> byRecentUse =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The sum of the clients' checksums, kept up to date since adding them up takes too long. */
+  private long checksum;
+
   // What counts towards the bounds.
   private int counted;
   private int lanes;
@@ -73,19 +96,21 @@ public final class ClientOutcomes {
 
   ClientOutcomes(List<Image> images) {
     for (Image image : images) {
-      Client client = new Client(image.name);
+      Client client = new Client(image.client, image.name);
       client.outcomes = new long[2 * image.sequences.length];
       Arrays.setAll(client.outcomes, i -> (i % 2 == 0 ? image.sequences : image.numbers)[i / 2]);
       client.endedLock = image.endedLock;
       count(client, 1);
+      checksum += client.checksum();
       byRecentUse.put(image.client, client);
     }
   }
 
   ClientOutcomes(ClientOutcomes other) {
+    checksum = other.checksum;
     other.byRecentUse.forEach(
         (id, known) -> {
-          Client client = new Client(known.name);
+          Client client = new Client(known.id, known.name);
           client.outcomes = known.outcomes.clone();
           client.endedLock = known.endedLock;
           client.holdsLocks = known.holdsLocks;
@@ -147,7 +172,9 @@ public final class ClientOutcomes {
   }
 
   void register(long client, String name) {
-    byRecentUse.put(client, new Client(name));
+    Client fresh = new Client(client, name);
+    checksum += fresh.checksum();
+    byRecentUse.put(client, fresh);
     counted++;
     forgetOldest();
   }
@@ -162,7 +189,9 @@ public final class ClientOutcomes {
 
   void onLockEnded(long client, long lock) {
     if (byRecentUse.get(client) instanceof Client known) {
+      checksum -= known.checksumOfHead();
       known.endedLock = Math.max(known.endedLock, lock);
+      checksum += known.checksumOfHead();
     }
   }
 
@@ -177,8 +206,10 @@ public final class ClientOutcomes {
     }
     CoreContext.check(
         id.sequence() > client.outcomes[2 * id.lane()], "a transaction is decided once");
+    checksum -= client.checksumOf(id.lane());
     client.outcomes[2 * id.lane()] = id.sequence();
     client.outcomes[2 * id.lane() + 1] = number;
+    checksum += client.checksumOf(id.lane());
   }
 
   /** Makes it quicker to look at this client next. */
@@ -186,6 +217,16 @@ public final class ClientOutcomes {
     if (byRecentUse.get(client) instanceof Client known) {
       loaded += known.outcomes.length;
     }
+  }
+
+  /** Of all that the image holds, but for its order. All releases must agree on it. */
+  long checksum() {
+    return checksum;
+  }
+
+  private static long mix(long hash, long value) {
+    long product = (Long.rotateLeft(hash, 29) ^ value) * 0x9E3779B97F4A7C15L;
+    return product ^ product >>> 32;
   }
 
   List<Image> image() {
@@ -203,6 +244,7 @@ public final class ClientOutcomes {
       Client client = oldest.next();
       if (!client.holdsLocks) {
         count(client, -1);
+        checksum -= client.checksum();
         oldest.remove();
       }
     }

@@ -21,7 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -175,13 +175,14 @@ public final class Ledger {
    * Captures the ledger now, for a checksum on any thread. It leaves out the times, which a node
    * that was upgraded from 0.3.0 has only from its own last checkpoint on.
    */
-  public IntSupplier checksum() {
+  public LongSupplier checksum() {
     Ledger rest = outline();
-    Image image = rest.image(clients().image(), locks.image(), claims.image(), deferred());
+    Image image = rest.image(List.of(), locks.image(), claims.image(), deferred());
+    long ofClients = clients().checksum();
     return () -> {
       CRC32C checksum = new CRC32C();
       checksum.update(Feed.CODEC.encode(new Feed.Image(image, List.of(), 0)));
-      return (int) checksum.getValue();
+      return ofClients + checksum.getValue();
     };
   }
 

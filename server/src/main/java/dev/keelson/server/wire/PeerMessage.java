@@ -340,7 +340,7 @@ public sealed interface PeerMessage {
 
   /** A checksum of a voter's ledger, after the first batch with this time on the log's clock. */
   @Tag(111)
-  record Digest(long identity, long epoch, long millis, int checksum) implements PeerMessage {}
+  record Digest(long identity, long epoch, long millis, long checksum) implements PeerMessage {}
 
   /** How many sessions a gateway has. Only one that is ready for more says. */
   @Tag(15)

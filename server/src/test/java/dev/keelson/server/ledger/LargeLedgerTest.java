@@ -12,7 +12,9 @@ import dev.keelson.protocol.TxId;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Clients that hold locks are never forgotten, and each may use many lanes. */
@@ -58,6 +60,34 @@ class LargeLedgerTest {
     }
     ledger.advanceTo(2 * Limits.LOCK_LEASE_MILLIS);
     assertThat(ledger.locks().checkRoomForHolder(9002)).isNull();
+  }
+
+  @Test
+  void theChecksumFollowsEveryChangeAndIsThatOfARestoredImage() {
+    Set<Long> seen = new HashSet<>();
+    for (Command command :
+        List.of(
+            new Command.Register(1, "ann"),
+            new Command.Fence(new TxId(1, 3, 1)),
+            new Command.Fence(new TxId(1, 3, 2)),
+            new Command.Lock(1, 1, ObjectSet.of(128)),
+            new Command.Unlock(1, 1),
+            new Command.Revoke("bob"))) {
+      ledger.apply(command);
+      assertThat(seen.add(checksumOfEveryCopy())).as("%s", command).isTrue();
+    }
+    for (long client = 2; client <= SequencerLimits.MAX_CLIENTS + 1; client++) {
+      ledger.apply(new Command.Register(client, "cat"));
+    }
+    assertThat(ledger.clients().nameOf(1)).isNull();
+    assertThat(seen).doesNotContain(checksumOfEveryCopy());
+  }
+
+  private long checksumOfEveryCopy() {
+    long checksum = ledger.checksum().getAsLong();
+    assertThat(ledger.copy().checksum().getAsLong()).isEqualTo(checksum);
+    assertThat(new Ledger(ledger.image()).checksum().getAsLong()).isEqualTo(checksum);
+    return checksum;
   }
 
   private void addHolders(int count) {
