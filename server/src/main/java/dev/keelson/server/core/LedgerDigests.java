@@ -117,9 +117,11 @@ final class LedgerDigests implements LedgerView.Listener {
     List<Integer> alike = votersByChecksum.remove(own.checksum());
     for (List<Integer> others : votersByChecksum.values()) {
       if (others.size() >= majority) {
-        throw new IllegalStateException(
+        String why =
             "This node's ledger differs from that of nodes %s. Move its data folder away, and start it with their release"
-                .formatted(others));
+                .formatted(others);
+        context.host().quarantine(why); // Or each restart would serve it for another period.
+        throw new IllegalStateException(why);
       }
     }
     List<Integer> differing = votersByChecksum.values().stream().flatMap(List::stream).toList();

@@ -84,6 +84,11 @@ public interface Host {
     return false;
   }
 
+  /**
+   * Keeps any node from starting on this disk again, if the host can. This one is about to halt.
+   */
+  default void quarantine(String why) {}
+
   /** Whether nodes are known by their certificates. */
   default boolean usesTls() {
     return false;

@@ -157,6 +157,16 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public void quarantine(String why) {
+    try {
+      disk.quarantine(why);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RealHost.class)
+          .error("Cannot mark the data folder: {}", e.toString());
+    }
+  }
+
+  @Override
   public long nowMicros() {
     return scheduler.clock().nowMicros();
   }

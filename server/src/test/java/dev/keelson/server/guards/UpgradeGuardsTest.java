@@ -89,6 +89,9 @@ class UpgradeGuardsTest {
     misapplyOn(3);
     assertThatThrownBy(() -> cluster.run(6000))
         .hasMessageContaining("ledger differs from that of nodes [1, 2]");
+    assertThat(cluster.nodes())
+        .extracting(node -> node.quarantined)
+        .containsExactly(false, false, true);
   }
 
   @Test

@@ -117,6 +117,18 @@ class NodeTest {
   }
 
   @Test
+  void aQuarantinedFolderIsNeverStartedAgain() {
+    try (Puppet first = new Puppet(config)) {
+      first.ask(
+          host -> {
+            host.quarantine("Its ledger differs");
+            return true;
+          });
+    }
+    assertRefused(config, "must not be used. Its ledger differs");
+  }
+
+  @Test
   void aDatabaseIsFoundedOnceInAnUnusedFolder() {
     List<Topology.Node> nodes = List.of(new Topology.Node(1, config.listen(), "", false));
     long identity = Node.found(config, nodes, 2, 1);

@@ -62,6 +62,8 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   /** While set, the node takes no steps, and its messages wait. */
   public boolean paused;
 
+  public boolean quarantined;
+
   private final ScriptedNetwork<L> network;
   private final Program<L> program;
   private final SplittableRandom random;
@@ -201,6 +203,11 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   @Override
   public void keep(VoterNote note) {
     voterNote = note;
+  }
+
+  @Override
+  public void quarantine(String why) {
+    quarantined = true;
   }
 
   @Override

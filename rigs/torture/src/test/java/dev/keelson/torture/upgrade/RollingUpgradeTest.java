@@ -63,8 +63,6 @@ class RollingUpgradeTest {
 
         restart(2, next.classPath(), load);
         restart(3, next.classPath(), load);
-        assertThat(runNext("upgrade", "oldest-client", THIS))
-            .contains("graceDays needs Keelson " + NEXT, "keelson upgrade finish");
 
         restart(2, OLD, load);
         assertThatThrownBy(admin::finishUpgrade).hasMessageContaining("Node 2 still runs " + THIS);
@@ -72,6 +70,9 @@ class RollingUpgradeTest {
         assertThat(measure(admin, 1, NextRelease.BEATS)).isZero();
 
         restart(2, next.classPath(), load);
+        assertThat(
+                run(EagerTool.class, List.of(cluster.address(1), cluster.credentials().toString())))
+            .contains("graceDays needs Keelson " + NEXT, "keelson upgrade finish", "after: done");
         assertThat(runNext("upgrade", "finish")).contains("is finished");
         for (int node : cluster.nodes()) {
           await(() -> measure(admin, node, NextRelease.BEATS) > 0);
@@ -138,13 +139,19 @@ class RollingUpgradeTest {
 
   /** Runs the next release's command, and returns all that it printed. */
   private String runNext(String... arguments) throws IOException, InterruptedException {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--cluster=" + String.join(",", cluster.addresses()));
+    all.add("--credentials=" + cluster.credentials());
+    return run(Main.class, all);
+  }
+
+  private String run(Class<?> program, List<String> arguments)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(QUICK_START);
-    command.add(Main.class.getName());
-    command.addAll(List.of(arguments));
-    command.add("--cluster=" + String.join(",", cluster.addresses()));
-    command.add("--credentials=" + cluster.credentials());
+    command.add(program.getName());
+    command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("CLASSPATH", next.classPath());
     builder.environment().remove("JAVA_TOOL_OPTIONS");

@@ -157,6 +157,15 @@ final class DataFolder implements Closeable {
     return retired();
   }
 
+  /** Keeps nodes from opening the folder again, and has them told why. Salvage still can. */
+  void quarantine(String why) throws IOException {
+    DurableFiles.replace(quarantineNote(), why.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private Path quarantineNote() {
+    return path.resolve("quarantined");
+  }
+
   private Path retiredNote() {
     return path.resolve("retired");
   }
@@ -195,6 +204,9 @@ final class DataFolder implements Closeable {
     takeLock();
     if (Files.exists(retiredNote())) {
       throw retired();
+    } else if (Files.exists(quarantineNote())) {
+      throw new UnusableFolderException(
+          path + " must not be used. " + Files.readString(quarantineNote()));
     } else if (isUsed(path)) {
       DurableFiles.sync(path); // The marker's name, if only the process crashed.
       checkMarker();

@@ -219,6 +219,11 @@ public final class Disk implements Closeable {
     return folder.retire(successor);
   }
 
+  /** Keeps the folder from being opened again, for this reason. It waits. */
+  public void quarantine(String why) throws IOException {
+    folder.quarantine(why);
+  }
+
   /** Says whether some commits are on no other node, as is assumed until then. */
   public void setOnlyCopy(boolean isOnlyCopy) {
     log.setOnlyCopy(isOnlyCopy);

@@ -8,9 +8,11 @@ import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
@@ -72,8 +74,21 @@ class LayoutsTest {
               ManifestEdit.class,
               Place.Directory.class,
               CommitRecord.class);
+      layouts += ledgersLimits();
     }
     assertPinned("data-folder", FormatVersion::folderFormat, version, layouts);
+  }
+
+  /** Two releases apply one log, so the ledger may use a new value only from a new version on. */
+  private static String ledgersLimits() {
+    return "Limits of the ledger\n  "
+        + List.of(
+            SequencerLimits.MAX_CLIENTS,
+            SequencerLimits.MAX_LANES,
+            SequencerLimits.MAX_EPOCHS,
+            SequencerLimits.MAX_ASKED_TIMES,
+            Limits.LOCK_LEASE_MILLIS)
+        + "\n";
   }
 
   /** Of types that are written in one layout whatever the version, so that Since is no help. */
