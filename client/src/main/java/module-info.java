@@ -8,9 +8,15 @@ module keelson.client {
   exports dev.keelson.client;
   exports dev.keelson.client.internal.heap to
       keelson.objects;
+  exports dev.keelson.client.internal.editing to
+      keelson.objects;
+  exports dev.keelson.client.internal.index to
+      keelson.objects;
   exports dev.keelson.client.internal.txn to
       keelson.objects;
   // For the codec of its records.
   exports dev.keelson.client.internal.cachefile to
       keelson.protocol;
+
+  uses dev.keelson.client.internal.index.StoredForms;
 }

@@ -5,4 +5,7 @@ module keelson.objects {
   requires com.fasterxml.jackson.dataformat.cbor;
 
   exports dev.keelson.objects;
+
+  provides dev.keelson.client.internal.index.StoredForms with
+      dev.keelson.objects.TypedForms;
 }

@@ -76,7 +76,9 @@ class ArchitectureTest {
     "cachefile, platform cache session",
     "ahead, platform cache session",
     "view, platform cache session ahead",
-    "txn, platform cache session view",
+    "index, index",
+    "txn, platform cache session view index",
+    "editing, platform cache session view index txn",
   })
   void clientPackagesAreLayered(String part, String below) {
     String prefix = "client.internal.";

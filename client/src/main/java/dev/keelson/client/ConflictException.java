@@ -1,22 +1,58 @@
 package dev.keelson.client;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Another commit replaced something that the transaction read. */
 public final class ConflictException extends KeelsonException {
   private final long id;
   private final long versionRead;
   private final long currentVersion;
+  private final String advice;
+  private final String type;
+  private final transient @Nullable Object key;
+  private final @Nullable String author;
 
   public ConflictException(long id, long versionRead, long currentVersion) {
     this(id, versionRead, currentVersion, "Run the transaction again, or lock the object first.");
   }
 
   public ConflictException(long id, long versionRead, long currentVersion, String advice) {
+    this(id, versionRead, currentVersion, advice, "", Optional.empty(), Optional.empty());
+  }
+
+  private ConflictException(
+      long id,
+      long versionRead,
+      long currentVersion,
+      String advice,
+      String type,
+      Optional<Object> key,
+      Optional<String> author) {
     super(
-        "Object %d was read at version %d, but commit %d has replaced it. %s"
-            .formatted(id, versionRead, currentVersion, advice));
+        "%s was read at version %d, but %s has replaced it. %s"
+            .formatted(
+                capitalized(subject(id, type, key)),
+                versionRead,
+                commit(currentVersion, author),
+                advice));
     this.id = id;
     this.versionRead = versionRead;
     this.currentVersion = currentVersion;
+    this.advice = advice;
+    this.type = type;
+    this.key = key.orElse(null);
+    this.author = author.orElse(null);
+  }
+
+  /** The same conflict, with what has been found out about it. */
+  public ConflictException naming(String type, Optional<Object> key, Optional<String> author) {
+    var named = new ConflictException(id, versionRead, currentVersion, advice, type, key, author);
+    named.setStackTrace(getStackTrace());
+    if (getCause() != null) {
+      named.initCause(getCause());
+    }
+    return named;
   }
 
   public long id() {
@@ -29,5 +65,39 @@ public final class ConflictException extends KeelsonException {
 
   public long currentVersion() {
     return currentVersion;
+  }
+
+  /**
+   * The object's stored type, or empty. The typed layer and editing sessions look it up, like the
+   * key and the author.
+   */
+  public String type() {
+    return type;
+  }
+
+  /** In an index or a set, a key that the other commit changed. */
+  public Optional<Object> key() {
+    return Optional.ofNullable(key);
+  }
+
+  /** Who made the other commit. */
+  public Optional<String> author() {
+    return Optional.ofNullable(author);
+  }
+
+  static String subject(long id, String type, Optional<Object> key) {
+    String object = (type.isEmpty() ? "object" : type) + " " + id;
+    return key.map(
+            known ->
+                "key " + (known instanceof String ? "\"" + known + '"' : known) + " of " + object)
+        .orElse(object);
+  }
+
+  static String commit(long number, Optional<String> author) {
+    return "commit " + number + author.map(name -> " by \"" + name + '"').orElse("");
+  }
+
+  private static String capitalized(String text) {
+    return Character.toUpperCase(text.charAt(0)) + text.substring(1);
   }
 }

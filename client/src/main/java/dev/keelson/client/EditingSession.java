@@ -1,6 +1,7 @@
 package dev.keelson.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -20,7 +21,10 @@ public interface EditingSession {
     /** What the application called it. */
     String label();
 
-    /** The objects that it created, replaced or deleted, in ascending order. */
+    /**
+     * The objects that it created, replaced or deleted, in ascending order. Changes to indexes,
+     * sets and sums are not among them.
+     */
     long[] written();
 
     /** A copy of the value that it gave an object, or null if it deleted or did not write it. */
@@ -28,12 +32,51 @@ public interface EditingSession {
   }
 
   /**
-   * Another commit has replaced or deleted an object that an edit rests on.
+   * Another commit has changed something that an edit rests on: an object, or an entry of an index
+   * or a set.
    *
+   * @param id the object, index or set
+   * @param type its stored type, such as {@code Pipe} or {@code Index<String>}. It is empty for
+   *     plain bytes, and if it can no longer be told.
    * @param versionRead the version that the edit read or, if it replaced one that the display had
-   *     not shown, the version that was shown
+   *     not shown, the version that was shown. For an entry, the commit at which that was so.
+   * @param currentVersion the commit that made the change. For an entry without an author, it may
+   *     be a later one.
+   * @param author who made that commit. It is empty if the history no longer has it. A long list
+   *     names only the authors that a look at 100 commits finds.
    */
-  record Clash(Edit edit, long id, long versionRead, long currentVersion) {}
+  record Clash(
+      Edit edit,
+      long id,
+      String type,
+      Optional<EntryChange> entry,
+      long versionRead,
+      long currentVersion,
+      Optional<String> author) {
+    /** The key, if it is about an entry. That of a set is the member's id. */
+    public Optional<Object> key() {
+      return entry.map(EntryChange::key);
+    }
+
+    /** A sentence for the user. */
+    @Override
+    public String toString() {
+      return "\"%s\" rests on %s, which %s has changed"
+          .formatted(
+              edit.label(),
+              ConflictException.subject(id, type, key()),
+              ConflictException.commit(currentVersion, author));
+    }
+  }
+
+  /**
+   * What has become of a key.
+   *
+   * @param readId the object that it led to for the edit or the display: 0 if there was no entry,
+   *     and -1 if that is no longer known
+   * @param currentId the object that it leads to now, or 0
+   */
+  record EntryChange(Object key, long readId, long currentId) {}
 
   /** Finds the ids in an object's bytes, so that a session knows which edits need which. */
   @FunctionalInterface
@@ -42,36 +85,10 @@ public interface EditingSession {
   }
 
   /**
-   * A session's views, and the transactions of its edits, also implement this. It is for a
-   * structure of several objects, such as an index, that gives wrong answers if an unsaved part is
-   * mixed with the other parts of a colleague's change.
-   */
-  interface Structures {
-    /** Says that this edit has replaced or deleted a part of the structure with this root. */
-    void addPart(long root, long part);
-
-    /**
-     * Says that a part which was just read is the place of the keys in a half-open range. A null
-     * end is open.
-     */
-    void onEntriesRead(
-        long root, long part, @Nullable Comparable<?> from, @Nullable Comparable<?> to);
-
-    /**
-     * Is called before the structure is read, and again before what was read is used.
-     *
-     * @throws ConflictException if a commit has replaced one of its unsaved parts.
-     */
-    void checkWhole(long root);
-  }
-
-  /**
    * Makes an edit. The body runs once, on the present database with the earlier edits laid over it.
    * If it throws, the session stays as it was.
    *
    * @throws LimitExceededException if the session would outgrow one transaction
-   * @throws ConflictException if it reads a {@linkplain Structures structure} in which an earlier
-   *     edit clashes
    * @throws InDoubtException if a save was in doubt, and {@link #resolve} has not returned since
    */
   <T extends @Nullable Object> T update(String label, Function<Transaction, T> body);
@@ -84,8 +101,7 @@ public interface EditingSession {
    * is still shown.
    *
    * @throws ConflictException in place of {@link NoSuchObjectException} while there is a clash,
-   *     since such an edit may refer to what a colleague has deleted. Also for a {@linkplain
-   *     Structures structure} in which an edit clashes.
+   *     since such an edit may refer to what a colleague has deleted.
    */
   <T extends @Nullable Object> T read(Function<View, T> body);
 
@@ -110,8 +126,9 @@ public interface EditingSession {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. They create new objects, under new ids. After any exception the
-   * session is as it was.
+   * edits that this affects. A typed object that a body creates keeps its id if the body creates as
+   * many of its type as before, in the same order. A body may run more than once. After any
+   * exception the session is as it was.
    *
    * @param accepted the clashes that the user has been shown
    * @return the edits that have taken their places

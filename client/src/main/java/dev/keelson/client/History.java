@@ -102,7 +102,8 @@ public interface History {
    * {@link Commit#NONE} if there was nothing to put back. Deleted objects return under their own
    * ids, and created ones are deleted.
    *
-   * @throws UndoRefusedException if any of its objects or roots is no longer as it left it
+   * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
+   *     it left it
    */
   long undo(long commit);
 }

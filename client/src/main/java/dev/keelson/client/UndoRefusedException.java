@@ -1,6 +1,7 @@
 package dev.keelson.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -9,11 +10,25 @@ public final class UndoRefusedException extends KeelsonException {
   private static final long serialVersionUID = 1;
   private static final int MAX_NAMED = 20;
 
+  /**
+   * A key of an index, or the id of a member of a set.
+   *
+   * @param type the index's stored type
+   */
+  public record Entry(long index, String type, Object key) {}
+
+  private final transient List<Entry> entries;
   private final transient List<Long> objects;
   private final transient List<String> roots;
 
   public UndoRefusedException(long commit, List<Long> objects, List<String> roots) {
-    super(describe(commit, objects, roots));
+    this(commit, objects, roots, List.of());
+  }
+
+  public UndoRefusedException(
+      long commit, List<Long> objects, List<String> roots, List<Entry> entries) {
+    super(describe(commit, objects, roots, entries));
+    this.entries = List.copyOf(entries);
     this.objects = List.copyOf(objects);
     this.roots = List.copyOf(roots);
   }
@@ -28,11 +43,22 @@ public final class UndoRefusedException extends KeelsonException {
     return roots;
   }
 
-  private static String describe(long commit, List<Long> objects, List<String> roots) {
-    int more = objects.size() + roots.size() - MAX_NAMED;
-    return Stream.concat(
+  /** The entries that have changed since the commit. */
+  public List<Entry> entries() {
+    return entries;
+  }
+
+  private static String describe(
+      long commit, List<Long> objects, List<String> roots, List<Entry> entries) {
+    int more = objects.size() + roots.size() + entries.size() - MAX_NAMED;
+    return Stream.of(
                 objects.stream().map(id -> "object " + id),
-                roots.stream().map(name -> "root \"" + name + '"'))
+                roots.stream().map(name -> "root \"" + name + '"'),
+                entries.stream()
+                    .map(
+                        one ->
+                            ConflictException.subject(one.index, one.type, Optional.of(one.key))))
+            .flatMap(names -> names)
             .limit(MAX_NAMED)
             .collect(
                 Collectors.joining(

@@ -1,13 +1,13 @@
 package dev.keelson.objects;
 
-import java.util.ArrayList;
-import java.util.List;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.KeyRange;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a B+tree of ordinary objects, so it is cached and serializable like them. Looking up a
  * key or a range reads the leaves where its entries are or would be, which covers phantoms. Writers
  * conflict only if they meet in one leaf, or one splits or merges a node on the other's path. For
- * that reason the size is stored nowhere: count {@link #entries} instead.
+ * that reason the size is stored nowhere: count {@link #entries} instead. An {@linkplain
+ * ObjectEditingSession editing session} and an undo go by keys, not by leaves.
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
  *
@@ -47,20 +48,8 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   /** The reference under this key, if any. */
   public Optional<Ref<V>> get(ObjectView view, K key) {
     Objects.requireNonNull(key, "key");
-    try (var held = view.guard.lock()) {
-      NodeStore store = view.nodes(nodes);
-      return store.walk(root, () -> find(store, key));
-    }
-  }
-
-  private Optional<Ref<V>> find(NodeStore store, K key) {
-    NodeStore.Part part = store.top(root);
-    while (!part.node().isLeaf()) {
-      part = store.child(root, part, part.node().childFor(key));
-    }
-    Node node = part.node();
-    int position = node.search(key);
-    return position < 0 ? Optional.empty() : Optional.of(new Ref<>(values, node.id(position)));
+    long id = view.withStructures(this, all -> all.entries(nodes.index(root)).get(key));
+    return id == Entry.NONE ? Optional.empty() : Optional.of(new Ref<>(values, id));
   }
 
   /** Adds or replaces an entry, and returns the reference that was there. */
@@ -74,20 +63,16 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
 
   /** Adds or replaces many entries, writing each node once. This is the fast way to load. */
   public void putAll(ObjectTransaction tx, Map<K, Ref<V>> entries) {
-    List<Map.Entry<K, Ref<V>>> sorted = new ArrayList<>(entries.entrySet());
-    sorted.sort(Map.Entry.comparingByKey());
-    Node.Builder added = new Node.Builder(0, sorted.size());
-    K previous = null;
-    for (Map.Entry<K, Ref<V>> entry : sorted) {
-      K key = entry.getKey();
-      nodes.checkKey(key);
-      if (previous != null && previous.compareTo(key) == 0) {
-        throw new IllegalArgumentException(previous + " and " + key + " are the same key");
-      }
-      added.add(key, entry.getValue().id());
-      previous = key;
-    }
-    change(tx, tree -> tree.putAll(added.build()));
+    NavigableMap<Object, Long> changes = new TreeMap<>();
+    entries.forEach(
+        (key, value) -> {
+          nodes.checkKey(key);
+          if (changes.put(key, value.id()) != null) {
+            throw new IllegalArgumentException(
+                changes.floorKey(key) + " and " + key + " are the same key");
+          }
+        });
+    change(tx, changes);
   }
 
   /** Removes an entry, and returns the reference that was there. The object itself stays. */
@@ -95,7 +80,7 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
     try (var held = tx.guard.lock()) {
       Optional<Ref<V>> before = get(tx, key);
       if (before.isPresent()) {
-        change(tx, tree -> tree.remove(key));
+        change(tx, new TreeMap<>(Map.of(key, Entry.NONE)));
       }
       return before;
     }
@@ -126,10 +111,13 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
   @SuppressWarnings("unchecked") // The node codec was chosen by K, and checks each node's keys.
   private Stream<Map.Entry<K, Ref<V>>> scan(
       ObjectView view, @Nullable K from, @Nullable K to, boolean ascending) {
-    TreeScan.Entries<Map.Entry<K, Ref<V>>> entries =
-        (key, id) -> Map.entry((K) key, new Ref<>(values, id));
-    return StreamSupport.stream(
-        new TreeScan<>(view.nodes(nodes), root, from, to, ascending, entries), false);
+    return EntryStream.of(
+        view,
+        this,
+        nodes.index(root),
+        KeyRange.halfOpen(from, to),
+        ascending,
+        entry -> Map.entry((K) entry.key(), new Ref<>(values, entry.id())));
   }
 
   /**
@@ -137,20 +125,11 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
    * every 40 entries, so an index of millions must first be emptied over several transactions.
    */
   public void delete(ObjectTransaction tx) {
-    change(tx, TreeWriter::delete);
+    tx.changeStructures(this, all -> all.entries(nodes.index(root)).delete());
   }
 
-  private void change(ObjectTransaction tx, Consumer<TreeWriter> change) {
-    NodeStore store = tx.nodes(nodes);
-    tx.allOrNoCommit(
-        () -> {
-          try {
-            change.accept(new TreeWriter(tx.view(), store, root));
-          } catch (IllegalStateException | IndexOutOfBoundsException e) {
-            store.checkWhole(root); // Unsaved edits may no longer fit the nodes around them.
-            throw e;
-          }
-        });
+  private void change(ObjectTransaction tx, NavigableMap<Object, Long> changes) {
+    tx.changeStructures(this, all -> all.entries(nodes.index(root)).change(changes));
   }
 
   @Override

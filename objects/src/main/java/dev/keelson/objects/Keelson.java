@@ -4,9 +4,11 @@ import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Watch;
+import dev.keelson.client.internal.editing.Culprits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -55,7 +57,11 @@ public final class Keelson implements AutoCloseable {
 
   /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
-    return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
+    try {
+      return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
+    } catch (ConflictException e) {
+      throw Culprits.name(database.history(), e);
+    }
   }
 
   /**
@@ -63,7 +69,11 @@ public final class Keelson implements AutoCloseable {
    * nothing.
    */
   public long write(Consumer<ObjectTransaction> body) {
-    return database.write(raw -> ObjectTransaction.run(raw, body));
+    try {
+      return database.write(raw -> ObjectTransaction.run(raw, body));
+    } catch (ConflictException e) {
+      throw Culprits.name(database.history(), e);
+    }
   }
 
   /** Begins a transaction that the caller commits or closes. It is not retried. */

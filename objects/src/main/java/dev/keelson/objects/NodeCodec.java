@@ -4,24 +4,30 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.client.Decoder;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.StoredForms;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Stores the nodes of indexes with one type of key. They are ordinary {@link Document}s, so export
- * and import need to know nothing about indexes.
+ * and import need to know nothing about indexes. Each node refers to the root of its index, by
+ * which an undo finds that.
  */
-final class NodeCodec implements Decoder<Node> {
+final class NodeCodec implements StoredForms.Nodes {
+  /** For a {@link RefSet}, whose keys are its members' ids. */
+  static final NodeCodec SET = new NodeCodec("Ref", Long.class);
+
   private static final int KEY_CHARS = 1024;
   private static final Map<Class<?>, NodeCodec> CODECS = new ConcurrentHashMap<>();
 
   private final String type;
   private final Scalar keys;
 
-  private NodeCodec(Class<?> keyType) {
-    type = "Index<" + keyType.getSimpleName() + ">";
+  private NodeCodec(String keyName, Class<?> keyType) {
+    type = "Index<" + keyName + ">";
     keys =
         Scalars.builtIn(keyType)
             .filter(scalar -> Comparable.class.isAssignableFrom(keyType))
@@ -34,7 +40,23 @@ final class NodeCodec implements Decoder<Node> {
   }
 
   static NodeCodec of(Class<?> keyType) {
-    return CODECS.computeIfAbsent(keyType, NodeCodec::new);
+    return CODECS.computeIfAbsent(keyType, key -> new NodeCodec(key.getSimpleName(), key));
+  }
+
+  /** The codec of the nodes with this stored type. */
+  static NodeCodec named(String type) {
+    return type.equals(SET.type)
+        ? SET
+        : Scalars.builtInTypes().stream()
+            .filter(Comparable.class::isAssignableFrom)
+            .map(NodeCodec::of)
+            .filter(codec -> codec.type.equals(type))
+            .findFirst()
+            .orElseThrow(() -> new WrongTypeException("this release has no " + type));
+  }
+
+  IndexId index(long root) {
+    return new IndexId(root, type);
   }
 
   /** Refuses a key that cannot be stored, before any node has been written for it. */
@@ -72,7 +94,22 @@ final class NodeCodec implements Decoder<Node> {
       }
       node.add(keys.read(keyList.path(i)), Document.target(refList.path(i)));
     }
-    return node.build();
+    Node read = node.build();
+    if (equals(SET) && read.isLeaf()) {
+      checkMembers(read);
+    }
+    JsonNode root = document.fields().path("root");
+    return Document.isReference(root) ? read.withRoot(Document.target(root)) : read;
+  }
+
+  /** A copy that gives the members other ids must sort the set again. */
+  private static void checkMembers(Node leaf) {
+    for (int i = 0; i < leaf.size(); i++) {
+      if (!leaf.key(i).equals(leaf.id(i))) {
+        throw new WrongTypeException(
+            "it is part of a RefSet whose members were given new ids. Import it with release 0.5.0 or later");
+      }
+    }
   }
 
   @Override
@@ -80,8 +117,12 @@ final class NodeCodec implements Decoder<Node> {
     return ValueSize.of(node);
   }
 
-  byte[] encode(Node node) {
+  @Override
+  public byte[] encode(Node node, long root) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode().put("height", node.height());
+    if (root != 0) {
+      fields.set("root", Document.reference(root));
+    }
     ArrayNode keyList = fields.putArray("keys");
     ArrayNode refList = fields.putArray("refs");
     for (int i = 0; i < node.size(); i++) {

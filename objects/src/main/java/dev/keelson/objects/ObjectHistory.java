@@ -134,7 +134,8 @@ public final class ObjectHistory {
   /**
    * Puts back what a commit changed, in an ordinary transaction, and returns that one's number.
    *
-   * @throws UndoRefusedException if any of its objects or roots is no longer as it left it
+   * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
+   *     it left it
    */
   public long undo(long commit) {
     return history.undo(commit);

@@ -2,15 +2,15 @@ package dev.keelson.objects;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Structures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   final ViewGuard guard = new ViewGuard();
 
   private final View view;
-  private final Map<NodeCodec, NodeStore> nodeStores = new HashMap<>();
+  private @Nullable Structures structures;
 
   ObjectView(View view) {
     this.view = view;
@@ -121,9 +121,18 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     }
   }
 
-  final NodeStore nodes(NodeCodec codec) {
+  /** The caller holds the guard's lock. */
+  final Structures structures() {
+    structures = structures == null ? Structures.of(view()) : structures;
+    return structures;
+  }
+
+  /** Works on an index, a set or a sum, under the guard's lock. */
+  final <T> T withStructures(Handle target, Function<Structures, T> work) {
     try (var held = guard.lock()) {
-      return nodeStores.computeIfAbsent(codec, key -> new NodeStore(view(), key, guard));
+      return work.apply(structures());
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + target);
     }
   }
 

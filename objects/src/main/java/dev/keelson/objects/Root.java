@@ -30,6 +30,17 @@ public final class Root<H extends Handle> {
     return new Root<>(name, id -> new Index<>(nodes, values, id));
   }
 
+  /** The name of a set. */
+  public static <T> Root<RefSet<T>> ofSet(String name, Class<T> memberType) {
+    ObjectCodec<T> members = ObjectCodec.of(memberType);
+    return new Root<>(name, id -> new RefSet<>(members, id));
+  }
+
+  /** The name of a sum. */
+  public static Root<Sum> ofSum(String name) {
+    return new Root<>(name, Sum::new);
+  }
+
   /** The name, as {@code keelson roots} shows it. */
   public String name() {
     return name;

@@ -89,7 +89,9 @@ class EditingSessionTest {
     }
 
     assertThat(saved()).containsExactly(1, 20, 3);
-    assertThat(session.clashes()).containsExactly(new Clash(copy, y.id(), before, after));
+    assertThat(session.clashes())
+        .containsExactly(
+            new Clash(copy, y.id(), "Pipe", Optional.empty(), before, after, Optional.of("bob")));
     assertThat(session.edits()).containsExactly(copy, other);
     assertThat(session.valueIn(copy, x)).contains(new Pipe(2));
     assertThat(copy.written()).containsExactly(x.id());

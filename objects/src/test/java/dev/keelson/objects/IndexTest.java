@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;

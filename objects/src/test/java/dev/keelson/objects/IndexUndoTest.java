@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
@@ -40,34 +41,86 @@ class IndexUndoTest {
     mistake = db.write(tx -> index.remove(tx, HIGHEST));
   }
 
-  @Test
-  void aLeafThatASplitLeftWithTheSameBytesIsNotPutBack() {
-    List<Long> later = new ArrayList<>(List.of(add(65, 80), add(81, 96), add(97, 97)));
-    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
-    assertThatThrownBy(() -> db.raw().history().undo(mistake))
-        .isInstanceOf(UndoRefusedException.class);
-    assertThat(keys()).isSorted().hasSize(97);
-
-    later.reversed().forEach(db.history()::undo);
-    db.history().undo(mistake);
-    assertThat(keys()).isSorted().hasSize(65).endsWith(HIGHEST);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyIsPutBackWhereLaterSplitsHaveMovedItsPlace(boolean isTyped) {
+    add(65, 80);
+    add(81, 96);
+    add(97, 97);
+    var _ = isTyped ? db.history().undo(mistake) : db.raw().history().undo(mistake);
+    assertThat(keys()).isSorted().hasSize(98).endsWith(HIGHEST);
+    assertThat(db.<Boolean>read(view -> index.get(view, HIGHEST).isPresent())).isTrue();
   }
 
   @Test
-  void aSplitStandsInTheWayThoughItsMessageCallsItAnUndo() {
-    long other = add(65, 65);
-    db.write(
-        tx -> {
-          tx.setMessage("Undo commit " + other);
-          IntStream.rangeClosed(66, 97).forEach(key -> index.put(tx, key, part));
-        });
-    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+  void onlyALaterChangeOfTheSameKeyStandsInTheWay() {
+    long batch = add(100, 5000);
+    add(6000, 7000);
+    long removal = remove(4000, 4000);
+    assertThatThrownBy(() -> db.history().undo(batch))
+        .hasMessageContaining("key 4000 of Index<Integer> " + index.id());
+
+    db.history().undo(removal);
+    db.history().undo(batch);
+    assertThat(keys()).isSorted().hasSize(64 + 1001);
+    assertThatThrownBy(() -> db.history().undo(batch)).isInstanceOf(UndoRefusedException.class);
   }
 
   @Test
-  void aSplitThatWasUndoneAndThenRedoneStandsInTheWay() {
-    db.history().undo(db.history().undo(add(65, 97)));
-    assertThatThrownBy(() -> db.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+  void theCreationAndTheDeletionOfAnIndexAreUndone() {
+    long creation =
+        db.write(
+            tx -> {
+              index = tx.createIndex(Integer.class, Part.class);
+              IntStream.range(0, 300).forEach(key -> index.put(tx, key, part));
+            });
+    long later = add(500, 600);
+    assertThatThrownBy(() -> db.history().undo(creation)).hasMessageContaining("key 500");
+    db.history().undo(db.write(index::delete));
+    db.history().undo(later);
+    long undone = db.history().undo(creation);
+    assertThatThrownBy(this::keys).isInstanceOf(NoSuchObjectException.class);
+    db.history().undo(undone);
+    assertThat(keys()).isSorted().hasSize(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitOfAnEarlierReleaseIsUndoneOnlyIfItsNodesAreUntouched(boolean isTouched) {
+    long old =
+        db.write(
+            tx -> {
+              index.put(tx, 70, part);
+              Document top = Document.decode(tx.raw().get(index.id()));
+              long leafId = Document.target(top.fields().path("refs").path(1));
+              Document leaf = Document.decode(tx.raw().get(leafId));
+              leaf.fields().remove("root");
+              tx.raw().put(leafId, leaf.encode());
+            });
+    if (isTouched) {
+      add(71, 71);
+      assertThatThrownBy(() -> db.history().undo(old)).isInstanceOf(UndoRefusedException.class);
+    } else {
+      db.history().undo(old);
+      assertThat(keys()).hasSize(64);
+    }
+  }
+
+  @Test
+  void aJoinWithALeafOfAnEarlierReleaseIsUndone() {
+    db.raw()
+        .write(
+            tx -> {
+              for (var child : Document.decode(tx.get(index.id())).fields().path("refs")) {
+                Document leaf = Document.decode(tx.get(Document.target(child)));
+                leaf.fields().remove("root");
+                tx.put(Document.target(child), leaf.encode());
+              }
+            });
+    long join = remove(1, 60);
+    add(100, 200);
+    db.history().undo(join);
+    assertThat(keys()).isSorted().hasSize(64 + 101);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
@@ -44,7 +45,9 @@ class SessionDisplayTest {
     assertThat(display()).isEqualTo(7);
 
     assertSaveClashes();
-    assertThat(session.clashes()).containsExactly(new Clash(edit, pipe.id(), shown, unseen));
+    assertThat(session.clashes())
+        .extracting(Clash::edit, Clash::id, Clash::versionRead, Clash::currentVersion)
+        .containsExactly(tuple(edit, pipe.id(), shown, unseen));
     session.discard(edit);
     session.write("delete", tx -> tx.delete(pipe));
     assertSaveClashes();
@@ -178,9 +181,8 @@ class SessionDisplayTest {
   }
 
   @Test
-  void anIndexShowsTheRightEntriesOrRefuses() {
+  void anIndexShowsTheRightEntriesWhateverColleaguesSplitOrJoin() {
     Random random = new Random(53);
-    int refused = 0;
     int rounds = 60;
     for (int round = 0; round < rounds; round++) {
       SortedSet<Integer> keys = new TreeSet<>();
@@ -206,27 +208,23 @@ class SessionDisplayTest {
           view -> index.entries(view).map(Map.Entry::getKey).toList();
       Function<ObjectView, List<Integer>> lookUp =
           view -> right.stream().filter(key -> index.get(view, key).isPresent()).toList();
-      refused += isRefused(() -> session.read(list), right) ? 1 : 0;
-      isRefused(() -> session.read(lookUp), right);
-      isRefused(() -> list.apply(session.offline()), right);
-      isRefused(() -> session.update("list", list::apply), right);
-      isRefused(() -> seenInAnEdit(list::apply), right);
-      isRefused(() -> seenInAnEdit(tx -> index.remove(tx, own)), Optional.of(pipe));
-      for (int key : changed) {
-        Optional<Ref<Pipe>> former = keys.contains(key) ? Optional.of(pipe) : Optional.empty();
-        isRefused(() -> seenInAnEdit(tx -> index.put(tx, key, pipe)), former);
-      }
-      session.redo(session.clashes());
-      session.redo(session.clashes()); // The edit may have moved to a leaf that was not listed.
       assertThat(session.read(list)).isEqualTo(right);
+      assertThat(session.read(lookUp)).isEqualTo(right);
+      assertThat(list.apply(session.offline())).isEqualTo(right);
+      assertThat(session.<List<Integer>>update("list", list::apply)).isEqualTo(right);
+      assertThat(this.<Optional<Ref<Pipe>>>seenInAnEdit(tx -> index.remove(tx, own)))
+          .contains(pipe);
+      for (int key : changed) {
+        Optional<Ref<Pipe>> former = seenInAnEdit(tx -> index.put(tx, key, pipe));
+        assertThat(former.isPresent()).isEqualTo(keys.contains(key));
+      }
       session.save();
       assertThat(bob.read(list)).isEqualTo(right);
     }
-    assertThat(refused).isBetween(1, rounds - 1);
   }
 
   @Test
-  void aClashElsewhereLeavesAnIndexOnDisplayAndOneInItLeavesItEditable() {
+  void aClashElsewhereLeavesAnIndexOnDisplayAndEditable() {
     Index<Integer, Pipe> index = indexOf(new TreeSet<>(List.of(1)));
     session.write(
         "add",
@@ -238,8 +236,7 @@ class SessionDisplayTest {
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(2);
 
     bob.write(tx -> index.put(tx, 3, pipe));
-    assertThatThrownBy(() -> session.write("replace", tx -> index.put(tx, 3, pipe)))
-        .isInstanceOf(ConflictException.class);
+    assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(3);
     session.write("add more", tx -> index.putAll(tx, Map.of(4, pipe)));
     session.redo(session.clashes());
     assertThat(session.<Long>read(view -> index.entries(view).count())).isEqualTo(4);

@@ -5,7 +5,11 @@ import dev.keelson.objects.Document;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
@@ -18,6 +22,7 @@ import java.util.stream.LongStream;
 final class Loader {
   private static final int BATCH_OBJECTS = 8192;
   private static final int BATCH_BYTES = 4 << 20;
+  private static final int BATCH_NODES = 2048;
 
   private final Graph graph;
   private final ImportJournal journal;
@@ -29,6 +34,9 @@ final class Loader {
 
   /** The positions that the second pass must fill in or delete. */
   private final DiskLongs unfinished;
+
+  /** The top nodes of the sets of references. */
+  private final Set<Long> sets = new LinkedHashSet<>();
 
   Loader(Graph graph, ImportJournal journal, Scratch scratch, Reporter reporter)
       throws IOException {
@@ -43,6 +51,34 @@ final class Loader {
   void storeObjects() {
     inBatches(graph.size(), LongUnaryOperator.identity(), "Stored", this::create);
     inBatches(unfinished.size(), unfinished::get, "Linked", this::finish);
+    sortSets();
+  }
+
+  private void sortSets() {
+    Map<Long, byte[]> batch = new LinkedHashMap<>();
+    Runnable flush =
+        () -> {
+          journal.change(
+              tx -> {
+                tx.prefetch(batch.keySet().stream().mapToLong(id -> id).toArray());
+                batch.forEach(tx::overwrite);
+              });
+          batch.clear();
+        };
+    SetSorter sorter =
+        new SetSorter(
+            graph,
+            this::idOf,
+            (id, node) -> {
+              batch.put(id, node);
+              if (batch.size() == BATCH_NODES) {
+                flush.run();
+              }
+            });
+    sets.forEach(sorter::sort);
+    if (!batch.isEmpty()) {
+      flush.run();
+    }
   }
 
   /** The id that an object of the graph has been given. */
@@ -133,7 +169,11 @@ final class Loader {
   private byte[] linked(long object) {
     byte[] bytes = graph.bytes(object);
     if (graph.targets(object).length > 0) {
-      bytes = Document.decode(bytes).encode(this::idOf);
+      Document document = Document.decode(bytes);
+      if (SetSorter.isRoot(object, document)) {
+        sets.add(object);
+      }
+      bytes = document.encode(this::idOf);
     }
     if (bytes.length > Limits.OBJECT_BYTES) {
       throw LineReader.tooLarge(graph.line(object));

@@ -16,8 +16,10 @@ import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.StoredAs;
+import dev.keelson.objects.Sum;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.testkit.TestDatabase;
@@ -97,6 +99,37 @@ class TransferTest {
     return IntStream.range(0, size)
         .mapToObj(i -> link("n" + i, "n" + (i + 1) % size))
         .collect(Collectors.joining("", "{\"root\":\"first\",\"id\":\"n0\"}\n", ""));
+  }
+
+  @Test
+  void aSetIsSortedAgainForItsMembersNewIds() throws IOException {
+    Root<RefSet<Link>> links = Root.ofSet("links", Link.class);
+    Root<Sum> count = Root.ofSum("count");
+    db.write(
+        tx -> {
+          RefSet<Link> set = tx.root(links, () -> tx.createSet(Link.class));
+          List<Ref<Link>> all =
+              IntStream.range(0, 5000).mapToObj(i -> tx.create(new Link("n" + i, null))).toList();
+          all.forEach(link -> set.add(tx, link));
+          tx.delete(all.get(77));
+          tx.root(count, tx::createSum).add(tx, all.size());
+          // Its members are met first through this list, in another order.
+          tx.setRoot(Root.of("all", Group.class), tx.create(new Group(all.reversed())));
+        });
+    try (TestDatabase other = TestDatabase.start();
+        Keelson copy = Keelson.of(other.connect())) {
+      load(copy, export(db, SILENT).getBytes(UTF_8), SILENT);
+      copy.write(
+          tx -> {
+            RefSet<Link> set = tx.root(links);
+            List<Ref<Link>> all = tx.get(tx.root(Root.of("all", Group.class))).members();
+            assertThat(set.stream(tx).map(Ref::id)).isSorted().hasSize(5000);
+            assertThat(all).allMatch(link -> set.contains(tx, link));
+            assertThat(tx.root(count).get(tx)).isEqualTo(5000);
+            all.forEach(link -> set.remove(tx, link));
+            assertThat(set.stream(tx)).isEmpty();
+          });
+    }
   }
 
   @Test

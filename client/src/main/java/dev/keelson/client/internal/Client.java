@@ -21,6 +21,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cachefile.CacheFile;
+import dev.keelson.client.internal.editing.Editor;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Deadline;
@@ -28,7 +29,6 @@ import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Doubt;
-import dev.keelson.client.internal.txn.Editor;
 import dev.keelson.client.internal.txn.Locks;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
@@ -90,7 +90,7 @@ public final class Client implements Database {
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     bodies = transactions.bodies;
-    runner = new Runner(transactions);
+    runner = transactions.runner;
     session.addTenant(locks);
     session.addTenant(watches);
     session.addTenant(revalidator);
@@ -178,7 +178,7 @@ public final class Client implements Database {
 
   @Override
   public EditingSession edit(EditingSession.References references) {
-    return new Editor(transactions, runner, references);
+    return new Editor(transactions, history(), references);
   }
 
   @Override

@@ -84,7 +84,7 @@ final class ClientHistory implements History {
     PastReads reads = reads();
     return ChangeList.of(
         (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
-        changedBy(reads, commit),
+        changedBy(new CommitLog(reads).record(commit)),
         each -> BaseView.isObject(each.id()) && wanted.test(each),
         reads.cache().budget.changesBytes);
   }
@@ -102,15 +102,13 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    List<Change> changes = changesToUndo(reads, commit);
-    return client
-        .runner
-        .update(reads.cache(), tx -> Undo.apply(tx, commit, changes))
-        .commitNumber();
+    CommitRecord record = new CommitLog(reads).record(commit);
+    Undo undo = new Undo(commit, record.message(), changesToUndo(reads, commit, changedBy(record)));
+    return client.runner.update(reads.cache(), undo).commitNumber();
   }
 
   /** A commit may have deleted more than a transaction can put back. */
-  private static List<Change> changesToUndo(PastReads reads, long commit) {
+  private static List<Change> changesToUndo(PastReads reads, long commit, long[] ids) {
     List<Change> changes = new ArrayList<>();
     long[] bytes = {0};
     Consumer<Change> keep =
@@ -124,12 +122,11 @@ final class ClientHistory implements History {
                     .formatted(commit, Limits.TRANSACTION_BYTES, commit - 1));
           }
         };
-    forEachChange(reads, commit, changedBy(reads, commit), Undo::fingerprint, keep);
+    forEachChange(reads, commit, ids, Undo::fingerprint, keep);
     return ChangeList.inOrder(changes);
   }
 
-  private static long[] changedBy(PastReads reads, long commit) {
-    CommitRecord record = new CommitLog(reads).record(commit);
+  private static long[] changedBy(CommitRecord record) {
     return LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
         .toArray();
   }

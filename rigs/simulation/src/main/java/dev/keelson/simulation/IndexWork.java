@@ -169,7 +169,7 @@ final class IndexWork implements Work {
     }
   }
 
-  private static long idOf(int key) {
+  static long idOf(int key) {
     return FIRST_KEY_ID - key;
   }
 

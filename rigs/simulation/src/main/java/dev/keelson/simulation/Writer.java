@@ -137,6 +137,8 @@ final class Writer {
       return undoing;
     } catch (UndoRefusedException e) {
       e.objects().forEach(id -> run.sawChangedSince(id, number));
+      e.entries()
+          .forEach(entry -> run.sawChangedSince(IndexWork.idOf((Integer) entry.key()), number));
       throw new Body.GaveUp();
     } catch (SnapshotTooOldException e) {
       workload.calledTooOld().add(number - 1);

@@ -14,7 +14,8 @@ public final class IndexNodes {
   private static final int HEAD_BYTES = 64;
 
   /** The tag and array of a typed object, its format, and the head of its type's name. */
-  private static final String NODE = "(?s)\\xD9KE\\x83\\x01(?:[\\x60-\\x77]|\\x78.)Index<\\w+>";
+  private static final String NODE =
+      "(?s)\\xD9KE\\x83[\\x01-\\x03](?:[\\x60-\\x77]|\\x78.)Index<\\w+>";
 
   private static final Pattern ANY = Pattern.compile(NODE);
 

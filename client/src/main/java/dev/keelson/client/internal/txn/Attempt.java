@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
  * pause cannot make it miss one (I5, I6).
  */
-class Attempt extends OnlineView {
+public class Attempt extends OnlineView {
   /** In place of a read index's number, while none has been sent since the caller's call began. */
   static final long NO_READ_INDEX = Long.MAX_VALUE;
 
@@ -218,7 +218,7 @@ class Attempt extends OnlineView {
   }
 
   /** Forgets what was read and moves to where the cache stands. The body must have seen nothing. */
-  final void startAfresh() {
+  public final void startAfresh() {
     reads.clear();
     indexedPage = NO_PAGE;
     conflicts.clear();
@@ -229,7 +229,7 @@ class Attempt extends OnlineView {
    * For a body that is given something which goes with the snapshot and is not in the read set.
    * Once the condition fails, the snapshot stands still, as after a change to what was read.
    */
-  final void moveOnlyWhile(BooleanSupplier condition) {
+  public final void moveOnlyWhile(BooleanSupplier condition) {
     mayMove = condition;
   }
 

@@ -166,7 +166,7 @@ public final class Committer {
   }
 
   /** The number of a commit in doubt, if {@link #resolve} has found it. Asks no server. */
-  OptionalLong resolvedNumber(Doubt doubt) {
+  public OptionalLong resolvedNumber(Doubt doubt) {
     return session.callInOrder(() -> doubts.numberOf(doubt));
   }
 

@@ -24,7 +24,7 @@ public record Doubt(long identity, TxId id) {
             Long.parseLong(parts.group(4))));
   }
 
-  String text() {
+  public String text() {
     return String.format(
         Locale.ROOT, "k1-%x-%x-%d-%d", identity, id.client(), id.lane(), id.sequence());
   }

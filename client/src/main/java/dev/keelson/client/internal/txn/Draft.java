@@ -1,54 +1,171 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.EditingSession;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transaction in which an edit's body runs. It sees the session's earlier edits, notes the
- * version of all else that it reads, and is never committed: a {@link RecordedEdit} is made of it.
+ * version of all else that it reads, and is never committed: its {@link Footprint} is kept.
  */
-final class Draft extends Tx implements EditingSession.Structures {
+public final class Draft extends Tx {
+  /** An object as an earlier edit has left it. */
+  public interface Unsaved {
+    /** That edit's serial number. */
+    long edit();
+
+    OverlayView.Written state();
+
+    /** Whether the object has never been committed. */
+    boolean created();
+  }
+
+  /** The session's part in a draft. */
+  public interface Host {
+    @Nullable Unsaved unsaved(long id);
+
+    Structures structures();
+
+    /** The id that a new object is to have again, or 0 for a new one. */
+    long formerId(byte[] value);
+
+    void onCreated(long id, byte[] value);
+  }
+
   /** What a nested read saw as of a commit to which the draft could not move. */
   record ReadApart(ObjectSet objects, long number) {}
 
+  private final Transactions shared;
+  private final Host host;
+
   /** An id and then its version, for each committed object that was read. */
-  final LongStream.Builder versions = LongStream.builder();
+  private final LongStream.Builder versions = LongStream.builder();
 
   /** The objects of each {@link ReadApart}, with the first number at which they were read. */
-  final Map<Long, Long> readApart = new TreeMap<>();
+  private final Map<Long, Long> readApart = new TreeMap<>();
 
-  final PageMasks readUnsaved = new PageMasks();
-  final Set<RecordedEdit> restsOn = new HashSet<>();
+  /** The version of each object that has been read only through {@link #nodeView}. */
+  private final Map<Long, Long> nodes = new HashMap<>();
 
-  /** By the root of a structure, the parts that it has written. */
-  final Map<Long, Set<Long>> parts = new HashMap<>();
+  private final PageMasks readUnsaved = new PageMasks();
+  private final Set<Long> restsOn = new HashSet<>();
+  private boolean readsNode;
+  private long newestRead;
 
-  /** The range of each part when it was first read. */
-  final Map<Long, ShownSpans.Span> spans = new HashMap<>();
+  public Draft(Transactions shared, Cache cache, long present, Host host) {
+    super(shared, cache, present, Start.FRESH, false);
+    this.shared = shared;
+    this.host = host;
+  }
 
-  private final EditLog earlier;
+  /** Runs the body, and ends the reading. */
+  public void run(Consumer<Transaction> body) {
+    try {
+      shared.bodies.run(
+          this,
+          () -> {
+            body.accept(this);
+            return true;
+          });
+    } catch (Throwable e) {
+      // Only a nested read that the draft could not follow leaves it unconfirmed.
+      if (isConfirmed() || isBroken() || Runner.stands(e, this)) {
+        throw e;
+      }
+      KeelsonException conflict = lost();
+      conflict.initCause(e);
+      throw conflict;
+    }
+    checkOpen();
+    checkIntact();
+    endReading();
+    if (wasInterrupted()) {
+      throw lost();
+    }
+    writes.ids().toSet().forEach(this::restOn);
+  }
 
-  /** By the root of a structure, the snapshot that its unsaved parts were last found to fit. */
-  private final Map<Long, Long> wholeAt = new HashMap<>();
+  /**
+   * A view for the nodes of indexes. What it reads keeps the draft at one snapshot, but is left out
+   * of the versions that the edit rests on.
+   */
+  public BaseView nodeView() {
+    return new OverlayView(this, id -> null) {
+      @Override
+      protected void locateBelow(long id, Need need) {
+        readsNode = true;
+        try {
+          Draft.this.locate(id, need);
+        } finally {
+          readsNode = false;
+        }
+        if (!at.exists()) {
+          restOnNode(id); // The body is told that the index is gone.
+        }
+      }
+    };
+  }
 
-  Draft(Transactions shared, EditLog earlier, long present) {
-    super(shared, earlier.cache, present, Start.FRESH, false);
-    this.earlier = earlier;
+  @Override
+  public Structures structures() {
+    return host.structures();
+  }
+
+  @Override
+  public long create(byte[] value, long near) {
+    return place(value, () -> super.create(value, near));
+  }
+
+  @Override
+  public long createApart(byte[] value) {
+    return place(value, () -> super.createApart(value));
+  }
+
+  private long place(byte[] value, LongSupplier fresh) {
+    try (var guard = viewLock.acquire()) {
+      long id = host.formerId(value);
+      if (id == 0) {
+        id = fresh.getAsLong();
+      } else {
+        createAt(id, value);
+      }
+      host.onCreated(id, value);
+      return id;
+    }
   }
 
   @Override
   public void locate(long id, Need need) {
-    EditLog.Unsaved unsaved = earlier.latest(id);
+    locateOverEdits(id, need);
+    if (!readsNode && need != Need.EXISTENCE) {
+      restOnNode(id);
+    }
+  }
+
+  @Override
+  void locateCommitted(long id, Need need) {
+    super.locateCommitted(id, need);
+    restOnNode(id);
+  }
+
+  private void locateOverEdits(long id, Need need) {
+    Unsaved unsaved = host.unsaved(id);
     if (unsaved == null || (!need.readsBeneathOwnWrite() && writes.get(id) != null)) {
       super.locate(id, need);
       return;
@@ -74,6 +191,18 @@ final class Draft extends Tx implements EditingSession.Structures {
     }
   }
 
+  /** Whether an object exists. Only if it does not is that a read of it. */
+  public boolean existsUnread(long id) {
+    try (var guard = viewLock.acquire()) {
+      if (inspect(id).exists()) {
+        restOn(id);
+        newestRead = Math.max(newestRead, at.isNumbered() ? at.number() : 0);
+        return true;
+      }
+      return get(id) != null;
+    }
+  }
+
   /** An edit needs the number of all that it reads. */
   @Override
   protected boolean tryToNoteRead(long id, Page holder) {
@@ -87,54 +216,13 @@ final class Draft extends Tx implements EditingSession.Structures {
     }
   }
 
-  @Override
-  public void addPart(long root, long part) {
-    try (var guard = viewLock.acquire()) {
-      parts.computeIfAbsent(root, unused -> new HashSet<>()).add(part);
-    }
-  }
-
-  @Override
-  public void onEntriesRead(
-      long root, long part, @Nullable Comparable<?> from, @Nullable Comparable<?> to) {
-    try (var guard = viewLock.acquire()) {
-      spans.putIfAbsent(part, new ShownSpans.Span(root, from, to));
-    }
-  }
-
-  /** The parts do not count as read, so they are checked again if the snapshot has advanced. */
-  @Override
-  public void checkWhole(long root) {
-    try (var guard = viewLock.acquire()) {
-      while (wholeAt.getOrDefault(root, -1L) != snapshot()) {
-        long checked = snapshot();
-        PageMasks unsaved = new PageMasks();
-        LongStream.of(earlier.partsOf(root)).forEach(unsaved::add);
-        checkParts(unsaved);
-        wholeAt.put(root, checked);
-      }
-    }
-  }
-
-  private void checkParts(PageMasks unsaved) {
-    if (unsaved.pageCount() > 0) {
-      prefetch(unsaved);
-      unsaved.toSet().forEach(this::checkPart);
-    }
-  }
-
-  private void checkPart(long id) {
-    if (earlier.latest(id) instanceof EditLog.Unsaved unsaved) {
-      unsaved.state().checkFits(id, inspectVersion(id));
-    }
-  }
-
   /** What the draft has read already is checked from an earlier number. */
   void dependOn(ReadApart read) {
     change(
         () ->
             read.objects.forEach(
                 id -> {
+                  restOnNode(id);
                   if (!reads.contains(id)) {
                     readApart.putIfAbsent(id, read.number);
                   }
@@ -142,18 +230,57 @@ final class Draft extends Tx implements EditingSession.Structures {
   }
 
   /** Makes this edit depend on the earlier one that last wrote the object, if any did. */
-  void restOn(long id) {
-    EditLog.Unsaved unsaved = earlier.latest(id);
-    if (unsaved != null) {
+  public void restOn(long id) {
+    if (host.unsaved(id) instanceof Unsaved unsaved) {
       readUnsaved.add(id);
       restsOn.add(unsaved.edit());
     }
   }
 
+  public void restOnEdit(long serial) {
+    try (var guard = viewLock.acquire()) {
+      restsOn.add(serial);
+    }
+  }
+
+  /** Is called once, after {@link #run}. */
+  public Footprint footprint() {
+    readApart.forEach((id, number) -> versions.add(id).add(number));
+    PageMasks passed = new PageMasks();
+    nodes.keySet().forEach(passed::add);
+    return new Footprint(
+        snapshot(),
+        writes.inOrder(),
+        created.toSet(),
+        versions.build().toArray(),
+        readUnsaved.toSet(),
+        passed.toSet(),
+        Set.copyOf(restsOn),
+        readApart.values().stream().reduce(newestRead, Math::max),
+        message);
+  }
+
+  /** The edit is kept, so later transactions may create objects beside its own. */
+  public void keep() {
+    sharePages();
+  }
+
   @Override
   void onFirstRead(long id) {
     super.onFirstRead(id);
-    versions.add(id).add(at.number());
+    newestRead = Math.max(newestRead, at.number());
+    if (readsNode) {
+      nodes.put(id, at.number());
+    } else {
+      versions.add(id).add(at.number());
+    }
+  }
+
+  /** A node that is read as an object counts like any other. */
+  private void restOnNode(long id) {
+    if (!nodes.isEmpty() && nodes.remove(id) instanceof Long version) {
+      versions.add(id).add(version);
+    }
   }
 
   /** An edit has just asked for the present, and may stand unsaved for hours anyway. */

@@ -56,7 +56,7 @@ public final class Runner {
   private final ConcurrencyLimiter updateLimiter;
   private final ConcurrencyLimiter beginLimiter;
 
-  public Runner(Transactions shared) {
+  Runner(Transactions shared) {
     this.shared = shared;
     this.session = shared.session;
     readLimiter = new ConcurrencyLimiter(session);
@@ -109,9 +109,11 @@ public final class Runner {
   }
 
   /**
+   * Runs an update.
+   *
    * @param onCommitted is told the commit's number before any further wait
    */
-  <T extends @Nullable Object> Result<T> update(
+  public <T extends @Nullable Object> Result<T> update(
       Cache cache, Function<? super Tx, T> body, LongConsumer onCommitted) {
     Deadline deadline = shared.fetcher.newDeadline();
     Result<T> result;
@@ -194,12 +196,7 @@ public final class Runner {
     Reserver reserver = new Reserver(shared, cache, permit);
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
-    Function<Tx, T> intact =
-        tx -> {
-          T value = body.apply(tx);
-          tx.checkIntact();
-          return value;
-        };
+    Function<Tx, T> whole = new UpdateBody<T>(body);
     try {
       for (int attempts = 1; ; attempts++) {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
@@ -209,7 +206,7 @@ public final class Runner {
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
           tx.refreshBy(deadline, lastReads);
-          Returned<T> returned = run(tx, intact, deadline);
+          Returned<T> returned = run(tx, whole, deadline);
           if (returned != null) {
             boolean stale = !tx.wasRefreshed();
             OptionalLong number = underWay.tryCommit(tx, reserver.prepareCommit(tx, deadline));

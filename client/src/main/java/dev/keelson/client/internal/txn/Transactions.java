@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */
 public final class Transactions {
-  final Session session;
+  public final Session session;
   final Heat heat;
   final HotObjectUsage hotUsage = new HotObjectUsage();
-  final Fetcher fetcher;
-  final Refiller refiller;
+  public final Fetcher fetcher;
+  public final Refiller refiller;
   public final Locks locks;
   public final Claims claims;
   public final Committer committer;
   public final Bodies bodies;
+  public final Runner runner;
   private final long timeoutNanos;
   private @Nullable Space space;
 
@@ -33,6 +34,7 @@ public final class Transactions {
     claims = new Claims(session, registrar, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
+    runner = new Runner(this);
   }
 
   synchronized Space spaceIn(Cache cache) {

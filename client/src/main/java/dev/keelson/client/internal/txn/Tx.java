@@ -14,9 +14,12 @@ import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.SeenVersions;
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
@@ -29,7 +32,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
-public sealed class Tx extends Attempt implements OpenTransaction permits Draft {
+public sealed class Tx extends Attempt implements OpenTransaction, Structures.Holder permits Draft {
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
@@ -52,6 +55,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   private long refreshedNanos;
   private @Nullable Placement placement;
   private @Nullable RootNames rootNames;
+  private @Nullable Additions additions;
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
   private boolean wantedNumbers;
@@ -101,7 +105,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   /** Reads an object as it is committed: beneath all writes, and never as a deferred value. */
-  final void locateCommitted(long id, Need need) {
+  void locateCommitted(long id, Need need) {
     change(
         () -> {
           if (deferred != null) {
@@ -329,10 +333,88 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
     try (var guard = viewLock.acquire()) {
       checkOpen();
       endBy(fetcher.newDeadline());
+      if (additions != null) {
+        try {
+          if (hasAdditions()) {
+            return commitWith(takeAdditions());
+          }
+        } catch (RuntimeException | Error e) {
+          end(false);
+          throw e;
+        }
+      }
       long number = tryCommit(null).orElseThrow(this::conflict);
       shared.refiller.awaitPicture(deadline());
       return number;
     }
+  }
+
+  /** Commits in an update, which can lose on the additions and run again. */
+  private long commitWith(Changes added) {
+    checkIntact();
+    while (!isKnownStale()) {
+      BodyEffects effects = BodyEffects.of(this, added);
+      Runner.Result<Boolean> result =
+          shared.runner.update(
+              cache,
+              tx -> {
+                boolean isCurrent = effects.repeatIn(tx);
+                if (isCurrent) {
+                  added.applyIn(tx);
+                }
+                return isCurrent;
+              });
+      if (result.value()) {
+        sharePages();
+        end(false); // The update has counted the commit.
+        return result.commitNumber();
+      }
+      catchUp(); // It passes a change to other names in a bucket of roots.
+    }
+    throw conflict();
+  }
+
+  @Override
+  public Structures structures() {
+    try (var guard = viewLock.acquire()) {
+      additions = additions == null ? new Additions(this) : additions;
+      return additions;
+    }
+  }
+
+  boolean hasAdditions() {
+    return additions != null && additions.areWaiting();
+  }
+
+  /** The additions to sums and sets that have not been made yet. They are then the caller's. */
+  public Changes takeAdditions() {
+    return additions != null && additions.areWaiting() ? additions.take() : new Changes();
+  }
+
+  /** Makes a write of another transaction, all of whose reads this one has found current. */
+  public void repeat(Write write, boolean creates) {
+    if (write.kind() == Write.Kind.BLIND) {
+      overwrite(write.id(), write.value());
+    } else {
+      writes.putShared(write.id(), write.kind(), write.value());
+    }
+    if (creates) {
+      created.add(write.id());
+    }
+  }
+
+  /** The objects and buckets of roots that it has written so far. */
+  public ObjectSet writtenIds() {
+    return writes.ids().toSet();
+  }
+
+  public String message() {
+    return message;
+  }
+
+  /** Like {@link #setMessage} for the joined messages of a session, which may be longer. */
+  public void setJoinedMessage(String text) {
+    message = text;
   }
 
   @Override
@@ -575,7 +657,7 @@ public sealed class Tx extends Attempt implements OpenTransaction permits Draft 
   }
 
   /** Tells of each id that the written objects hold, or that has been given a root's name. */
-  void forEachReference(EditingSession.References references, LongConsumer told) {
+  public void forEachReference(EditingSession.References references, LongConsumer told) {
     try (var guard = viewLock.acquire()) {
       for (Write write : writes.inOrder()) {
         if (isObject(write.id()) && write.kind() != Write.Kind.DELETE) {

@@ -1,31 +1,30 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.History.Change;
-import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.History;
 import dev.keelson.client.UndoRefusedException;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.EntryDifference;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.CommitLog;
-import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
-import dev.keelson.protocol.CommitRecord;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,41 +33,62 @@ import org.jspecify.annotations.Nullable;
  * The body of a transaction that reverses a commit.
  *
  * <p>It compares values, not version numbers. So once the later commits have been undone, an
- * earlier one can be too.
- *
- * <p>That is not enough for a node of an index. Its range of keys is kept in its parent, so a split
- * can leave it with the same bytes and a smaller range, into which the old keys no longer fit.
+ * earlier one can be too. Indexes and sets are compared and reversed by entry, and roots by name.
  */
-public final class Undo {
+public final class Undo implements Function<Tx, Boolean> {
   private static final String MESSAGE = "Undo commit ";
-  private static final Pattern UNDOING = Pattern.compile(MESSAGE + "(\\d{1,18})");
 
-  private final Tx tx;
   private final long commit;
-  private final PastReads past;
+  private final List<History.Change> objects = new ArrayList<>();
+  private final List<History.Change> sums = new ArrayList<>();
+  private final Collection<EntryDifference> indexes;
 
-  /** By later commit, whether it wrote a branch, as each split or join does. */
-  private final Map<Long, Boolean> reshaped = new HashMap<>();
+  /**
+   * Nodes that cannot be reversed by entry. Their bytes do not show their range of keys, so they
+   * are put back only if no commit has written them since.
+   */
+  private final List<History.Change> wholeNodes = new ArrayList<>();
 
-  /** By later commit that calls itself an undo, whether it is one as far as indexes go. */
-  private final Map<Long, Boolean> reversing = new HashMap<>();
+  /** An undo by release 0.3.0 may have changed the range of a node that it did not write. */
+  private final boolean wasUndo;
 
   private final List<Long> changedObjects = new ArrayList<>();
   private final List<String> changedRoots = new ArrayList<>();
+  private final List<UndoRefusedException.Entry> changedEntries = new ArrayList<>();
 
-  private Undo(Tx tx, long commit) {
-    this.tx = tx;
+  /**
+   * @param changes also those to the objects that hold the roots. Each has a {@link #fingerprint}
+   *     in place of its later value.
+   */
+  public Undo(long commit, String message, List<History.Change> changes) {
     this.commit = commit;
-    this.past = new PastReads(tx.session, tx.fetcher, tx.cache);
+    wasUndo = message.startsWith(MESSAGE);
+    List<History.Change> nodes = new ArrayList<>();
+    for (History.Change change : changes) {
+      if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
+        nodes.add(change);
+      } else {
+        (isSum(change.before()) && isSum(change.after()) ? sums : objects).add(change);
+      }
+    }
+    Optional<IndexChanges> byEntry =
+        StoredForms.ifInstalled().flatMap(forms -> IndexChanges.of(nodes, forms));
+    indexes = byEntry.map(IndexChanges::differences).orElse(List.of());
+    byEntry.ifPresentOrElse(
+        sorted ->
+            nodes.stream()
+                .filter(node -> !sorted.covered().contains(node.id()))
+                .forEach(objects::add),
+        () -> wholeNodes.addAll(nodes));
   }
 
   /**
-   * All that an undo needs of a value that the commit left. An object's is only compared, so a
-   * digest will do, and an undo then takes no more memory than a commit of the earlier values.
+   * All that an undo needs of a value that the commit left. An ordinary object's is only compared,
+   * so a digest will do, and an undo then takes no more memory than a commit of the earlier values.
    */
   public static byte @Nullable [] fingerprint(long id, byte @Nullable [] value) {
     try {
-      return value == null || !BaseView.isObject(id)
+      return value == null || !BaseView.isObject(id) || IndexNodes.isNode(value) || isSum(value)
           ? value
           : MessageDigest.getInstance("SHA-256").digest(value);
     } catch (NoSuchAlgorithmException e) {
@@ -76,132 +96,114 @@ public final class Undo {
     }
   }
 
-  /**
-   * Reverses these changes, which include those to the objects that hold the roots. Each has a
-   * {@link #fingerprint} in place of its later value.
-   */
-  public static boolean apply(Tx tx, long commit, List<Change> changes) {
-    Undo undo = new Undo(tx, commit);
-    tx.prefetch(changes.stream().mapToLong(Change::id).toArray());
-    for (Change change : changes) {
+  @Override
+  public Boolean apply(Tx tx) {
+    changedObjects.clear();
+    changedRoots.clear();
+    changedEntries.clear();
+    tx.prefetch(
+        LongStream.concat(
+                Stream.of(objects, sums, wholeNodes)
+                    .flatMap(List::stream)
+                    .mapToLong(History.Change::id),
+                indexes.stream().mapToLong(difference -> difference.index.root()))
+            .toArray());
+    for (History.Change change : objects) {
       if (BaseView.isObject(change.id())) {
-        undo.revertObject(change);
+        revert(
+            tx,
+            change,
+            Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
       } else {
-        undo.revertRoots(rootsIn(change.before()), rootsIn(change.after()));
+        revertRoots(tx, rootsIn(change.before()), rootsIn(change.after()));
       }
     }
-    undo.unwrittenNodes().forEach(undo::revertObject);
-    if (!undo.changedObjects.isEmpty() || !undo.changedRoots.isEmpty()) {
-      throw new UndoRefusedException(commit, undo.changedObjects, undo.changedRoots);
+    wholeNodes.forEach(node -> revertNode(tx, node));
+    indexes.forEach(difference -> revertEntries(tx, difference));
+    boolean revertsMore = !tx.writes.isEmpty();
+    sums.forEach(sum -> revertSum(tx, sum, revertsMore));
+    if (!changedObjects.isEmpty() || !changedRoots.isEmpty() || !changedEntries.isEmpty()) {
+      throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
     }
     tx.setMessage(MESSAGE + commit);
     return true;
   }
 
-  private void revertObject(Change change) {
-    byte[] present = tx.get(change.id());
-    if (!Arrays.equals(fingerprint(change.id(), present), change.after())
-        || (IndexNodes.isNode(present) && mayHaveAnotherRange(change.id()))) {
-      changedObjects.add(change.id());
-    } else if (change.before() instanceof byte[] node
-        && IndexNodes.isNode(node)
-        && Arrays.equals(node, present)) {
-      tx.put(change.id(), node); // Its range changes, which a later undo must see.
-    } else {
+  private void revert(Tx tx, History.Change change, boolean stands) {
+    if (stands) {
       tx.restore(change.id(), change.before());
+    } else {
+      changedObjects.add(change.id());
     }
   }
 
-  /** The nodes whose range alone the commit changed, if it is an undo that release 0.3.0 made. */
-  private List<Change> unwrittenNodes() {
-    CommitLog log = new CommitLog(past);
-    CommitRecord record = log.record(commit);
-    Set<Long> written = LongStream.of(record.written()).boxed().collect(Collectors.toSet());
-    List<Change> nodes = new ArrayList<>();
-    for (long later = commit, undone; (undone = undoneBy(record)) > 0 && undone < later; ) {
-      try {
-        record = log.record(undone);
-      } catch (SnapshotTooOldException gone) {
-        break;
+  private void revertNode(Tx tx, History.Change node) {
+    boolean stands = !wasUndo && tx.version(node.id()) == commit;
+    revert(tx, node, stands);
+    if (stands && node.before() instanceof byte[] value) {
+      tx.put(node.id(), value); // Even if its bytes stay, its range may change.
+    }
+  }
+
+  private void revertEntries(Tx tx, EntryDifference difference) {
+    IndexId index = difference.index;
+    if (tx.get(index.root()) == null) {
+      changedObjects.add(index.root());
+      return;
+    }
+    Tree tree = new Tree(tx, index);
+    tree.prefetchLeaves(difference.after().keySet());
+    int changedBefore = changedEntries.size();
+    difference
+        .after()
+        .forEach(
+            (key, id) -> {
+              if (tree.get(key) != id) {
+                onChanged(index, key);
+              }
+            });
+    if (changedEntries.size() > changedBefore) {
+      return;
+    }
+    tree.change(difference.before());
+    if (difference.isCreation()) {
+      if (tree.scan(KeyRange.ALL, true).next() instanceof Entry later) {
+        onChanged(index, later.key());
+      } else {
+        tree.delete();
       }
-      later = undone;
-      long[] others = LongStream.of(record.written()).filter(written::add).toArray();
-      past.objects(commit, others)
-          .forEach(
-              (id, copy) -> {
-                if (IndexNodes.isNode(copy.value())) {
-                  nodes.add(new Change(id, copy.value(), fingerprint(id, copy.value())));
-                }
-              });
     }
-    return nodes;
   }
 
-  /** The commit that this one says it undid, or 0. */
-  private static long undoneBy(CommitRecord record) {
-    Matcher undoing = UNDOING.matcher(record.message());
-    return undoing.matches() ? Long.parseLong(undoing.group(1)) : 0;
-  }
-
-  /** Goes back through a node's later versions. A commit and its undo cancel out. */
-  private boolean mayHaveAnotherRange(long node) {
-    Set<Long> cancelled = new HashSet<>();
-    for (long version = tx.version(node); version > commit; ) {
-      if (!cancelled.contains(version)) {
-        CommitRecord later = new CommitLog(past).record(version);
-        long undone = undoneBy(later);
-        if (undone > commit && undone < version && putsNodesBack(version, later, undone)) {
-          cancelled.add(undone);
-        } else if (reshapes(version, later)) {
-          return true;
-        }
-      }
-      version = past.objects(version - 1, node).getOrDefault(node, Copy.NEVER_USED).number();
-    }
-    return false;
+  private void onChanged(IndexId index, Object key) {
+    changedEntries.add(new UndoRefusedException.Entry(index.root(), index.type(), key));
   }
 
   /**
-   * Whether a commit left each node that it or an earlier one changed as it was before the earlier
-   * one. Its message alone does not show that, since an application may write any.
+   * Takes back what the commit added, and leaves later additions. Only the commit's other changes
+   * show that it has not been undone already, so without any the sum must be as it left it.
    */
-  private boolean putsNodesBack(long number, CommitRecord record, long earlier) {
-    return reversing.computeIfAbsent(
-        number,
-        unused -> {
-          long[] ids =
-              Stream.of(record, new CommitLog(past).record(earlier))
-                  .flatMap(one -> Stream.of(one.written(), one.deleted()))
-                  .flatMapToLong(LongStream::of)
-                  .distinct()
-                  .toArray();
-          return nodesAt(number, ids).equals(nodesAt(earlier - 1, ids));
-        });
+  private void revertSum(Tx tx, History.Change change, boolean revertsMore) {
+    StoredForms.Sums form = StoredForms.installed().sums();
+    long before = form.decode(Objects.requireNonNull(change.before()));
+    long after = form.decode(Objects.requireNonNull(change.after()));
+    byte[] present = tx.get(change.id());
+    boolean isRefused =
+        !(changedObjects.isEmpty() && changedRoots.isEmpty() && changedEntries.isEmpty());
+    if (!isSum(present) || !(revertsMore || isRefused || Arrays.equals(present, change.after()))) {
+      changedObjects.add(change.id());
+    } else {
+      new StoredStructures(tx).add(change.id(), Math.subtractExact(before, after));
+    }
   }
 
-  private Map<Long, ByteBuffer> nodesAt(long number, long[] ids) {
-    Map<Long, ByteBuffer> nodes = new HashMap<>();
-    past.forEachObject(
-        number,
-        ids,
-        (id, copy) -> {
-          if (copy.value() instanceof byte[] value && IndexNodes.isNode(value)) {
-            nodes.put(id, ByteBuffer.wrap(value));
-          }
-        });
-    return nodes;
-  }
-
-  private boolean reshapes(long number, CommitRecord record) {
-    return reshaped.computeIfAbsent(
-        number,
-        unused ->
-            past.objects(number, record.written()).values().stream()
-                .anyMatch(copy -> IndexNodes.isBranch(copy.value())));
+  private static boolean isSum(byte @Nullable [] value) {
+    return value != null
+        && StoredForms.ifInstalled().filter(forms -> forms.sums().isSum(value)).isPresent();
   }
 
   /** Name by name, since unrelated names share an object. */
-  private void revertRoots(Map<String, Long> before, Map<String, Long> after) {
+  private void revertRoots(Tx tx, Map<String, Long> before, Map<String, Long> after) {
     Set<String> names = new TreeSet<>(before.keySet());
     names.addAll(after.keySet());
     names.removeIf(name -> Objects.equals(before.get(name), after.get(name)));

@@ -34,15 +34,15 @@ public class OverlayView extends BaseView {
       this.replaces = replaces;
     }
 
-    /** Refuses to show a part of a structure over a later version than it was made of. */
+    /** Refuses to show a bucket of roots over a later version than it was made of. */
     public void checkFits(long id, long committedVersion) {
       if (committedVersion > replaces) {
         throw new ConflictException(
             id,
             replaces,
             committedVersion,
-            "An unsaved edit has changed the same part of an index or of the roots. To read it"
-                + " again, redo or discard the edits that clash.");
+            "An unsaved edit has changed a root that is stored with these. To read them again,"
+                + " redo or discard the edits that clash.");
       }
     }
 

@@ -230,6 +230,9 @@ public final class Oracle implements Tap {
       if (operation.ending == Ending.RETURNED) {
         completeUndo(operation.runs.getLast());
         operation.runs.getLast().checkSense();
+        if (own.isEmpty()) {
+          operation.runs.getLast().expectNoChange();
+        }
       }
       checkOutcome(operation, own);
       if (rewoundAt == 0) {
@@ -276,17 +279,6 @@ public final class Oracle implements Tap {
 
   boolean isIndexNode(long id) {
     return indexNodes.contains(id);
-  }
-
-  /**
-   * Whether this is a node of an index that was written, after one commit and up to another,
-   * together with a second node. A split or a join is, and may leave its bytes as they were.
-   */
-  boolean mayHaveAnotherRange(long id, long after, long through) {
-    return indexNodes.contains(id)
-        && LongStream.rangeClosed(after + 1, through)
-            .mapToObj(this::objectsOf)
-            .anyMatch(ids -> ids.contains(id) && ids.size() > 1);
   }
 
   private void replayCommits() {

@@ -190,33 +190,45 @@ public final class Run {
     message = UNDO + commit;
   }
 
-  /** An undo was refused, since an object is no longer as this commit left it. */
+  /** An undo was refused, since an object or a key is no longer as this commit left it. */
   public void sawChangedSince(long id, long commit) {
     Oracle oracle = operation.oracle;
     see(
         id,
         "changed since " + commit,
-        state ->
-            !Arrays.equals(state.value(), oracle.history().at(id, commit).value())
-                || oracle.mayHaveAnotherRange(id, commit, state.number()));
+        state -> !Arrays.equals(state.value(), oracle.history().at(id, commit).value()));
   }
 
-  /** As an undo, finds each object as the commit left it, and puts back what it had been. */
+  /**
+   * As an undo, finds each object and key as the commit left it, and puts back what it had been.
+   * The nodes of an index are the library's business.
+   */
   void reverse(Run undone, History history) {
     if (reversed) {
       return;
     }
     reversed = true;
+    writesThroughLibrary = undone.writesThroughLibrary;
     undone.writes.forEach(
         (id, after) -> {
           byte[] before = history.at(id, undoes - 1).value();
-          // A node of an index is written even so, since its range may change.
-          if (!Arrays.equals(before, after)
-              || (after != null && operation.oracle.isIndexNode(id))) {
+          if (!Arrays.equals(before, after) && !operation.oracle.isIndexNode(id)) {
             read(id, after);
             writes.put(id, before);
           }
         });
+  }
+
+  /**
+   * It has returned without a commit. That is right for changes of keys that cancel out, so each
+   * key must be as it would have left it.
+   */
+  void expectNoChange() {
+    if (writesThroughLibrary && writes.keySet().stream().allMatch(id -> id < 0)) {
+      Map<Long, byte @Nullable []> unchanged = new TreeMap<>(writes);
+      writes.clear();
+      unchanged.forEach(this::read);
+    }
   }
 
   /** Whether its commit would carry no value by which to recognise it. */

@@ -8,13 +8,15 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.Sum;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index, and an object that counts its entries. Each key ends with the name of the one {@link
@@ -24,8 +26,12 @@ import java.util.stream.Stream;
  * a {@link Value} does. They are checked by what must hold of every snapshot instead.
  *
  * @param hot whether the clerks change it all the time
+ * @param tally if there is one, it takes the count's place, so that clerks share no object or key
  */
-record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot) {
+record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot, @Nullable Tally tally) {
+  /** How many entries the index has, and the object that each of them has to itself. */
+  record Tally(Sum entries, RefSet<Count> members) {}
+
   /** How many entries the index has. */
   record Count(int entries) {}
 
@@ -39,22 +45,36 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot) {
           .mapToObj(i -> key(10 * i, NOBODY))
           .collect(Collectors.toSet());
 
-  /** A dataset's hot catalogue and its ordinary one, which are made if they are absent. */
+  /** A dataset's hot catalogue, its ordinary one and its tallied one, which are made if absent. */
   static List<Catalogue> find(Database database, String dataset) {
+    var tallyRoot = Root.of(dataset + "/tally", Tally.class);
     return Keelson.of(database)
-        .update(tx -> Stream.of(true, false).map(hot -> find(tx, dataset, hot)).toList());
+        .update(
+            tx -> {
+              Tally tally =
+                  tx.get(
+                      tx.root(
+                          tallyRoot,
+                          () ->
+                              tx.createApart(
+                                  new Tally(tx.createSum(), tx.createSet(Count.class)))));
+              return List.of(
+                  find(tx, dataset + "/hot-catalogue", true, null),
+                  find(tx, dataset + "/catalogue", false, null),
+                  find(tx, dataset + "/tallied-catalogue", true, tally));
+            });
   }
 
-  private static Catalogue find(ObjectTransaction tx, String dataset, boolean hot) {
-    var root = Root.of(dataset + (hot ? "/hot-catalogue" : "/catalogue"), Stored.class);
-    Stored stored = tx.get(tx.root(root, () -> create(tx)));
-    return new Catalogue(stored.index, stored.count, hot);
+  private static Catalogue find(
+      ObjectTransaction tx, String name, boolean hot, @Nullable Tally tally) {
+    Stored stored = tx.get(tx.root(Root.of(name, Stored.class), () -> create(tx, tally)));
+    return new Catalogue(stored.index, stored.count, hot, tally);
   }
 
-  private static Ref<Stored> create(ObjectTransaction tx) {
+  private static Ref<Stored> create(ObjectTransaction tx, @Nullable Tally tally) {
     var stored =
         new Stored(tx.createIndex(String.class, Count.class), tx.createApart(new Count(0)));
-    new Catalogue(stored.index, stored.count, false).change(tx, Set.of(), UNTOUCHED);
+    new Catalogue(stored.index, stored.count, false, tally).change(tx, Set.of(), UNTOUCHED);
     return tx.createApart(stored);
   }
 
@@ -64,9 +84,27 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot) {
 
   /** Replaces one owner's keys. */
   void change(ObjectTransaction tx, Set<String> from, Set<String> to) {
+    if (tally != null) {
+      changeTallied(tx, tally, from, to);
+      return;
+    }
     tx.modify(count, old -> new Count(old.entries + to.size() - from.size()));
     from.stream().filter(key -> !to.contains(key)).forEach(key -> index.remove(tx, key));
     to.stream().filter(key -> !from.contains(key)).forEach(key -> index.put(tx, key, count));
+  }
+
+  private void changeTallied(ObjectTransaction tx, Tally tally, Set<String> from, Set<String> to) {
+    tally.entries.add(tx, to.size() - from.size());
+    for (String key : from.stream().filter(key -> !to.contains(key)).toList()) {
+      Ref<Count> member = index.remove(tx, key).orElseThrow();
+      tally.members.remove(tx, member);
+      tx.delete(member);
+    }
+    for (String key : to.stream().filter(key -> !from.contains(key)).toList()) {
+      Ref<Count> member = tx.create(new Count(1));
+      index.put(tx, key, member);
+      tally.members.add(tx, member);
+    }
   }
 
   /** Checks that the index has what was counted, and the untouched keys. */
@@ -75,7 +113,14 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot) {
   }
 
   void checkCount(ObjectView view, int entries) {
-    int counted = view.get(count).entries;
+    if (tally != null) {
+      require(
+          tally.members.stream(view)
+              .collect(Collectors.toSet())
+              .equals(index.entries(view).map(Map.Entry::getValue).collect(Collectors.toSet())),
+          tally.members + " has other members than " + index);
+    }
+    long counted = tally == null ? view.get(count).entries : tally.entries.get(view);
     require(entries == counted, index + " has " + entries + " entries, and counts " + counted);
   }
 

@@ -119,13 +119,16 @@ final class Clerk {
       }
       return; // The other ways are not retried, so their callers expect to be turned away.
     }
-    recorder.covered("index " + way + holding, catalogue.hot());
+    recorder.covered(
+        (catalogue.tally() == null ? "index " : "sum and set ") + way + holding, catalogue.hot());
     if (random.nextInt(3) == 0) {
       try {
         commit(before, () -> db.history().undo(number));
         recorder.covered("undo" + holding, catalogue.hot());
-      } catch (UndoRefusedException | SnapshotTooOldException e) {
-        // A colleague came between, or a full disk has dropped the history.
+      } catch (UndoRefusedException e) {
+        require(catalogue.tally() == null, "Nobody else has these keys. " + e.getMessage());
+      } catch (SnapshotTooOldException e) {
+        // A full disk has dropped the history.
       }
     }
   }
@@ -156,7 +159,17 @@ final class Clerk {
         session.write("edit", body);
         if (random.nextBoolean()) {
           LockSupport.parkNanos(DISPLAY_AFTER_NANOS);
-          session.read(view -> catalogue.checkKeys(view, name, after));
+          session.read(
+              view -> {
+                int entries = catalogue.checkKeys(view, name, after);
+                if (catalogue.tally() != null) {
+                  catalogue.checkCount(view, entries);
+                }
+                return entries;
+              });
+          require(
+              catalogue.tally() == null || session.clashes().isEmpty(),
+              "A session clashes although nobody else has its keys");
         }
         yield session.save();
       }

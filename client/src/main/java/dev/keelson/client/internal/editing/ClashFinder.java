@@ -1,0 +1,193 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.index.TreeScan;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Reads again, through one attempt, all that a log's edits read, and lists what has changed.
+ * Objects are compared by version, and entries by value. The attempt reads the nodes that hold
+ * those entries, so the usual validation covers them, and the keys between them, until its commit.
+ */
+final class ClashFinder {
+  private final EditLog log;
+  private final Attempt now;
+  private final List<Clash> found = new ArrayList<>();
+  private final Map<IndexId, Tree> trees = new HashMap<>();
+
+  private ClashFinder(EditLog log, Attempt now) {
+    this.log = log;
+    this.now = now;
+  }
+
+  /** The clashes lack their authors, and those of objects their types: see {@link Culprits}. */
+  static List<Clash> find(EditLog log, Attempt now) {
+    ClashFinder finder = new ClashFinder(log, now);
+    List<RecordedEdit> edits = log.edits(); // A display asks while another thread may add one.
+    try (var guard = now.viewLock.acquire()) {
+      finder.prefetch(edits);
+      edits.forEach(finder::check);
+    }
+    return List.copyOf(finder.found);
+  }
+
+  private void prefetch(List<RecordedEdit> edits) {
+    PageMasks objects = new PageMasks();
+    Map<IndexId, Set<Object>> keys = new LinkedHashMap<>();
+    for (RecordedEdit edit : edits) {
+      objects.addAll(edit.reads);
+      edit.added.keySet().forEach(objects::add);
+      edit.indexes.forEach(
+          (index, use) -> {
+            objects.add(index.root());
+            Set<Object> wanted = keys.computeIfAbsent(index, unused -> new TreeSet<>());
+            wanted.addAll(use.looked().keySet());
+            use.scanned().stream()
+                .map(read -> read.range().from().key())
+                .filter(Objects::nonNull)
+                .forEach(wanted::add);
+          });
+    }
+    now.prefetch(objects);
+    keys.forEach(
+        (index, wanted) -> {
+          if (!log.objects.isCreated(index.root()) && exists(index.root())) {
+            tree(index).prefetchLeaves(wanted);
+          }
+        });
+  }
+
+  private void check(RecordedEdit edit) {
+    PageMasks stale = new PageMasks();
+    long[] versions = edit.objects.versions();
+    for (int i = 0; i < versions.length; i += 2) {
+      long current = now.committedVersion(versions[i]);
+      if (current > versions[i + 1]) {
+        stale.add(versions[i]);
+        onObject(edit, versions[i], versions[i + 1], current);
+      }
+    }
+    // A save's commit checks that these still exist. Any other view is only as current as its
+    // reads.
+    BaseView.Need need = now instanceof Tx ? BaseView.Need.EXISTENCE : BaseView.Need.READ;
+    for (Write write : edit.objects.writes()) {
+      long id = write.id();
+      if (write.kind() == Write.Kind.BLIND
+          && !stale.contains(id)
+          && !edit.objects.readUnsaved().contains(id)) {
+        now.locate(id, need);
+        if (!now.at.exists()) {
+          onDeleted(edit, id);
+        }
+      }
+    }
+    edit.added.keySet().forEach(sum -> checkStands(edit, sum, stale));
+    edit.indexes.forEach(
+        (index, use) -> {
+          if (checkStands(edit, index.root(), stale)) {
+            checkEntries(edit, index, use);
+          }
+        });
+  }
+
+  /** Whether a structure is a committed one that still exists. */
+  private boolean checkStands(RecordedEdit edit, long id, PageMasks stale) {
+    if (log.objects.isCreated(id)) {
+      return false;
+    } else if (exists(id)) {
+      return true;
+    } else if (!stale.contains(id)) {
+      onDeleted(edit, id);
+    }
+    return false;
+  }
+
+  private void checkEntries(RecordedEdit edit, IndexId index, IndexUse use) {
+    Tree tree = tree(index);
+    // What each key that has changed is taken to have held.
+    NavigableMap<Object, Long> changed = new TreeMap<>();
+    use.looked()
+        .forEach(
+            (key, id) -> {
+              if (id != EntryRead.UNKNOWN && tree.get(key) != id) {
+                changed.put(key, id);
+              }
+            });
+    use.scanned().forEach(read -> compare(read, tree.scan(read.range(), true), changed));
+    use.unseen().forEach((key, sight) -> changed.put(key, sight.id()));
+    changed.forEach(
+        (key, id) -> {
+          Tree.Stored leaf = tree.leafFor(key);
+          long readAt =
+              use.unseen().get(key) instanceof ShownEntries.Sight sight
+                  ? sight.asOf()
+                  : edit.objects.snapshot();
+          var entry = new EditingSession.EntryChange(key, id, leaf.node().idOf(key));
+          found.add(
+              new Clash(
+                  edit,
+                  index.root(),
+                  index.type(),
+                  Optional.of(entry),
+                  readAt,
+                  tree.version(leaf.id()),
+                  Optional.empty()));
+        });
+  }
+
+  private static void compare(EntryRead read, TreeScan present, Map<Object, Long> changed) {
+    Node then = read.found();
+    Entry entry = present.next();
+    for (int i = 0; i < then.size() || entry != null; ) {
+      int order =
+          entry == null ? -1 : i == then.size() ? 1 : Node.compare(then.key(i), entry.key());
+      if (order > 0) {
+        changed.put(Objects.requireNonNull(entry).key(), Entry.NONE);
+      } else {
+        long id = then.id(i);
+        if (id != EntryRead.UNKNOWN && (order < 0 || id != Objects.requireNonNull(entry).id())) {
+          changed.put(then.key(i), id);
+        }
+        i++;
+      }
+      entry = order < 0 ? entry : present.next();
+    }
+  }
+
+  private boolean exists(long id) {
+    now.locate(id, BaseView.Need.READ);
+    return now.at.exists();
+  }
+
+  private void onDeleted(RecordedEdit edit, long id) {
+    onObject(edit, id, edit.objects.snapshot(), now.committedVersion(id));
+  }
+
+  private void onObject(RecordedEdit edit, long id, long versionRead, long current) {
+    found.add(new Clash(edit, id, "", Optional.empty(), versionRead, current, Optional.empty()));
+  }
+
+  private Tree tree(IndexId index) {
+    return trees.computeIfAbsent(index, unused -> new Tree(now, index));
+  }
+}

@@ -1,0 +1,200 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.History;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.view.BaseView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up in the history what a clash or a conflict is about, and who made the change. A failure
+ * leaves the names out, since the caller must hear of the clash all the same.
+ */
+public final class Culprits implements AutoCloseable {
+  /**
+   * Each of these takes a round trip or a few, so a list of any length is named in bounded time.
+   */
+  private static final int MOST_COMMITS = 100;
+
+  private final History history;
+  private final Past past;
+  private final Map<Long, Optional<String>> authors = new HashMap<>();
+
+  /** The commits whose objects have been looked at for their types. */
+  private final Set<Long> searched = new HashSet<>();
+
+  private boolean isCutOff;
+
+  private Culprits(History history) {
+    this.history = history;
+    past = new Past(history);
+  }
+
+  /** The same clashes with their types and authors. */
+  static List<Clash> name(History history, List<Clash> clashes) {
+    try (Culprits culprits = new Culprits(history)) {
+      long[] objects =
+          clashes.stream()
+              .filter(clash -> clash.entry().isEmpty())
+              .mapToLong(Clash::id)
+              .distinct()
+              .toArray();
+      Map<Long, String> types =
+          culprits.attempt(() -> culprits.presentTypes(objects)).orElse(Map.of());
+      Map<Clash, EntrySearch> searches = new LinkedHashMap<>();
+      clashes.forEach(
+          clash ->
+              clash.entry().ifPresent(entry -> searches.put(clash, new EntrySearch(clash, entry))));
+      culprits.run(searches.values());
+      return clashes.stream()
+          .map(clash -> culprits.name(clash, types, searches.get(clash)))
+          .toList();
+    }
+  }
+
+  /** The conflict of an ordinary transaction, with its type, its author and for a leaf a key. */
+  public static ConflictException name(History history, ConflictException conflict) {
+    if (conflict.author().isPresent() || conflict.currentVersion() <= 0) {
+      return conflict;
+    }
+    try (Culprits culprits = new Culprits(history)) {
+      long id = conflict.id();
+      long commit = conflict.currentVersion();
+      String type = culprits.typeAround(id, commit);
+      return conflict.naming(
+          type,
+          culprits.attempt(() -> culprits.changedKey(id, type, commit)),
+          culprits.authorOf(commit));
+    }
+  }
+
+  private Clash name(Clash clash, Map<Long, String> types, @Nullable EntrySearch search) {
+    String type = clash.type();
+    long commit = clash.currentVersion();
+    Optional<String> author;
+    if (search != null) {
+      commit = search.found() == 0 ? commit : search.found();
+      author = search.found() == 0 ? Optional.empty() : authorOf(commit);
+    } else {
+      type = types.get(clash.id()) instanceof String known ? known : typeAround(clash.id(), commit);
+      author = authorOf(commit);
+    }
+    return new Clash(
+        clash.edit(), clash.id(), type, clash.entry(), clash.versionRead(), commit, author);
+  }
+
+  /** The stored type of each of these objects that still exists. */
+  private Map<Long, String> presentTypes(long[] ids) {
+    Map<Long, String> types = new HashMap<>();
+    if (ids.length > 0 && StoredForms.ifInstalled().isPresent()) {
+      View present = past.asOf(history.newest());
+      present.prefetch(ids);
+      for (long id : ids) {
+        if (present.get(id) instanceof byte[] value) {
+          types.put(id, StoredForms.installed().typeOf(value));
+        }
+      }
+    }
+    return types;
+  }
+
+  /** The type of an object that this commit replaced or deleted. */
+  private String typeAround(long id, long commit) {
+    if (!BaseView.isObject(id)) {
+      return "Roots";
+    } else if (StoredForms.ifInstalled().isEmpty() || !maySearch(commit)) {
+      return "";
+    }
+    return attempt(() -> past.asOf(commit).get(id))
+        .or(() -> attempt(() -> past.asOf(commit - 1).get(id)))
+        .map(StoredForms.installed()::typeOf)
+        .orElse("");
+  }
+
+  private void run(Collection<EntrySearch> searches) {
+    List<EntrySearch> open = new ArrayList<>(searches);
+    open.removeIf(EntrySearch::isOver);
+    for (int probes = 0; probes < MOST_COMMITS && !open.isEmpty(); probes++) {
+      long commit = open.getFirst().nextProbe();
+      Optional<Boolean> done =
+          attempt(
+              () -> {
+                EntrySearch.probe(open, commit, past.asOf(commit));
+                return true;
+              });
+      if (done.isEmpty()) {
+        open.removeFirst();
+      }
+      open.removeIf(EntrySearch::isOver);
+    }
+  }
+
+  /** The first key that a commit added to a leaf, or else changed in it or took from it. */
+  private @Nullable Object changedKey(long id, String type, long commit) {
+    if (!type.startsWith("Index<")) {
+      return null;
+    }
+    StoredForms.Nodes form = StoredForms.installed().nodes(type);
+    Node before = Objects.requireNonNullElse(past.asOf(commit - 1).get(id, form), Node.EMPTY);
+    Node after = past.asOf(commit).get(id, form);
+    if (after == null || after.root() == 0 || !after.isLeaf() || !before.isLeaf()) {
+      return null;
+    }
+    // A split or a join moves entries between leaves without changing them.
+    IndexId index = new IndexId(after.root(), type);
+    Tree earlier = past.tree(index, commit - 1);
+    Tree later = past.tree(index, commit);
+    return Stream.of(after, before)
+        .flatMap(leaf -> IntStream.range(0, leaf.size()).mapToObj(leaf::key))
+        .filter(key -> before.idOf(key) != after.idOf(key) && earlier.get(key) != later.get(key))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Optional<String> authorOf(long commit) {
+    return authors.size() >= MOST_COMMITS && !authors.containsKey(commit)
+        ? Optional.empty()
+        : authors.computeIfAbsent(commit, number -> attempt(() -> history.commit(number).author()));
+  }
+
+  private boolean maySearch(long commit) {
+    return searched.contains(commit) || (searched.size() < MOST_COMMITS && searched.add(commit));
+  }
+
+  private <T> Optional<T> attempt(Supplier<@Nullable T> lookUp) {
+    try {
+      return isCutOff ? Optional.empty() : Optional.ofNullable(lookUp.get());
+    } catch (SnapshotTooOldException | NoSuchObjectException e) {
+      return Optional.empty();
+    } catch (KeelsonException | IllegalArgumentException e) {
+      isCutOff = true; // Each further try might take a whole timeout.
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    past.close();
+  }
+}

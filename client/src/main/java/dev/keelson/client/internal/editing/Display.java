@@ -1,0 +1,155 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OverlayView;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an editing session shows: the database with the unsaved edits laid over it. It notes the
+ * versions and the entries that it shows.
+ */
+final class Display extends OverlayView implements Structures.Holder, Structures {
+  /** Where a display notes what it shows. */
+  interface Notes {
+    void onObject(long id, long version);
+
+    /**
+     * Is told of a range with all its entries.
+     *
+     * @param asOf gives a commit at which the entries were so
+     */
+    void onEntries(IndexId index, EntryRead read, LongSupplier asOf);
+
+    /** How many entries a scan may show before they are noted. */
+    int entriesANote();
+  }
+
+  private final BaseView committed;
+  private final EditLog.Prefix edits;
+  private final Overlay overlay;
+  private final SessionState editing;
+  private final Notes notes;
+  private final Map<IndexId, ShownIndex> indexes = new ConcurrentHashMap<>();
+
+  Display(BaseView committed, EditLog.Prefix edits, SessionState editing, Notes notes) {
+    super(committed, edits.overlay());
+    this.committed = committed;
+    this.edits = edits;
+    this.overlay = edits.overlay();
+    this.editing = editing;
+    this.notes = notes;
+  }
+
+  /** Notes what is still to be noted. The body has ended. */
+  void end() {
+    indexes.values().forEach(MergedEntries::endScans);
+  }
+
+  @Override
+  public void locate(long id, Need need) {
+    // Unrelated roots share a bucket.
+    if (need == Need.VALUE && !isObject(id) && overlay.find(id) instanceof Written bucket) {
+      bucket.checkFits(id, committed.committedVersion(id));
+    }
+    super.locate(id, need);
+    if (need != Need.VALUE) {
+      return;
+    } else if (at.isNumbered()) {
+      notes.onObject(id, at.number());
+    } else if (overlay.find(id) instanceof Written unsaved) {
+      // An unsaved value shows nothing of the committed one, so an earlier sight of that stands.
+      if (editing.shownVersions.of(id).isEmpty()) {
+        notes.onObject(id, unsaved.replaces);
+      }
+    }
+  }
+
+  @Override
+  public Structures structures() {
+    return this;
+  }
+
+  @Override
+  public Entries entries(IndexId index) {
+    return indexes.computeIfAbsent(index, ShownIndex::new);
+  }
+
+  @Override
+  public long sum(long id) {
+    long added = edits.sum(id) instanceof UnsavedStructures.SumState unsaved ? unsaved.total() : 0;
+    return Changes.plus(id, new StoredStructures(this).sum(id), added);
+  }
+
+  @Override
+  public void setBlindly(IndexId set, Object key, long id) {
+    throw readOnly();
+  }
+
+  @Override
+  public void add(long sum, long amount) {
+    throw readOnly();
+  }
+
+  @Override
+  public void deleteSum(long id) {
+    throw readOnly();
+  }
+
+  private static IllegalStateException readOnly() {
+    return new IllegalStateException("A display cannot write");
+  }
+
+  private final class ShownIndex extends MergedEntries {
+    ShownIndex(IndexId index) {
+      super(new OverlayView(Display.this.committed, overlay), index, notes.entriesANote());
+    }
+
+    @Override
+    @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
+      return edits.firstIn(index, range, ascending) instanceof UnsavedStructures.KeyState state
+          ? new Entry(state.key(), state.id())
+          : null;
+    }
+
+    /** An unsaved entry shows nothing of the committed one, so an earlier sight of that stands. */
+    @Override
+    long onUnsavedRead(Object key) {
+      return editing.shownEntries.of(index, key) instanceof ShownEntries.Sight sight
+              && !sight.isForgotten()
+          ? sight.id()
+          : Objects.requireNonNull(edits.find(index, key)).replaced();
+    }
+
+    @Override
+    void onLookUp(Object key, long id, long leaf) {
+      onScanned(EntryRead.of(key, id), leaf);
+    }
+
+    @Override
+    void onScanned(EntryRead read, long leaf) {
+      notes.onEntries(index, read, () -> overlay.find(leaf) == null ? committed.version(leaf) : 0);
+    }
+
+    @Override
+    public void change(NavigableMap<Object, Long> changes) {
+      throw readOnly();
+    }
+
+    @Override
+    public void delete() {
+      throw readOnly();
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Doubt;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.view.OfflineView;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a session's displays, without its lock. Edits must never be shown over a snapshot that has
+ * their own save: an addition would then count twice.
+ */
+final class Displays {
+  private static final long POLL_NANOS = 1_000_000;
+
+  /** How long an offline view that can show nothing without a save's outcome waits for it. */
+  private static final long OUTCOME_PATIENCE_NANOS = 1_000_000_000;
+
+  private static final int ENTRIES_A_NOTE = 256;
+
+  /**
+   * The edits that a display shows.
+   *
+   * @param save the last attempt to save that had been made when they were taken
+   */
+  private record Unsaved(EditLog.Prefix edits, SaveAttempt save) {}
+
+  /** A run of a display's body. Only the one that stands has shown anything. */
+  private record Run<T extends @Nullable Object>(
+      T result, RunNotes shown, long snapshot, SaveAttempt save) {}
+
+  private record RunNotes(ShownVersions versions, ShownEntries entries) implements Display.Notes {
+    @Override
+    public void onObject(long id, long version) {
+      versions.put(id, version, version);
+    }
+
+    @Override
+    public void onEntries(IndexId index, EntryRead read, LongSupplier asOf) {
+      entries.put(index, read, 0); // They are dated by the run's last snapshot.
+    }
+
+    @Override
+    public int entriesANote() {
+      return ENTRIES_A_NOTE;
+    }
+  }
+
+  /** An offline view has no end, so all that it shows is noted at once. */
+  private record OfflineNotes(SessionState state, SaveAttempt since) implements Display.Notes {
+    @Override
+    public void onObject(long id, long version) {
+      state.shownVersions.put(id, version, version, since);
+    }
+
+    @Override
+    public void onEntries(IndexId index, EntryRead read, LongSupplier asOf) {
+      state.shownEntries.put(index, read, asOf.getAsLong(), since);
+    }
+
+    @Override
+    public int entriesANote() {
+      return 1;
+    }
+  }
+
+  private final SessionState state;
+  private final Transactions shared;
+  private final SaveOutcomes outcomes;
+
+  Displays(SessionState state, SaveOutcomes outcomes) {
+    this.state = state;
+    this.shared = state.shared;
+    this.outcomes = outcomes;
+  }
+
+  <T extends @Nullable Object> T read(Function<View, T> body) {
+    while (true) {
+      Cache cache = cacheOf(state.log);
+      try {
+        Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body));
+        state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
+        state.shownEntries.putAll(run.shown.entries, run.snapshot, run.save);
+        return run.result;
+      } catch (DatabaseReplacedException e) {
+        if (!cache.isVoid() || (!state.log.isEmpty() && state.log.cache.isVoid())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private <T extends @Nullable Object> Run<T> display(Attempt attempt, Function<View, T> body) {
+    Unsaved unsaved = unsavedAt(attempt);
+    RunNotes notes = new RunNotes(new ShownVersions(), new ShownEntries());
+    Display display = new Display(attempt, unsaved.edits, state, notes);
+    try {
+      T result = body.apply(display);
+      display.end();
+      return new Run<T>(result, notes, attempt.snapshot(), unsaved.save);
+    } catch (NoSuchObjectException e) {
+      throw state.explained(e, ClashFinder.find(unsaved.edits.log(), attempt));
+    }
+  }
+
+  /**
+   * Takes the edits for an attempt that has not begun to read, and keeps its snapshot before any
+   * save of them. An earlier attempt to save is kept out by reading what it writes, and a later one
+   * by standing still.
+   */
+  private Unsaved unsavedAt(Attempt attempt) {
+    try (var guard = attempt.viewLock.acquire()) {
+      while (true) {
+        SaveAttempt save = state.lastSave;
+        boolean undecided = save.mayHaveWritten();
+        EditLog shown = state.log;
+        EditLog.Prefix edits = shown.soFar();
+        if (!cacheOf(shown).equals(attempt.cache)) {
+          throw new DatabaseReplacedException();
+        }
+        attempt.startAfresh();
+        if (undecided && !shown.isEmpty() && !save.isKeptOutOf(attempt)) {
+          awaitOutcome(save);
+        } else if (save.equals(state.lastSave)) {
+          attempt.moveOnlyWhile(() -> shown.isEmpty() || save.equals(state.lastSave));
+          return new Unsaved(edits, save);
+        }
+      }
+    }
+  }
+
+  /**
+   * For a save that has committed, or whose objects others have all changed. Its answer is on the
+   * way.
+   */
+  private void awaitOutcome(SaveAttempt save) {
+    Platform platform = shared.session.platform;
+    Caller caller = new Caller(shared.session, shared.fetcher.newDeadline());
+    while (save.state instanceof SaveAttempt.Sent) {
+      caller.checkTime();
+      platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
+    }
+    outcomes.ask(save);
+  }
+
+  View offline() {
+    Platform platform = shared.session.platform;
+    long giveUpNanos = platform.nanoTime() + OUTCOME_PATIENCE_NANOS;
+    while (true) {
+      SaveAttempt save = state.lastSave;
+      boolean undecided = save.mayHaveWritten();
+      EditLog shown = state.log;
+      EditLog.Prefix edits = shown.soFar();
+      OfflineView cached =
+          new OfflineView(
+              shared.session, cacheOf(shown), shown.newestRead(), shared.bodies::checkOfflineRead);
+      if (undecided && !shown.isEmpty()) {
+        cached.stayBeforeChangeOf(save.witness, save.after);
+        // A later own commit, most often this very save, rules out a view from before the save.
+        if (cached.showsNothing() && isDecidedSoon(save, giveUpNanos)) {
+          continue;
+        }
+      }
+      if (save.equals(state.lastSave)) {
+        return new Display(cached, edits, state, new OfflineNotes(state, save));
+      }
+    }
+  }
+
+  /** Asks no server: the save's answer may be on its way, or the application have resolved it. */
+  private boolean isDecidedSoon(SaveAttempt save, long giveUpNanos) {
+    Platform platform = shared.session.platform;
+    while (save.state instanceof SaveAttempt.Sent
+        && shared.session.isOpen()
+        && platform.nanoTime() - giveUpNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
+      platform.newSignal().await(platform.nanoTime() + POLL_NANOS);
+    }
+    if (save.state instanceof SaveAttempt.InDoubt(String id)) {
+      shared
+          .committer
+          .resolvedNumber(Doubt.parse(id))
+          .ifPresent(number -> outcomes.onSaved(save, number));
+    }
+    return !save.isUndecided();
+  }
+
+  /** A session without edits belongs to no history, so it follows a restore. */
+  private Cache cacheOf(EditLog shown) {
+    return shown.isEmpty() ? shared.session.cache() : shown.cache;
+  }
+}

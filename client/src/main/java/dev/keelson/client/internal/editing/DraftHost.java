@@ -1,0 +1,101 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.txn.Transactions;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The session's part in one run of an edit's body. */
+final class DraftHost implements Draft.Host, Structures {
+  final Draft draft;
+  final Map<Long, Long> added = new LinkedHashMap<>();
+  final Set<Long> sumsRead = new HashSet<>();
+
+  private final EditLog.Prefix earlier;
+  private final NewIds ids;
+  private final UnseenEntries unseen;
+  private final Map<IndexId, DraftEntries> indexes = new LinkedHashMap<>();
+
+  DraftHost(Transactions shared, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
+    this.earlier = earlier.soFar();
+    this.ids = ids;
+    this.unseen = unseen;
+    draft = new Draft(shared, earlier.cache, present, this);
+  }
+
+  /** What the body, which has ended, did with each index. */
+  Map<IndexId, IndexUse> uses() {
+    Map<IndexId, IndexUse> uses = new LinkedHashMap<>();
+    for (DraftEntries entries : indexes.values()) {
+      entries.endScans();
+      IndexUse use = entries.use;
+      if (!(use.looked().isEmpty()
+          && use.scanned().isEmpty()
+          && use.changed().isEmpty()
+          && use.unseen().isEmpty())) {
+        uses.put(entries.index, use);
+      }
+    }
+    return uses;
+  }
+
+  @Override
+  public Draft.@Nullable Unsaved unsaved(long id) {
+    return earlier.log().objects.latest(id);
+  }
+
+  @Override
+  public Structures structures() {
+    return this;
+  }
+
+  @Override
+  public long formerId(byte[] value) {
+    return ids.take(value);
+  }
+
+  @Override
+  public void onCreated(long id, byte[] value) {
+    ids.onCreated(id, value);
+  }
+
+  @Override
+  public DraftEntries entries(IndexId index) {
+    return indexes.computeIfAbsent(
+        index, unused -> new DraftEntries(draft, index, earlier, unseen));
+  }
+
+  @Override
+  public void setBlindly(IndexId set, Object key, long id) {
+    entries(set).setBlindly(key, id);
+  }
+
+  @Override
+  public long sum(long id) {
+    long value = new StoredStructures(draft).sum(id);
+    UnsavedStructures.SumState unsaved = earlier.sum(id);
+    sumsRead.add(id);
+    value = Changes.plus(id, value, unsaved == null ? 0 : unsaved.total());
+    return Changes.plus(id, value, added.getOrDefault(id, 0L));
+  }
+
+  @Override
+  public void add(long sum, long amount) {
+    if (!draft.existsUnread(sum)) {
+      throw StoredStructures.missingSum(sum);
+    }
+    added.put(sum, Changes.plus(sum, added.getOrDefault(sum, 0L), amount));
+  }
+
+  @Override
+  public void deleteSum(long id) {
+    new StoredStructures(draft).deleteSum(id);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.txn.Footprint;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the bodies of edits, and records them. The caller holds the session's lock. */
+final class Drafter {
+  private final SessionState state;
+  private long lastSerial;
+
+  Drafter(SessionState state) {
+    this.state = state;
+  }
+
+  static void checkRoom(Cache cache, long bytes) {
+    if (!cache.budget.edits.hasRoom(bytes)) {
+      throw new LimitExceededException(
+          "Unsaved edits have filled their share of the heap. This edit was not made, and the"
+              + " earlier ones are kept: save or discard them first.");
+    }
+  }
+
+  static void checkNotGone(PageMasks gone, long id) {
+    if (gone.contains(id)) {
+      throw new NoSuchObjectException(
+          ("Object %d will never exist. Its edit was discarded, or was redone and then created"
+                  + " other objects than before.")
+              .formatted(id));
+    }
+  }
+
+  /** Makes an edit on top of the session's log, and adds it. */
+  RecordedEdit make(String label, Consumer<Transaction> body, long present) {
+    Run run = new Run(state.log, label, body, present, state.abandoned, null);
+    return Objects.requireNonNull(run.append(new NewIds(List.of())));
+  }
+
+  /**
+   * Runs an edit's body again on top of another log, and adds the new edit to that.
+   *
+   * @param gone the objects that will never exist. Those that the body no longer creates join them.
+   */
+  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
+    gone.addAll(old.objects.created());
+    Run run = new Run(to, old.label(), old.body, present, gone, accepted);
+    for (NewIds ids = new NewIds(old.creations); ; ids = ids.narrowed()) {
+      if (run.append(ids) instanceof RecordedEdit edit) {
+        return edit;
+      }
+    }
+  }
+
+  private final class Run {
+    private final EditLog log;
+    private final String label;
+    private final Consumer<Transaction> body;
+    private final long present;
+    private final PageMasks gone;
+    private final boolean isRedo;
+    private final Accepted accepted;
+
+    Run(
+        EditLog log,
+        String label,
+        Consumer<Transaction> body,
+        long present,
+        PageMasks gone,
+        @Nullable Accepted accepted) {
+      this.log = log;
+      this.label = label;
+      this.body = body;
+      this.present = present;
+      this.gone = gone;
+      this.isRedo = accepted != null;
+      this.accepted = accepted == null ? new Accepted(List.of()) : accepted;
+    }
+
+    /** Returns null if the body's objects must not have the ids that it was given. */
+    @Nullable RecordedEdit append(NewIds ids) {
+      try (Past past = new Past(state.history)) {
+        var unseen = new UnseenEntries(state.shownEntries, accepted, past);
+        DraftHost host = new DraftHost(state.shared, log, present, ids, unseen);
+        try (Draft draft = host.draft) {
+          draft.run(body);
+          if (!ids.isFaithful()) {
+            return null;
+          }
+          RecordedEdit edit = record(host, ids.created());
+          // A redo is not refused, since it takes the place of others and may be the only way to
+          // save.
+          if (!isRedo) {
+            checkRoom(log.cache, edit.heapBytes());
+          }
+          state.shared.session.runInOrder(
+              () -> log.cache.picture.onOwnWork(edit.objects.newestRead()));
+          log.add(edit);
+          draft.keep();
+          return edit;
+        }
+      }
+    }
+
+    private RecordedEdit record(DraftHost host, List<NewIds.Created> creations) {
+      Draft draft = host.draft;
+      Map<IndexId, IndexUse> uses = host.uses();
+      if (isRedo) {
+        creations.forEach(created -> gone.remove(created.id()));
+      }
+      if (log.objects.hasCreated() || gone.pageCount() > 0) {
+        draft.forEachReference(state.references, id -> onReference(draft, id));
+        for (IndexUse use : uses.values()) {
+          use.changed().values().stream()
+              .filter(id -> id != Entry.NONE)
+              .forEach(id -> onReference(draft, id));
+        }
+      }
+      Footprint objects = draft.footprint();
+      long[] replaced = restOnDisplay(objects);
+      return new RecordedEdit(
+          ++lastSerial,
+          label,
+          body,
+          objects,
+          replaced,
+          uses,
+          host.added,
+          Set.copyOf(host.sumsRead),
+          creations,
+          isRedo);
+    }
+
+    private void onReference(Draft draft, long id) {
+      checkNotGone(gone, id);
+      if (log.objects.isCreated(id)) {
+        draft.restOn(id);
+      }
+    }
+
+    /**
+     * The person may have computed a new value from the display. So the version of each object that
+     * is replaced is lowered to the one that was shown. Returns {@link RecordedEdit#replaced}.
+     */
+    private long[] restOnDisplay(Footprint objects) {
+      long[] replaced = new long[objects.writes().size()];
+      Arrays.fill(replaced, objects.snapshot());
+      long[] versions = objects.versions();
+      for (int i = 0; i < versions.length; i += 2) {
+        long id = versions[i];
+        long version = versions[i + 1];
+        int write = RecordedEdit.indexOf(objects.writes(), id);
+        // A later version was seen by a nested read, which the draft could not follow.
+        if (write >= 0 && version <= objects.snapshot()) {
+          replaced[write] = version;
+          if (!objects.readUnsaved().contains(id) && !objects.created().contains(id)) {
+            long known =
+                Math.max(accepted.versionOf(id), state.shownVersions.of(id).orElse(version));
+            versions[i + 1] = Math.min(version, known);
+          }
+        }
+      }
+      return replaced;
+    }
+  }
+}

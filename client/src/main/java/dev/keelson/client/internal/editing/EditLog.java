@@ -1,0 +1,100 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.view.OverlayView;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's edits in order, with what they have made of each object, key and sum. It only grows:
+ * to take an edit out, build another. So a display can keep the {@link Prefix} that it started
+ * with, without a lock, while one other thread adds edits.
+ */
+final class EditLog {
+  /** A log's first so many edits. */
+  record Prefix(EditLog log, int size) {
+    OverlayView.Overlay overlay() {
+      return log.objects.overlay(size);
+    }
+
+    UnsavedStructures.@Nullable KeyState find(IndexId index, Object key) {
+      return log.structures.find(index, key, size);
+    }
+
+    UnsavedStructures.@Nullable KeyState firstIn(IndexId index, KeyRange range, boolean ascending) {
+      return log.structures.firstIn(index, range, ascending, size);
+    }
+
+    UnsavedStructures.@Nullable SumState sum(long id) {
+      return log.structures.sum(id, size);
+    }
+  }
+
+  /** The history in which the edits were made. */
+  final Cache cache;
+
+  final UnsavedObjects objects = new UnsavedObjects();
+  final UnsavedStructures structures = new UnsavedStructures();
+  final SaveSize size = new SaveSize();
+
+  private final List<RecordedEdit> edits = new ArrayList<>();
+  private long heapBytes;
+  private volatile long newestRead;
+
+  EditLog(Cache cache) {
+    this.cache = cache;
+  }
+
+  synchronized List<RecordedEdit> edits() {
+    return List.copyOf(edits);
+  }
+
+  synchronized boolean isEmpty() {
+    return edits.isEmpty();
+  }
+
+  /** The edits so far. Later ones do not show in it. */
+  synchronized Prefix soFar() {
+    return new Prefix(this, edits.size());
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** See {@link Footprint#newestRead}. It covers any prefix that was taken before. */
+  long newestRead() {
+    return newestRead;
+  }
+
+  /** Adds an edit, or else throws and changes nothing. */
+  void add(RecordedEdit edit) {
+    structures.checkFits(edit);
+    size.add(edit, objects, structures);
+    heapBytes += edit.heapBytes();
+    int position = soFar().size;
+    objects.add(edit, position);
+    structures.add(edit, position);
+    synchronized (this) {
+      newestRead = Math.max(newestRead, edit.objects.newestRead());
+      edits.add(edit);
+    }
+  }
+
+  /**
+   * One of the objects that the edits write, or 0. Best is one that was read: it is cached, and no
+   * save commits after a colleague has changed it.
+   */
+  long witness() {
+    return objects
+        .ids()
+        .boxed()
+        .max(Comparator.comparing(size::isRead).thenComparing(id -> !objects.isCreated(id)))
+        .orElse(0L);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.index.Cut;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Node;
+
+/**
+ * A range of an index, and all the committed entries that were in it.
+ *
+ * @param found in ascending order. A key that an unsaved change hid may have {@link #UNKNOWN}.
+ */
+record EntryRead(KeyRange range, Node found) {
+  /** In place of an id: nothing was learnt about the key's committed entry. */
+  static final long UNKNOWN = -1;
+
+  private static final int READ_BYTES = 256;
+  private static final int ENTRY_BYTES = 12;
+
+  static EntryRead of(Object key, long id) {
+    Node.Builder found = new Node.Builder(0, 1);
+    found.add(key, id);
+    return new EntryRead(KeyRange.only(key), found.build());
+  }
+
+  static long heapBytesOf(Object key) {
+    return key instanceof String text ? 48 + 2L * text.length() : 48;
+  }
+
+  /** The same for a part of the range. */
+  EntryRead within(Cut from, Cut to) {
+    return new EntryRead(
+        new KeyRange(from, to), found.slice(found.positionOf(from), found.positionOf(to)));
+  }
+
+  long heapBytes() {
+    long bytes = READ_BYTES;
+    for (int i = 0; i < found.size(); i++) {
+      bytes += ENTRY_BYTES + heapBytesOf(found.key(i));
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of an edit's body read and changed. All but the body is plain, unchanging data. */
+final class RecordedEdit implements Edit {
+  private static final int EDIT_BYTES = 768;
+
+  /** A write or an addition, and its entries in the {@link EditLog}. */
+  private static final int WRITE_BYTES = 256;
+
+  private static final int PAGE_BYTES = 64;
+
+  /** Tells it from all other edits that the session has had. */
+  final long serial;
+
+  final Consumer<Transaction> body;
+  final Footprint objects;
+  final Map<IndexId, IndexUse> indexes;
+
+  /** By the id of a sum, the amount that it adds. */
+  final Map<Long, Long> added;
+
+  /** The sums whose values it read. It rests on all earlier additions to them. */
+  final Set<Long> sumsRead;
+
+  /** The typed objects that it created, in the order of creation. */
+  final List<NewIds.Created> creations;
+
+  /** For each write, a number at which the committed object was as the edit found it. */
+  final long[] replaced;
+
+  /** The committed objects that it read. */
+  final ObjectSet reads;
+
+  /** Whether the user has accepted what it replaces, by a redo. */
+  final boolean isRedone;
+
+  private final String label;
+
+  RecordedEdit(
+      long serial,
+      String label,
+      Consumer<Transaction> body,
+      Footprint objects,
+      long[] replaced,
+      Map<IndexId, IndexUse> indexes,
+      Map<Long, Long> added,
+      Set<Long> sumsRead,
+      List<NewIds.Created> creations,
+      boolean isRedone) {
+    this.serial = serial;
+    this.label = label;
+    this.body = body;
+    this.objects = objects;
+    this.replaced = replaced;
+    this.indexes = indexes;
+    this.added = added;
+    this.sumsRead = sumsRead;
+    this.creations = creations;
+    this.isRedone = isRedone;
+    PageMasks read = new PageMasks();
+    for (int i = 0; i < objects.versions().length; i += 2) {
+      read.add(objects.versions()[i]);
+    }
+    reads = read.toSet();
+  }
+
+  /** The position of an object's write among writes in ascending order, or a negative number. */
+  static int indexOf(List<Write> writes, long id) {
+    Write key = new Write(id, Write.Kind.PUT, new byte[0]);
+    return Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
+  }
+
+  /** The heap that it takes, but for what its body has captured. */
+  long heapBytes() {
+    return EDIT_BYTES
+        + 2L * (label.length() + objects.message().length())
+        + objects.writes().stream()
+            .mapToLong(write -> WRITE_BYTES + Layout.bytes(write.value().length))
+            .sum()
+        + (long) WRITE_BYTES * (added.size() + sumsRead.size())
+        + indexes.values().stream().mapToLong(IndexUse::heapBytes).sum()
+        + (long) Long.BYTES
+            * (objects.versions().length + 4L * (creations.size() + objects.restsOn().size()))
+        + (long) PAGE_BYTES
+            * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
+  }
+
+  @Override
+  public String label() {
+    return label;
+  }
+
+  @Override
+  public long[] written() {
+    return objects.writes().stream().mapToLong(Write::id).filter(BaseView::isObject).toArray();
+  }
+
+  @Override
+  public byte @Nullable [] value(long id) {
+    List<Write> writes = objects.writes();
+    int index = indexOf(writes, id);
+    return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
+        ? null
+        : writes.get(index).value().clone();
+  }
+
+  @Override
+  public String toString() {
+    return label;
+  }
+}

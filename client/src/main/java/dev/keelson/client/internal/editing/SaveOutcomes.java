@@ -1,0 +1,85 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Doubt;
+import dev.keelson.client.internal.txn.Transactions;
+
+/** Finds out what became of a session's attempts to save, and empties the session if they did. */
+final class SaveOutcomes {
+  private final SessionState state;
+  private final Transactions shared;
+
+  SaveOutcomes(SessionState state) {
+    this.state = state;
+    this.shared = state.shared;
+  }
+
+  static String forgotten(String id) {
+    return ("The cluster has forgotten whether the save %s committed, and it may have. To go on,"
+            + " discard the session's edits, call session.resolve() and see what the database holds.")
+        .formatted(id);
+  }
+
+  /** A display may resolve a doubt at the same time as the holder of the lock. */
+  synchronized void onSaved(SaveAttempt save, long number) {
+    if (save.isUndecided()) {
+      state.log = new EditLog(state.log.cache);
+      save.state = new SaveAttempt.Committed(number);
+      state.shownVersions.onSaved(save, number);
+      state.shownEntries.onSaved(save, number);
+    }
+  }
+
+  /** Ends the attempt to save that was last sent, if nothing else has. */
+  void onLost() {
+    if (state.lastSave.state instanceof SaveAttempt.Sent) {
+      state.lastSave.state = new SaveAttempt.Lost();
+    }
+  }
+
+  /** Asks the cluster, if the attempt is in doubt. */
+  void ask(SaveAttempt save) {
+    if (save.state instanceof SaveAttempt.InDoubt(String id)) {
+      Cache cache = state.log.cache;
+      switch (shared.committer.resolve(cache, Doubt.parse(id))) {
+        case Outcome.Committed(long number) -> {
+          if (cache.through() < number) {
+            state.readIndex(); // Without its edits, a display needs a snapshot that has them.
+          }
+          onSaved(save, number);
+        }
+        case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
+        case Outcome.Unknown unknown -> {
+          if (shared.runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
+            save.state = new SaveAttempt.Lost();
+          } else if (save.isUndecided()) {
+            throw new InDoubtException(id, forgotten(id), false);
+          }
+        }
+      }
+    }
+  }
+
+  /** A doubt that nobody can resolve matters only while the session has edits of that save. */
+  void dropDoubt() {
+    if (state.lastSave.state instanceof SaveAttempt.InDoubt) {
+      state.lastSave.state = new SaveAttempt.Forgotten();
+    }
+  }
+
+  /** Edits of a database that was replaced can never be saved, so no doubt about them matters. */
+  void settle() {
+    if (!state.log.cache.isVoid()) {
+      if (state.lastSave.state instanceof SaveAttempt.InDoubt) {
+        ask(state.lastSave);
+        shared.refiller.awaitPicture(shared.fetcher.newDeadline());
+      }
+    } else if (state.log.isEmpty()) {
+      state.lastSave = new SaveAttempt();
+      state.log = new EditLog(shared.session.cache());
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.txn.Tx;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a session. A save is an ordinary update that reads again all that the edits read, refuses
+ * if any of it has changed, and makes their changes. A doubt about one ends when the program asks.
+ */
+final class Saver {
+  /** A save that threw {@link InDoubtException}. */
+  private record Doubted(SaveAttempt save, String transactionId, boolean hadBody) {}
+
+  private final SessionState state;
+  private final SaveOutcomes outcomes;
+  private final SessionLock lock;
+
+  /** The last save that was in doubt, until the application has been told its outcome. */
+  private volatile @Nullable Doubted untold;
+
+  private @Nullable SaveAttempt lastDoubted;
+
+  Saver(SessionState state, SaveOutcomes outcomes, SessionLock lock) {
+    this.state = state;
+    this.outcomes = outcomes;
+    this.lock = lock;
+  }
+
+  long save(@Nullable Consumer<Transaction> last) {
+    if (!isRepeat(last)) {
+      checkNoDoubt();
+    }
+    try {
+      return lock.online(
+          () -> {
+            if (untold instanceof Doubted doubt && isRepeat(last)) {
+              untold = null;
+              if (doubt.save.state instanceof SaveAttempt.Committed(long number)) {
+                return number;
+              }
+            }
+            checkNoDoubt();
+            return commit(last);
+          });
+    } catch (KeelsonException e) {
+      // Any other error would promise that the edits are not saved.
+      Doubted doubt = untold;
+      if (doubt == null
+          || e instanceof DatabaseReplacedException
+          || (e instanceof InDoubtException own && (own.concernsThisCall() || !isRepeat(last)))) {
+        throw e;
+      }
+      String id = doubt.transactionId;
+      KeelsonException unsure =
+          e instanceof InDoubtException
+              ? new InDoubtException(id, SaveOutcomes.forgotten(id))
+              : isRepeat(last) ? inDoubt(id) : refusal(id);
+      unsure.initCause(e);
+      throw unsure;
+    }
+  }
+
+  Outcome resolve() {
+    return lock.locally(
+        () -> {
+          if (lastDoubted == null) {
+            throw new IllegalStateException("No save of this session has been in doubt");
+          }
+          untold = null;
+          if (state.log.isEmpty()) {
+            outcomes.dropDoubt();
+          }
+          return switch (lastDoubted.state) {
+            case SaveAttempt.Committed(long number) -> new Outcome.Committed(number);
+            case SaveAttempt.Lost lost -> new Outcome.Aborted();
+            default -> new Outcome.Unknown();
+          };
+        });
+  }
+
+  void checkNoDoubt() {
+    if (untold instanceof Doubted doubt) {
+      throw refusal(doubt.transactionId);
+    }
+  }
+
+  /** Only a save without a body can be repeated, since the session knows all that it writes. */
+  private boolean isRepeat(@Nullable Consumer<Transaction> last) {
+    return last == null && untold instanceof Doubted doubt && !doubt.hadBody;
+  }
+
+  private long commit(@Nullable Consumer<Transaction> last) {
+    EditLog log = state.log;
+    Changes changes = log.structures.changes(log.objects);
+    try {
+      return state
+          .shared
+          .runner
+          .update(
+              log.cache,
+              tx -> attempt(tx, log, changes, last),
+              number -> outcomes.onSaved(state.lastSave, number))
+          .commitNumber();
+    } catch (InDoubtException e) {
+      // One that the last body throws is about some other commit.
+      SaveAttempt save = state.lastSave;
+      if (save.state instanceof SaveAttempt.Sent) {
+        save.state = new SaveAttempt.InDoubt(e.transactionId());
+        lastDoubted = save;
+        untold = new Doubted(save, e.transactionId(), last != null);
+        throw inDoubt(e.transactionId());
+      }
+      throw e;
+    } finally {
+      outcomes.onLost();
+    }
+  }
+
+  private boolean attempt(
+      Tx tx, EditLog log, Changes changes, @Nullable Consumer<Transaction> last) {
+    outcomes.onLost();
+    List<Clash> clashes = ClashFinder.find(log, tx);
+    if (!clashes.isEmpty()) {
+      throw state.conflict(clashes);
+    }
+    SaveAttempt.Replaced replaced = log.objects.replacedIn(tx);
+    log.objects.writeIn(tx);
+    changes.applyIn(tx);
+    if (last != null) {
+      last.accept(tx);
+      tx.takeAdditions().applyIn(tx);
+      if (state.abandoned.pageCount() > 0) {
+        tx.forEachReference(state.references, id -> Drafter.checkNotGone(state.abandoned, id));
+      }
+    }
+    tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
+    SaveAttempt save =
+        new SaveAttempt(
+            tx.snapshot(), tx.writtenIds(), log.witness(), replaced, log.structures.keys());
+    state.lastSave.next = save;
+    state.lastSave = save;
+    return true;
+  }
+
+  private static InDoubtException refusal(String id) {
+    return new InDoubtException(
+        id,
+        ("This call did nothing, because the session's earlier save %s was in doubt. Call"
+                + " session.resolve() for that save's outcome, and then make this call again if it"
+                + " is still wanted.")
+            .formatted(id),
+        false);
+  }
+
+  private static InDoubtException inDoubt(String id) {
+    return new InDoubtException(
+        id,
+        ("The outcome of the save %s is not known yet. Call session.resolve() once the cluster can"
+                + " be reached.")
+            .formatted(id));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.heap.Holdings;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.txn.Transactions;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/** Held by whoever changes or checks a session's edits, also while waiting. */
+final class SessionLock {
+  private final SessionState state;
+  private final Transactions shared;
+  private final SaveOutcomes outcomes;
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  /** How many holders of the lock have given up waiting for the cluster. */
+  private final AtomicInteger timeouts = new AtomicInteger();
+
+  private final Holdings.Holding memory;
+
+  SessionLock(SessionState state, SaveOutcomes outcomes) {
+    this.state = state;
+    this.shared = state.shared;
+    this.outcomes = outcomes;
+    memory = state.log.cache.budget.edits.open(state);
+  }
+
+  /** Does work that waits for the cluster, once the outcome of the last save is known. */
+  <T> T online(Supplier<T> work) {
+    return holding(true, work);
+  }
+
+  /** Does work that needs no cluster itself, and may go on if the last outcome is forgotten. */
+  <T> T locally(Supplier<T> work) {
+    return holding(false, work);
+  }
+
+  private <T> T holding(boolean isOnline, Supplier<T> work) {
+    shared.bodies.checkOutside("An editing session");
+    Deadline deadline = shared.fetcher.newDeadline();
+    int timeoutsBefore = timeouts.get();
+    lock();
+    try {
+      // Waiting behind a call that timed out was waiting for the cluster, unlike behind a body.
+      if (timeouts.get() != timeoutsBefore && (isOnline || state.lastSave.isUndecided())) {
+        new Caller(shared.session, deadline).checkTime();
+        shared.fetcher.readIndex(shared.session.cache(), deadline);
+      }
+      try {
+        outcomes.settle();
+      } catch (InDoubtException forgotten) {
+        if (isOnline) {
+          throw forgotten;
+        }
+      }
+      return work.get();
+    } catch (UnavailableException | OverloadedException | InDoubtException e) {
+      timeouts.incrementAndGet();
+      throw e;
+    } finally {
+      unlock();
+    }
+  }
+
+  private void lock() {
+    try {
+      lock.lockInterruptibly();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      if (!lock.tryLock()) {
+        throw new UnavailableException("Interrupted while waiting for the session's other calls");
+      }
+    }
+  }
+
+  /** Has the cache make room for what the session now holds. */
+  private void unlock() {
+    try {
+      memory.set(state.heapBytes());
+      shared.session.runInOrder(() -> shared.session.cache().trim());
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.History;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Transactions;
+import java.util.List;
+
+/** What the parts of one session share. Displays read it without the session's lock. */
+final class SessionState {
+  final Transactions shared;
+  final History history;
+  final EditingSession.References references;
+
+  /** Objects of edits that were discarded or redone. They will never exist. */
+  final PageMasks abandoned = new PageMasks();
+
+  final ShownVersions shownVersions = new ShownVersions();
+  final ShownEntries shownEntries = new ShownEntries();
+
+  volatile EditLog log;
+
+  /** While it is undecided, {@link #log} holds the edits that it saves. */
+  volatile SaveAttempt lastSave = new SaveAttempt();
+
+  SessionState(Transactions shared, History history, EditingSession.References references) {
+    this.shared = shared;
+    this.history = history;
+    this.references = references;
+    log = new EditLog(shared.session.cache());
+  }
+
+  long readIndex() {
+    return shared.fetcher.readIndex(log.cache, shared.fetcher.newDeadline());
+  }
+
+  /** The clashes with the present database, without their types and authors. */
+  List<Clash> findClashes() {
+    EditLog edits = log;
+    return shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
+  }
+
+  /** Tells of one clash, and of what to do. */
+  ConflictException conflict(Clash clash, String advice) {
+    Clash named = Culprits.name(history, List.of(clash)).getFirst();
+    return new ConflictException(
+            named.id(),
+            named.versionRead(),
+            named.currentVersion(),
+            advice.formatted(named.edit().label()))
+        .naming(named.type(), named.key(), named.author());
+  }
+
+  ConflictException conflict(List<Clash> clashes) {
+    return conflict(
+        clashes.getFirst(),
+        "The session keeps its edits: see its clashes, then redo or discard \"%s\".");
+  }
+
+  /**
+   * An edit that clashes may lead to what a colleague has deleted, which is no fault of the caller.
+   */
+  KeelsonException explained(NoSuchObjectException missing, List<Clash> clashes) {
+    if (clashes.isEmpty()) {
+      return missing;
+    }
+    ConflictException conflict = conflict(clashes);
+    conflict.initCause(missing);
+    return conflict;
+  }
+
+  long heapBytes() {
+    return log.heapBytes() + shownVersions.bytes() + shownEntries.bytes();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.index.Cut;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that a session's display last showed under each key, and the ranges between them that
+ * it showed as empty.
+ *
+ * <p>Past its bound it forgets what was shown longest ago. It then keeps, for each index, one range
+ * around all that it forgot and the earliest commit at which that was shown.
+ */
+final class ShownEntries {
+  private static final long MOST_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final int INDEX_BYTES = 256;
+
+  /**
+   * What was shown under a key, as of a commit.
+   *
+   * @param id also {@link Entry#NONE} or {@link EntryRead#UNKNOWN}
+   * @param isForgotten whether the key counts as shown as it was then, whatever that was
+   */
+  record Sight(long id, long asOf, boolean isForgotten) {}
+
+  private static final class Segment {
+    final IndexId index;
+    final EntryRead read;
+    final long asOf;
+    final long bytes;
+
+    Segment(IndexId index, EntryRead read, long asOf) {
+      this.index = index;
+      this.read = read;
+      this.asOf = asOf;
+      bytes = read.heapBytes();
+    }
+  }
+
+  private record Forgotten(KeyRange range, long asOf) {
+    Forgotten and(Forgotten other) {
+      return new Forgotten(
+          new KeyRange(
+              Collections.min(List.of(range.from(), other.range.from())),
+              Collections.max(List.of(range.to(), other.range.to()))),
+          Math.min(asOf, other.asOf));
+    }
+  }
+
+  private final long mostBytes;
+
+  /** By index and by where they begin. No two overlap. */
+  private final Map<IndexId, NavigableMap<Cut, Segment>> segments = new HashMap<>();
+
+  private final SequencedSet<Segment> oldestFirst = new LinkedHashSet<>();
+  private final Map<IndexId, Forgotten> forgotten = new HashMap<>();
+  private long bytes;
+
+  ShownEntries() {
+    this(MOST_BYTES);
+  }
+
+  ShownEntries(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  synchronized long bytes() {
+    return bytes + (long) INDEX_BYTES * (segments.size() + forgotten.size());
+  }
+
+  /** Null if the key has never been shown. */
+  synchronized @Nullable Sight of(IndexId index, Object key) {
+    if (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
+        && shown.floorEntry(Cut.below(key)) instanceof Map.Entry<Cut, Segment> floor
+        && floor.getValue().read.range().contains(key)) {
+      return new Sight(floor.getValue().read.found().idOf(key), floor.getValue().asOf, false);
+    }
+    return forgotten.get(index) instanceof Forgotten vague && vague.range.contains(key)
+        ? new Sight(EntryRead.UNKNOWN, vague.asOf, true)
+        : null;
+  }
+
+  /** Notes a range that was shown as it was at a commit. */
+  synchronized void put(IndexId index, EntryRead read, long asOf) {
+    clear(index, read.range());
+    add(new Segment(index, read, asOf));
+    while (bytes > mostBytes) {
+      Segment oldest = oldestFirst.getFirst();
+      remove(oldest);
+      forgotten.merge(
+          oldest.index, new Forgotten(oldest.read.range(), oldest.asOf), Forgotten::and);
+    }
+  }
+
+  /** The same for a display that began when this was the session's last attempt to save. */
+  synchronized void put(IndexId index, EntryRead read, long asOf, SaveAttempt since) {
+    put(index, read, asOf);
+    for (SaveAttempt save = since; save != null; save = save.next) {
+      if (save.state instanceof SaveAttempt.Committed(long number) && number > asOf) {
+        onSaved(save, number, index, read.range());
+      }
+    }
+  }
+
+  /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
+  synchronized void putAll(ShownEntries display, long snapshot, SaveAttempt since) {
+    display.forgotten.forEach(
+        (index, vague) ->
+            forgotten.merge(index, new Forgotten(vague.range, snapshot), Forgotten::and));
+    display.oldestFirst.forEach(segment -> put(segment.index, segment.read, snapshot, since));
+  }
+
+  /** The session's own save is no news to its display, unless a colleague's entry came between. */
+  synchronized void onSaved(SaveAttempt save, long commit) {
+    for (IndexId index : save.keys.keySet()) {
+      if (segments.containsKey(index) || forgotten.containsKey(index)) {
+        onSaved(save, commit, index, KeyRange.ALL);
+      }
+    }
+  }
+
+  private void onSaved(SaveAttempt save, long commit, IndexId index, KeyRange range) {
+    var keys = save.keys.get(index);
+    KeyRange rest = range;
+    while (keys != null
+        && rest.firstIn(keys, true) instanceof Map.Entry<Object, UnsavedStructures.KeyState> next) {
+      UnsavedStructures.KeyState saved = next.getValue();
+      if (of(index, saved.key()) instanceof Sight sight
+          && sight.asOf < commit
+          && (sight.isForgotten || !saved.restsOnDisplay() || sight.id == saved.replaced())) {
+        put(index, EntryRead.of(saved.key(), saved.id()), commit);
+      }
+      rest = rest.beyond(next.getKey(), true);
+    }
+  }
+
+  /** Cuts a range out of the segments that overlap it. */
+  private void clear(IndexId index, KeyRange range) {
+    while (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
+        && shown.lowerEntry(range.to()) instanceof Map.Entry<Cut, Segment> last
+        && last.getValue().read.range().to().compareTo(range.from()) > 0) {
+      Segment old = last.getValue();
+      remove(old);
+      KeyRange had = old.read.range();
+      if (had.from().compareTo(range.from()) < 0) {
+        add(new Segment(index, old.read.within(had.from(), range.from()), old.asOf));
+      }
+      if (had.to().compareTo(range.to()) > 0) {
+        add(new Segment(index, old.read.within(range.to(), had.to()), old.asOf));
+      }
+    }
+  }
+
+  private void add(Segment segment) {
+    segments
+        .computeIfAbsent(segment.index, unused -> new TreeMap<>())
+        .put(segment.read.range().from(), segment);
+    oldestFirst.add(segment);
+    bytes += segment.bytes;
+  }
+
+  private void remove(Segment segment) {
+    NavigableMap<Cut, Segment> shown = Objects.requireNonNull(segments.get(segment.index));
+    shown.remove(segment.read.range().from());
+    if (shown.isEmpty()) {
+      segments.remove(segment.index);
+    }
+    oldestFirst.remove(segment);
+    bytes -= segment.bytes;
+  }
+}

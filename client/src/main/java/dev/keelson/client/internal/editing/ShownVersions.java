@@ -1,0 +1,133 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.protocol.Ids;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of each object that a session's display last showed.
+ *
+ * <p>Past its bound it forgets the pages that were shown longest ago. From then on, any object that
+ * it does not know counts as shown by the first display, which can only add clashes.
+ */
+final class ShownVersions {
+  /**
+   * Room for three million objects on full pages, or 300,000 that each have a page, heap allowing.
+   */
+  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private static final int PAGE_BYTES = 104;
+
+  /** One number for each slot in the mask, in order of slot. */
+  private static final class Page {
+    long slots;
+    long[] numbers = new long[1];
+
+    int indexOf(long bit) {
+      return Long.bitCount(slots & (bit - 1));
+    }
+
+    long bytes() {
+      return PAGE_BYTES + (long) Long.BYTES * numbers.length;
+    }
+  }
+
+  private final long mostBytes;
+  private final SequencedMap<Long, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
+  private long bytes;
+  private boolean hasForgotten;
+
+  /** All that was shown was current at this commit, or at a later one. */
+  private long earliest = Long.MAX_VALUE;
+
+  ShownVersions() {
+    this(MOST_BYTES);
+  }
+
+  ShownVersions(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  synchronized long bytes() {
+    return bytes;
+  }
+
+  /** A number that no version of the object has passed unless the display has missed it. */
+  synchronized OptionalLong of(long id) {
+    Page page = pageWith(id);
+    if (page != null) {
+      return OptionalLong.of(page.numbers[page.indexOf(Ids.bit(id))]);
+    }
+    return hasForgotten ? OptionalLong.of(earliest) : OptionalLong.empty();
+  }
+
+  /** Notes a version that was shown, and that was still current at a commit. */
+  synchronized void put(long id, long version, long currentAt) {
+    earliest = Math.min(earliest, currentAt);
+    Page page = pages.get(Ids.page(id));
+    if (page == null) {
+      page = new Page();
+      pages.put(Ids.page(id), page);
+    } else {
+      bytes -= page.bytes();
+    }
+    int index = page.indexOf(Ids.bit(id));
+    if ((page.slots & Ids.bit(id)) == 0) {
+      int size = Long.bitCount(page.slots);
+      if (size == page.numbers.length) {
+        page.numbers = Arrays.copyOf(page.numbers, 2 * size);
+      }
+      System.arraycopy(page.numbers, index, page.numbers, index + 1, size - index);
+      page.slots |= Ids.bit(id);
+    }
+    page.numbers[index] = version;
+    bytes += page.bytes();
+    while (bytes > mostBytes) {
+      bytes -= pages.pollFirstEntry().getValue().bytes();
+      hasForgotten = true;
+    }
+  }
+
+  /** Counts an object as shown at this number, unless it has been shown itself. */
+  synchronized void putIfAbsent(long id, long number) {
+    if (of(id).isEmpty()) {
+      put(id, number, earliest);
+    }
+  }
+
+  /**
+   * The same as {@link #put} for a display that began when this was the session's last attempt to
+   * save.
+   */
+  synchronized void put(long id, long version, long currentAt, SaveAttempt since) {
+    put(id, since.countsAsShown(id, version), currentAt);
+  }
+
+  /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
+  synchronized void putAll(ShownVersions display, long snapshot, SaveAttempt since) {
+    hasForgotten |= display.hasForgotten;
+    display.pages.forEach(
+        (pageId, page) -> {
+          int index = 0;
+          for (long rest = page.slots; rest != 0; rest &= rest - 1) {
+            long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
+            put(id, page.numbers[index++], snapshot, since);
+          }
+        });
+  }
+
+  /** See {@link SaveAttempt#countsAsShown}. */
+  synchronized void onSaved(SaveAttempt save, long commit) {
+    for (long id : save.replaced.ids()) {
+      of(id).ifPresent(version -> put(id, version, commit, save));
+    }
+  }
+
+  private @Nullable Page pageWith(long id) {
+    Page page = pages.get(Ids.page(id));
+    return page != null && (page.slots & Ids.bit(id)) != 0 ? page : null;
+  }
+}

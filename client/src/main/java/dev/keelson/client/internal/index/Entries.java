@@ -1,0 +1,24 @@
+package dev.keelson.client.internal.index;
+
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** One index as one view sees it. Calls must not overlap. */
+public interface Entries {
+  /** Gives the entries of a range, and reads only as far as it has been asked. */
+  interface Scan {
+    /** The next entry, or null at the end. It sees each change that was made ahead of it. */
+    @Nullable Entry next();
+  }
+
+  /** The id under a key, or {@link Entry#NONE}. */
+  long get(Object key);
+
+  Scan scan(KeyRange range, boolean ascending);
+
+  /** Gives each key this id, or removes it for {@link Entry#NONE}. That counts as reading it. */
+  void change(NavigableMap<Object, Long> changes);
+
+  /** Deletes the index. */
+  void delete();
+}

@@ -1,0 +1,14 @@
+package dev.keelson.client.internal.index;
+
+/**
+ * Names an index or a set.
+ *
+ * @param root the id of its top node, which never changes
+ * @param type the stored type of its nodes, which gives the type of its keys
+ */
+public record IndexId(long root, String type) {
+  @Override
+  public String toString() {
+    return type + " " + root;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.keelson.client.internal.index;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/**
+ * The B+tree of one index, as one view sees it. The client caches only what is committed, so the
+ * nodes that a transaction has written are remembered here, to save decoding them for every key.
+ */
+public final class Tree implements Entries {
+  private static final byte[] NO_BYTES = {};
+
+  /** A node and its object. */
+  public record Stored(long id, Node node) {}
+
+  private final View view;
+  private final IndexId index;
+  private final StoredForms.Nodes form;
+  private final Map<Long, Node> written = new HashMap<>();
+
+  /** How often a node has been replaced or deleted. */
+  private long changes;
+
+  public Tree(View view, IndexId index) {
+    this.view = view;
+    this.index = index;
+    this.form = StoredForms.installed().nodes(index.type());
+  }
+
+  public long root() {
+    return index.root();
+  }
+
+  @Override
+  public long get(Object key) {
+    return leafFor(key).node.idOf(key);
+  }
+
+  /** The leaf where a key is or would be. */
+  public Stored leafFor(Object key) {
+    long id = root();
+    Node node = load(id);
+    while (!node.isLeaf()) {
+      id = node.id(node.childFor(key));
+      node = load(id);
+    }
+    return new Stored(id, node);
+  }
+
+  @Override
+  public TreeScan scan(KeyRange range, boolean ascending) {
+    return new TreeScan(this, range, ascending);
+  }
+
+  @Override
+  public void change(NavigableMap<Object, Long> changes) {
+    prefetchLeaves(changes.keySet());
+    Node.Builder put = new Node.Builder(0, changes.size());
+    Node.Builder removed = new Node.Builder(0, 0);
+    changes.forEach((key, id) -> (id == Entry.NONE ? removed : put).add(key, id));
+    TreeWriter writer = new TreeWriter(this);
+    writer.putAll(put.build());
+    writer.removeAll(removed.build());
+  }
+
+  @Override
+  public void delete() {
+    new TreeWriter(this).delete();
+  }
+
+  /** Brings the leaves of these ascending keys into the cache, in a round trip for each level. */
+  public void prefetchLeaves(Collection<Object> keys) {
+    if (keys.size() < 2) {
+      return;
+    }
+    List<Object> sorted = List.copyOf(keys);
+    long[] places = new long[sorted.size()];
+    Arrays.fill(places, root());
+    for (int height = load(root()).height(); height > 0; height--) {
+      List<Long> level = new ArrayList<>();
+      long parent = 0;
+      Node branch = Node.EMPTY;
+      for (int i = 0; i < places.length; i++) {
+        if (places[i] != parent) {
+          parent = places[i];
+          branch = load(parent);
+        }
+        places[i] = branch.id(branch.childFor(sorted.get(i)));
+        if (i == 0 || places[i] != places[i - 1]) {
+          level.add(places[i]);
+        }
+      }
+      prefetch(level.stream().mapToLong(id -> id).toArray());
+    }
+  }
+
+  /** The length of a node's object. */
+  public int storedBytes(long id) {
+    return view.read(id, NO_BYTES);
+  }
+
+  /** The commit that last wrote a node. */
+  public long version(long id) {
+    return view.version(id);
+  }
+
+  Node load(long id) {
+    Node node = written.isEmpty() ? null : written.get(id);
+    if (node != null) {
+      checkOpen();
+      return node;
+    }
+    node = view.get(id, form);
+    if (node == null) {
+      throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
+    }
+    return node;
+  }
+
+  /** Has the view throw if it has ended. It has read or written the root already. */
+  void checkOpen() {
+    view.read(root(), NO_BYTES);
+  }
+
+  void prefetch(long[] ids) {
+    view.prefetch(ids);
+  }
+
+  long changes() {
+    return changes;
+  }
+
+  /** Takes an id on a page of its own, for a node that is about to be put. */
+  long createApart() {
+    return transaction().createApart(NO_BYTES);
+  }
+
+  long create(Node node, long near) {
+    long id = transaction().create(form.encode(node, root()), near);
+    written.put(id, node);
+    return id;
+  }
+
+  void put(long id, Node node) {
+    transaction().put(id, form.encode(node, root()));
+    written.put(id, node);
+    changes++;
+  }
+
+  void deleteNode(long id) {
+    transaction().delete(id);
+    written.remove(id);
+    changes++;
+  }
+
+  private Transaction transaction() {
+    return (Transaction) view;
+  }
+}

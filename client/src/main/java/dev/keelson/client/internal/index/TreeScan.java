@@ -1,0 +1,87 @@
+package dev.keelson.client.internal.index;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks a range of a {@link Tree}, a leaf at a time.
+ *
+ * <p>Leaves are not linked, since a split would then write to its neighbour. Each next leaf is
+ * found from the root by narrowing the range, which also holds when the transaction changes the
+ * tree. After such a change, the scan finds its place anew from the last key that it gave.
+ */
+public final class TreeScan implements Entries.Scan {
+  private final Tree tree;
+  private final KeyRange range;
+  private final boolean ascending;
+
+  /** The part of the range that lies beyond the current leaf. */
+  private KeyRange rest;
+
+  // The current leaf, and the positions in it that are still to come.
+  private Node leaf = Node.EMPTY;
+  private long leafId;
+  private int low;
+  private int high;
+
+  private @Nullable Object lastKey;
+  private long changesSeen;
+  private long prefetchedBranch;
+
+  TreeScan(Tree tree, KeyRange range, boolean ascending) {
+    this.tree = tree;
+    this.range = range;
+    this.ascending = ascending;
+    rest = range;
+  }
+
+  @Override
+  public @Nullable Entry next() {
+    if (tree.changes() != changesSeen) {
+      changesSeen = tree.changes();
+      low = high;
+      rest = lastKey == null ? range : range.beyond(lastKey, ascending);
+    }
+    if (changesSeen > 0 && low < high) {
+      tree.checkOpen(); // The leaf at hand may have entries that were never committed.
+    }
+    while (low == high) {
+      if (rest.isEmpty()) {
+        return null;
+      }
+      nextLeaf();
+    }
+    int position = ascending ? low++ : --high;
+    lastKey = leaf.key(position);
+    return new Entry(lastKey, leaf.id(position));
+  }
+
+  /** The object of the leaf that was read last, or 0. */
+  public long leafId() {
+    return leafId;
+  }
+
+  private void nextLeaf() {
+    Cut fence = ascending ? rest.to() : rest.from();
+    long id = tree.root();
+    Node node = tree.load(id);
+    while (!node.isLeaf()) {
+      int first = node.childAbove(rest.from());
+      int last = node.childBelow(rest.to());
+      // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
+      if (node.height() == 1 && leafId != 0 && id != prefetchedBranch) {
+        tree.prefetch(node.ids(first, last + 1));
+        prefetchedBranch = id;
+      }
+      if (first < last) {
+        fence = Cut.below(node.key(ascending ? first + 1 : last));
+      }
+      id = node.id(ascending ? first : last);
+      node = tree.load(id);
+    }
+    leaf = node;
+    leafId = id;
+    low = leaf.positionOf(rest.from());
+    high = leaf.positionOf(rest.to());
+    rest = ascending ? new KeyRange(fence, rest.to()) : new KeyRange(rest.from(), fence);
+  }
+}

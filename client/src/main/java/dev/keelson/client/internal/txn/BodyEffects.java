@@ -1,0 +1,58 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.List;
+
+/**
+ * What a transaction read and wrote before its {@link Additions} were made. If only those lose to
+ * another commit, a later attempt repeats this and makes them anew, without the body.
+ */
+record BodyEffects(
+    long snapshot,
+    ObjectSet reads,
+    List<Write> writes,
+    ObjectSet created,
+    String message,
+    Changes additions) {
+
+  static BodyEffects of(Tx tx, Changes additions) {
+    return new BodyEffects(
+        tx.snapshot(),
+        tx.reads.toSet(),
+        tx.writes.inOrder(),
+        tx.created.toSet(),
+        tx.message,
+        additions);
+  }
+
+  /**
+   * Reads and writes the same in a new attempt. If anything that was read has changed, it writes
+   * nothing and returns false.
+   */
+  boolean repeatIn(Tx tx) {
+    try (var guard = tx.viewLock.acquire()) {
+      PageMasks wanted = new PageMasks();
+      wanted.addAll(reads);
+      tx.prefetch(wanted);
+      boolean[] isCurrent = {true};
+      reads.forEach(id -> isCurrent[0] = isCurrent[0] && tx.committedVersion(id) <= snapshot);
+      if (!isCurrent[0]
+          || tx.snapshot() < snapshot
+          || writes.stream().anyMatch(write -> isGone(tx, write))) {
+        return false;
+      }
+      for (Write write : writes) {
+        tx.repeat(write, created.contains(write.id()));
+      }
+      tx.message = message;
+      return true;
+    }
+  }
+
+  private static boolean isGone(Tx tx, Write write) {
+    return write.kind() == Write.Kind.BLIND && !tx.inspect(write.id()).exists();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.objects;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole number that many can add to at once, such as the weight of a zone in grams.
+ *
+ * <p>An addition reads nothing, and is made to whatever the value is at the commit. So it never
+ * fails a transaction or clashes in an editing session. Reading the value does count as a read.
+ *
+ * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
+ */
+public final class Sum implements Handle {
+  private final long id;
+
+  Sum(long id) {
+    this.id = id;
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  /** The value, with this transaction's or session's own additions. */
+  public long get(ObjectView view) {
+    return view.withStructures(this, structures -> structures.sum(id));
+  }
+
+  /**
+   * Adds an amount, which may be negative. The commit throws {@link ArithmeticException}, and
+   * changes nothing, if the result does not fit a {@code long}.
+   */
+  public void add(ObjectTransaction tx, long amount) {
+    try (var held = tx.guard.lock()) {
+      tx.structures().add(id, amount);
+    }
+  }
+
+  /** Deletes the sum. That counts as reading it. */
+  public void delete(ObjectTransaction tx) {
+    tx.withStructures(
+        this,
+        structures -> {
+          structures.deleteSum(id);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Sum sum && id == sum.id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+
+  @Override
+  public String toString() {
+    return "Sum#" + id;
+  }
+}

@@ -1,0 +1,206 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.UndoRefusedException;
+import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Additions to a {@link Sum} and a {@link RefSet} commute, however they are made. */
+class AdditionsTest {
+  record Pipe(int grams) {}
+
+  record Tank(RefSet<Pipe> pipes, Sum weight) {
+    Ref<Pipe> lay(ObjectTransaction tx, int grams) {
+      Ref<Pipe> pipe = tx.create(new Pipe(grams));
+      pipes.add(tx, pipe);
+      weight.add(tx, grams);
+      return pipe;
+    }
+  }
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Ref<Tank> ref =
+      bob.update(tx -> tx.create(new Tank(tx.createSet(Pipe.class), tx.createSum())));
+  final Tank tank = ann.read(view -> view.get(ref));
+  final Ref<Pipe> other = bob.update(tx -> tx.create(new Pipe(0)));
+  final ObjectEditingSession session = ann.edit();
+
+  @Test
+  void twoEngineersInOneTankBothSave() {
+    ObjectEditingSession second = bob.edit();
+    session.write("lay", tx -> tx.get(ref).lay(tx, 96));
+    second.write("lay", tx -> tx.get(ref).lay(tx, 4));
+    assertThat(session.read(this::weigh)).isEqualTo(96);
+    second.save();
+    assertThat(session.read(this::weigh)).isEqualTo(100);
+    session.save();
+    assertThat(bob.read(this::weigh)).isEqualTo(100);
+    assertThat(session.read(this::weigh)).isEqualTo(100);
+  }
+
+  @Test
+  void openTransactionsBothCommitUnlessSomethingThatWasReadHasChanged() {
+    try (var first = ann.begin();
+        var second = bob.begin();
+        var reader = bob.begin()) {
+      tank.lay(first, 1);
+      first.put(other, new Pipe(7));
+      first.setMessage("First");
+      tank.lay(second, 2);
+      reader.get(other);
+      tank.lay(reader, 4);
+      second.commit();
+      assertThat(ann.history().commit(first.commit()).message()).isEqualTo("First");
+      assertThatThrownBy(reader::commit).isInstanceOf(ConflictException.class);
+    }
+    assertThat(bob.read(this::weigh)).isEqualTo(3);
+    assertThat(bob.<Pipe>read(view -> view.get(other)).grams).isEqualTo(7);
+  }
+
+  @Test
+  void anUpdateThatLosesOnlyOnItsAdditionsDoesNotRunItsBodyAgain() {
+    AtomicInteger runs = new AtomicInteger();
+    ann.read(this::weigh);
+    Ref<Pipe> laid =
+        ann.update(
+            tx -> {
+              runs.incrementAndGet();
+              bob.write(theirs -> tank.lay(theirs, 2));
+              return tank.lay(tx, 1 + tx.get(other).grams);
+            });
+    assertThat(runs).hasValue(1);
+    assertThat(bob.read(this::weigh)).isEqualTo(3);
+    assertThat(bob.<Boolean>read(view -> tank.pipes.contains(view, laid))).isTrue();
+  }
+
+  @Test
+  void anUpdateThatAlsoLosesOnWhatItReadRunsAgain() {
+    AtomicInteger runs = new AtomicInteger();
+    ann.write(
+        tx -> {
+          tank.lay(tx, tx.get(other).grams);
+          if (runs.incrementAndGet() == 1) {
+            bob.write(theirs -> theirs.put(other, new Pipe(5)));
+          }
+        });
+    assertThat(bob.read(this::weigh)).isEqualTo(5);
+  }
+
+  @Test
+  void manyWritersLoseNoAddition() throws Exception {
+    List<Callable<Long>> writers =
+        IntStream.range(0, 240)
+            .<Callable<Long>>mapToObj(i -> () -> lay(i % 2 == 0 ? ann : bob, i % 3))
+            .toList();
+    try (var threads = Executors.newFixedThreadPool(8)) {
+      for (var done : threads.invokeAll(writers)) {
+        assertThat(done.get()).isPositive();
+      }
+    }
+    assertThat(bob.read(this::weigh)).isEqualTo(240);
+  }
+
+  @Test
+  void readingASumOrASetCountsAsARead() {
+    session.write("if light", tx -> tank.lay(tx, tank.weight.get(tx) < 10 ? 10 : 0));
+    session.write("if empty", tx -> assertThat(tank.pipes.stream(tx)).hasSize(1));
+    Ref<Pipe> theirs = bob.update(tx -> tank.lay(tx, 10));
+    assertThat(session.clashes())
+        .extracting(clash -> clash.type() + " " + clash.key().orElse(""))
+        .containsExactly("Sum<Long> ", "Index<Ref> " + theirs.id());
+  }
+
+  @Test
+  void discardTakesBackOnlyTheEditsThatReadTheSum() {
+    Edit first = session.write("lay", tx -> tank.lay(tx, 1));
+    session.write("lay", tx -> tank.lay(tx, 2));
+    Edit reader = session.write("weigh", tx -> tank.weight.get(tx));
+    assertThat(session.discard(first)).containsExactly(first, reader);
+    session.save(tx -> tank.lay(tx, 4));
+    assertThat(bob.read(this::weigh)).isEqualTo(6);
+  }
+
+  @Test
+  void aSessionMakesAndFillsItsOwn() {
+    Tank own = session.update("tank", tx -> new Tank(tx.createSet(Pipe.class), tx.createSum()));
+    session.write("lay", tx -> IntStream.range(0, 200).forEach(_ -> own.lay(tx, 1)));
+    assertThat(own.pipes.stream(session.offline())).hasSize(200);
+    session.save();
+    assertThat(bob.read(own.weight::get)).isEqualTo(200);
+    assertThat(bob.<Long>read(view -> own.pipes.stream(view).count())).isEqualTo(200);
+  }
+
+  @Test
+  void addingToWhatWasDeletedClashesOrFails() {
+    session.write("lay", tx -> tank.lay(tx, 1));
+    bob.write(
+        tx -> {
+          tank.lay(tx, 1);
+          tank.weight.delete(tx);
+          tank.pipes.delete(tx);
+        });
+    assertThat(session.clashes())
+        .extracting(Clash::id)
+        .containsExactly(tank.weight.id(), tank.pipes.id());
+    assertThatThrownBy(() -> lay(bob, 1)).isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aSumThatWouldOverflowChangesNothing() {
+    session.write("add", tx -> tank.weight.add(tx, 1));
+    bob.write(tx -> tank.weight.add(tx, Long.MAX_VALUE));
+    assertThatThrownBy(session::save).isInstanceOf(ArithmeticException.class);
+    assertThatThrownBy(() -> lay(bob, 1)).isInstanceOf(ArithmeticException.class);
+    assertThat(bob.read(tank.weight::get)).isEqualTo(Long.MAX_VALUE);
+    assertThat(session.edits()).hasSize(1);
+  }
+
+  @Test
+  void anUndoLeavesLaterAdditionsAndIsNeverMadeTwice() {
+    long mistake = bob.write(tx -> tank.lay(tx, 96));
+    bob.write(tx -> tank.lay(tx, 4));
+    bob.history().undo(mistake);
+    assertThatThrownBy(() -> bob.history().undo(mistake)).isInstanceOf(UndoRefusedException.class);
+
+    long bare = bob.write(tx -> tank.weight.add(tx, 10));
+    bob.history().undo(bare);
+    assertThatThrownBy(() -> bob.history().undo(bare)).isInstanceOf(UndoRefusedException.class);
+    assertThat(bob.read(this::weigh)).isEqualTo(4);
+  }
+
+  private long lay(Keelson db, int way) {
+    if (way == 0) {
+      return db.write(tx -> tank.lay(tx, 1));
+    } else if (way == 1) {
+      try (var tx = db.begin()) {
+        tank.lay(tx, 1);
+        return tx.commit();
+      }
+    }
+    ObjectEditingSession own = db.edit();
+    own.write("lay", tx -> tank.lay(tx, 1));
+    return own.save();
+  }
+
+  /** The sum, once it is found to be that of the set's pipes. */
+  private Long weigh(ObjectView view) {
+    long weight = tank.weight.get(view);
+    assertThat(tank.pipes.stream(view).mapToLong(pipe -> view.get(pipe).grams).sum())
+        .isEqualTo(weight);
+    return weight;
+  }
+}
