@@ -34,3 +34,86 @@ The `[key, value]` pairs inside a map's set are lists, and are also read if they
 | Tag only sets, and take every other array for a list | Every set that was ever stored becomes a list, which its own program may not write |
 | Let the object's version say whether its plain arrays are lists | `UnknownFields` carry an old array into a new object, where it would become a list that nobody had declared |
 | Tag lists and sets, and leave unstated arrays plain | Simpler, since no array depends on the version. But each row of a `double[][]` of three columns grows from 28 to 30 bytes, and a mesh near the size limit could no longer be written back |
+
+## The finer points, and what was tried for each
+
+A first trial had only the core. Trying to break it found the points below. Softer rules were tried too, and each gave wrong data: keeping the fields that looked
+unchanged, keeping an object's own unknown fields unasked, allowing any `delete`, and leaving old sets writable.
+
+**Unknown fields** belong to the Java class that read them. The stored name would not do: a newer class of that name may declare one of them, and the object would get the
+key twice. The object's own unknown fields cannot be omitted by `put`, since `new Pipe(..., UnknownFields.NONE)` in an `overwrite` would silently drop a field that
+arrived meanwhile. A nested record's can, since leaving an element out is an ordinary edit.
+
+**`forcePut`** takes records that were read in part only from the version that it replaces, which it knows by length and checksum. The trial took them from anywhere, which
+was a way to copy another object without its unseen fields.
+
+**A list that is read as a set** is refused at any length. The trial let lists of fewer than two elements pass, so a test with small data would not have shown the mismatch.
+
+**Old arrays as sets** (`OldSets`). The write must stay unstated: had it become a set, the next tool could have shuffled it. The hard case is one field with many arrays, such as a trip
+out and its return, where "the elements that stay" needs to know which array became which.
+
+| check | fault |
+|---|---|
+| Some old array of the field agrees with the new one | A `HashSet` that gives the return trip the order of the trip out passes |
+| Equal arrays cancel, and the rest must agree | The same, once the trip out is removed |
+| Every old array agrees with it | Right, but refuses any edit beside two opposite trips |
+| **Instances that are passed on answer for their own arrays, and every other old array must agree** | Chosen. It refuses only when opposite arrays are both rebuilt, or one is removed and the other rebuilt |
+
+The property test found that `Set<Set<X>>` mixed both levels in one comparison, and refused an unchanged copy. Reading the code found two more: a set instance that was put into a new record
+became a stated set, and in a recursive record an absent set became an empty unstated array.
+
+**Spelling** (`Spellings`). An import stores `0.1` as a double, exactly as a tool with a `double` does. A `float` must read it whole, and would write 0.10000000149.
+
+| option | fault |
+|---|---|
+| Call it rounded | A program with one version could not write what it imported |
+| Write the float's exact value | The `double` tool sees its number change |
+| Write every float as its shortest decimal | It changes what float tools stored before, and prints every float of a mesh |
+| Refuse an object with both forms of one float | 0.4.0 stored such objects for programs with one version |
+| **Write a value in the form that the passed-on record, or else the replaced object, has for it** | Chosen. A float that is carried into another object outside its record, or through `forcePut`, gets its exact value |
+
+**Absent fields.** A copy of an object would have stored 0 for a `@MayBeAbsent` field, so the instance remembers what was absent. An empty `Optional` needs no such entry.
+
+**Older Jackson.** Numbers of over 64 bits and text with U+FFFD went through Jackson's parser, which was set up with a feature of 2.20. The codec now reads both itself, and Jackson reads only other programs' CBOR.
+
+## Tests
+
+`VersionsPropertyTest` generates families of records, derives five tools from each, and has them edit the same objects. Its model predicts each refusal, so a needless one fails as a wrong
+write does. The exception is a rebuilt set beside old arrays, which may be refused. Eight checks were removed one at a time (lists as sets, old order, spellings, absence, the instance table, rounding,
+constants, omitted unknown fields), and the default 16 families caught each.
+
+## Cost
+
+`objects` went from 9,512 lines to 7,281. `./keelson bench-records calls` gave the same times as 0.4.0 within the noise of a busy machine, in multiples of its floor:
+
+| 0.4.0, now | first decode | `put` | `modify` |
+|---|---|---|---|
+| a part | 6.8, 4.2 | 21, 22 | 19, 18 |
+| 24 attributes | 1.9, 1.5 | 6.8, 6.9 | 5.8, 4.8 |
+| a mesh of 9 KB | 3.3, 3.1 | 24, 27 | 14, 14 |
+| a mesh of 1 MB | 1.9, 2.4 | 5.0, 6.6 | 4.7, 8.2 |
+
+The cases that the rule touches, in thread CPU time, as the best of the rounds in 2.5 s. Both versions ran at once on two cores each of a machine with a load of 60, so only factors of two count.
+An earlier run at half that load had the large current mesh at 0.44 and 0.64 ms to get, and 2.7 and 2.8 ms to modify.
+
+| 0.4.0, now | first `get` | `modify` |
+|---|---|---|
+| A constructor's `HashMap` of 24 | 13, 4.6 µs | 23, 12 µs |
+| `Set.copyOf` of 24 | 5.2, 3.2 µs | 12, 8.7 µs |
+| 25,000 points of 850 KB, current tool | 1.1, 0.8 ms | 4.3, 2.8 ms |
+| The same, with an absent field | 1.1, 0.8 ms | 5.5, 4.7 ms |
+| The same, and the tool lacks `z`, now with `UnknownFields` | 18, 14 ms | 430, 34 ms |
+| The same, short decimals read as floats, points passed on | 13, 22 ms | 385, 147 ms |
+| The same, points rebuilt | 13, 16 ms | 744, 100 ms |
+| 100,000 short decimals as a `float[]` | 0.56, **2.8** ms | 40, **76** ms |
+| 10,000 old sets without `@Unordered` | 3.8, **16** ms | 10, **90** ms |
+
+The `float[]` took 18 ms to get while each element was printed to find its shortest decimal. Decimals of up to six digits are now recognised by arithmetic.
+Old sets cost two table entries each, until their field is marked.
+
+## Left to do
+
+- A write decodes the stored object again, although `modify` has just read it. The cache could say that it was whole.
+- Rebuilt old sets of one field that all share an element take quadratic time: 170 ms for 10,000.
+- A set, and a map whose keys are not text, is 3 bytes longer than in 0.4.0. An object that was within that of the size limit can be read, but must be split to be written.
+- The codec is still in one package with the API. `Binder` makes `Ref`s and `Index`es and they hold codecs, so parting them needs a factory between the two.

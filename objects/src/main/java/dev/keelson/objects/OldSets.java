@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guards the order of {@linkplain ArrayKind#UNSTATED unstated} arrays that a program reads as sets.
  * They may be lists, so the elements that stay must keep their order, and what is written must
- * still be unstated.
+ * still be unstated. An array of fewer than two elements has no order, and becomes a set.
  *
  * <p>One field can hold many arrays, as in a list of records. Which of them became which is never
  * guessed. A record or set that was passed on answers for its own arrays. Every other set that is
@@ -86,17 +86,15 @@ final class OldSets {
       Write write = writes.get(i);
       if (!isChecked[i] && before.containsKey(Slot.of(write.binding))) {
         isChecked[i] = true;
-        checked.add(write);
-        after
-            .computeIfAbsent(Slot.of(write.binding), key -> new ArrayList<>())
-            .add(elements(write));
+        List<Object> elements = elements(write);
+        if (elements.size() > 1) {
+          checked.add(write);
+          after.computeIfAbsent(Slot.of(write.binding), key -> new ArrayList<>()).add(elements);
+        }
       }
     }
     after.forEach(
-        (slot, arrays) -> {
-          arrays.removeIf(array -> array.size() < 2);
-          checkOrder(slot.field, Objects.requireNonNull(before.get(slot)), arrays);
-        });
+        (slot, arrays) -> checkOrder(slot.field, Objects.requireNonNull(before.get(slot)), arrays));
     Literal head = ArrayKind.UNSTATED_HEAD;
     checked.forEach(write -> System.arraycopy(head.bytes(), 0, bytes, write.offset, head.length()));
   }

@@ -2,8 +2,10 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Keelson invents no value for a field that was never stored. */
@@ -49,6 +51,19 @@ class AbsentFieldsTest extends SharedObjects {
     modify(weld.as(Wrapped.class), w -> new Wrapped(w.bar(), "W2"));
     modify(weld, w -> new Weld(w.name() + "b"));
     assertThat(json(weld)).isEqualTo("{'name':'W2b'}");
+  }
+
+  @Test
+  void aSetStaysAbsentAboveAnOldArrayOfTheSameField() {
+    record Block(@MayBeAbsent Set<Integer> frames, List<Block> parts) {}
+    String stored = "{'parts':[{'frames':[2,1],'parts':[]}]}";
+    Ref<Block> block = imported(Block.class, stored);
+    modify(
+        block,
+        b ->
+            new Block(
+                b.frames(), List.of(new Block(new LinkedHashSet<>(List.of(2, 1)), List.of()))));
+    assertThat(json(block)).isEqualTo(stored);
   }
 
   @Test

@@ -103,7 +103,7 @@ final class WriteModel {
               .filter(before::contains)
               .toList()
               .equals(before.stream().filter(items::contains).toList());
-      array = JsonNodeFactory.instance.arrayNode();
+      array = items.size() > 1 ? JsonNodeFactory.instance.arrayNode() : array;
     }
     for (Object item : items) {
       array.add(tree(many.element(), item));
