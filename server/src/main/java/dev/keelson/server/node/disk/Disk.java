@@ -65,7 +65,7 @@ public final class Disk implements Closeable {
   private final FileStore device;
   private final ObjectStore store;
   private final HistoryFolder history;
-  private final Ballast ballast;
+  private final DiskReserve reserve;
   private final RecoveredLog recoveredLog;
   private final WriteAheadLog log;
   private final Worker checkpointing;
@@ -102,7 +102,7 @@ public final class Disk implements Closeable {
             store,
             settings.history(),
             StoreLimits.ofThisProcess().openTables() / 4);
-    ballast = new Ballast(folder.path());
+    reserve = new DiskReserve(folder.path());
     recoveredLog = new RecoveredLog(folder.log(), store.cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     useVersion(folder.version());
@@ -134,7 +134,7 @@ public final class Disk implements Closeable {
    */
   public static Disk open(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
       throws IOException {
-    return Ballast.lendTo(settings.folder(), () -> tryToOpen(settings, onDurable, halt));
+    return DiskReserve.lendTo(settings.folder(), () -> tryToOpen(settings, onDurable, halt));
   }
 
   private static Disk tryToOpen(Settings settings, LongConsumer onDurable, Consumer<Throwable> halt)
@@ -301,7 +301,7 @@ public final class Disk implements Closeable {
   private void merge() throws IOException, InterruptedException {
     while (true) {
       try {
-        if (!store.merge(() -> measureSpace().forMerging(ballast.bytes(), totalBytes()))) {
+        if (!store.merge(() -> measureSpace().forMerging(reserve.bytes(), totalBytes()))) {
           store.awaitChange();
         }
       } catch (DamagedBlockException awaitsRepair) {
@@ -315,7 +315,7 @@ public final class Disk implements Closeable {
         folder,
         store,
         history.bytes(),
-        ballast.bytes(),
+        reserve.bytes(),
         device,
         settings.limitBytes(),
         log.totals().bytes() - storedLogBytes);
@@ -330,7 +330,7 @@ public final class Disk implements Closeable {
     long totalBytes = totalBytes();
     verdict =
         now.judge(verdict, clearable, totalBytes)
-            .withReserve(now.freeBytes() + ballast.bytes(), Space.marginBytes(totalBytes));
+            .withReserve(now.freeBytes() + reserve.bytes(), Space.marginBytes(totalBytes));
     history.adjust(now, totalBytes);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();
@@ -343,18 +343,19 @@ public final class Disk implements Closeable {
   }
 
   /** In turn with {@link #review}, which must not see the file at two sizes. */
-  private synchronized void adjustBallast(Space now) throws IOException {
+  private synchronized void adjustReserveFile(Space now) throws IOException {
     long awaited = store.awaitedBytes();
     if (FullDisk.waitingWrites() > 0
-        || (awaited > 0 && awaited <= now.freeBytes() + ballast.bytes())) {
-      ballast.giveWay(Space.leftByOthers(folder.path(), device));
+        || (awaited > 0 && awaited <= now.freeBytes() + reserve.bytes())) {
+      reserve.giveWay(Space.leftByOthers(folder.path(), device));
       store.wakeMerging();
     } else {
       long totalBytes = totalBytes();
-      long belowLimit = settings.limitBytes() - (now.usedBytes() - ballast.bytes());
+      long belowLimit = settings.limitBytes() - (now.usedBytes() - reserve.bytes());
       long largest = store.largestTableBytes();
-      ballast.keep(
-          Space.ballastFor(largest, totalBytes, belowLimit), now.idleBytes(largest, totalBytes));
+      reserve.keep(
+          Space.reserveFileFor(largest, totalBytes, belowLimit),
+          now.idleBytes(largest, totalBytes));
     }
   }
 
@@ -367,7 +368,7 @@ public final class Disk implements Closeable {
       history.sweep();
       Space now = review();
       space = now;
-      adjustBallast(now);
+      adjustReserveFile(now);
       boolean full = space().isFull();
       if (full && !wasFull) {
         LOG.warn(

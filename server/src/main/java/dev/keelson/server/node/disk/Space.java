@@ -51,7 +51,7 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
       DataFolder folder,
       ObjectStore store,
       long historyBytes,
-      long ballastBytes,
+      long reserveFileBytes,
       FileStore disk,
       long limitBytes,
       long unstoredBytes)
@@ -67,12 +67,13 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
         disk.getTotalSpace(),
         limitBytes,
         store.largestTableBytes(),
-        ballastBytes,
+        reserveFileBytes,
         unstoredBytes);
   }
 
   /**
-   * The ballast gives way only after a wait, so it counts as half of the rewrite's room at most.
+   * The reserve file gives way only after a wait, so it counts as half of the rewrite's room at
+   * most.
    */
   static Space of(
       long used,
@@ -80,31 +81,35 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
       long total,
       long limit,
       long largestTable,
-      long ballast,
+      long reserveFile,
       long unstored) {
     long rewrite = Math.min(largestTable, total / 4);
-    long reserve = leastReserve(total) + rewrite - Math.min(rewrite, ballast) / 2 + unstored;
-    long yielding = Math.max(0, ballast - workingBytes(Math.min(total, limit)));
+    long reserve = leastReserve(total) + rewrite - Math.min(rewrite, reserveFile) / 2 + unstored;
+    long yielding = Math.max(0, reserveFile - workingBytes(Math.min(total, limit)));
     return new Space(used, free, Math.min(free - reserve, limit - (used - yielding)));
   }
 
-  /** What a merge may count on. It leaves the log some room, as far as the ballast can spare it. */
-  Space forMerging(long ballastBytes, long totalBytes) {
-    long leftBytes = Math.min(ballastBytes, workingBytes(totalBytes));
+  /**
+   * What a merge may count on. It leaves the log some room, as far as the reserve file can spare
+   * it.
+   */
+  Space forMerging(long reserveFileBytes, long totalBytes) {
+    long leftBytes = Math.min(reserveFileBytes, workingBytes(totalBytes));
     return new Space(usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes);
   }
 
   /**
-   * How much the ballast should hold: room for a checkpoint and then a rewrite. Near the folder's
-   * limit it keeps only what the node needs to work at all.
+   * How much the reserve file should hold: room for a checkpoint and then a rewrite. Near the
+   * folder's limit it keeps only what the node needs to work at all.
    *
    * @param belowLimitBytes how far the rest of the folder is from its limit
    */
-  static long ballastFor(long largestTableBytes, long totalBytes, long belowLimitBytes) {
+  static long reserveFileFor(long largestTableBytes, long totalBytes, long belowLimitBytes) {
     long workingBytes = workingBytes(totalBytes);
     long bytes =
         Math.min(largestTableBytes, totalBytes / 4) + Math.min(largestTableBytes, workingBytes);
-    return Math.min(Math.min(Ballast.MAX_BYTES, bytes), Math.max(belowLimitBytes, workingBytes));
+    return Math.min(
+        Math.min(DiskReserve.MAX_BYTES, bytes), Math.max(belowLimitBytes, workingBytes));
   }
 
   /** What is free beyond what the log, a checkpoint and the clearing may need at any moment. */

@@ -10,49 +10,49 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class BallastTest {
+class DiskReserveTest {
   private static final long WANTED = 6 << 20;
   private static final long PLENTY = 1L << 40;
   private static final int CALLS_A_MINUTE = 240;
 
   @TempDir Path folder;
-  private Ballast ballast;
+  private DiskReserve reserve;
 
   @BeforeEach
   void fill() throws IOException {
-    ballast = new Ballast(folder);
+    reserve = new DiskReserve(folder);
     for (int step = 0; step < 10; step++) {
-      ballast.keep(Space.ballastFor(WANTED / 2, PLENTY, PLENTY), PLENTY);
+      reserve.keep(Space.reserveFileFor(WANTED / 2, PLENTY, PLENTY), PLENTY);
     }
   }
 
   @Test
   void roomForTwoTablesIsHeldUntilWorkWaitsForIt() throws IOException {
     for (int call = 0; call < CALLS_A_MINUTE; call++) {
-      ballast.keep(WANTED, -1);
+      reserve.keep(WANTED, -1);
     }
     assertThat(folder.resolve("reserve")).hasSize(WANTED);
     giveWayUndisturbed(WANTED, 10);
-    ballast.keep(WANTED, -1);
+    reserve.keep(WANTED, -1);
     assertThat(folder.resolve("reserve")).isEmptyFile();
   }
 
   @Test
   void aProgramThatTakesWhatComesFreeGetsLittleOfIt() throws IOException {
     for (int call = 0; call < 10 * CALLS_A_MINUTE; call++) {
-      ballast.giveWay(ballast.bytes());
+      reserve.giveWay(reserve.bytes());
     }
-    assertThat(ballast.bytes()).isGreaterThan(WANTED / 2);
-    giveWayUndisturbed(ballast.bytes(), Ballast.PATIENCE_CALLS + 11);
+    assertThat(reserve.bytes()).isGreaterThan(WANTED / 2);
+    giveWayUndisturbed(reserve.bytes(), DiskReserve.PATIENCE_CALLS + 11);
     assertThat(folder.resolve("reserve")).isEmptyFile();
   }
 
   @Test
   void itShrinksWithTheTablesAndNearTheLimit() throws IOException {
-    ballast = new Ballast(folder);
-    ballast.keep(Space.ballastFor(1 << 20, PLENTY, PLENTY), 0);
+    reserve = new DiskReserve(folder);
+    reserve.keep(Space.reserveFileFor(1 << 20, PLENTY, PLENTY), 0);
     assertThat(folder.resolve("reserve")).hasSize(2 << 20);
-    ballast.keep(Space.ballastFor(1 << 20, 40 << 20, -1), 0);
+    reserve.keep(Space.reserveFileFor(1 << 20, 40 << 20, -1), 0);
     assertThat(folder.resolve("reserve")).hasSize(1 << 20);
   }
 
@@ -60,7 +60,7 @@ class BallastTest {
   void itNeverHoldsTheRoomThatTheLogNeeds() {
     long total = 200 << 20;
     long table = 30 << 20;
-    long held = Space.ballastFor(table, total, PLENTY);
+    long held = Space.reserveFileFor(table, total, PLENTY);
     Space filled = Space.of(0, total / 10 + table / 2, total, PLENTY, table, held, 0);
     assertThat(filled.roomBytes()).isZero();
     assertThat(filled.forMerging(held, total).freeBytes()).isLessThan(filled.freeBytes());
@@ -69,13 +69,13 @@ class BallastTest {
 
   @Test
   void aStartOnACrammedDiskGetsTheLittleThatItNeeds() throws IOException {
-    long left = Ballast.lendTo(folder, () -> writeOnceFreed(100_000));
+    long left = DiskReserve.lendTo(folder, () -> writeOnceFreed(100_000));
     assertThat(left).isBetween(WANTED - (1 << 20), WANTED - 100_000);
   }
 
   @Test
   void aStartThatNoRoomHelpsLeavesMostOfIt() throws IOException {
-    assertThatThrownBy(() -> Ballast.lendTo(folder, () -> writeOnceFreed(Long.MAX_VALUE)))
+    assertThatThrownBy(() -> DiskReserve.lendTo(folder, () -> writeOnceFreed(Long.MAX_VALUE)))
         .hasMessageContaining("quota exceeded");
     assertThat(Files.size(folder.resolve("reserve"))).isGreaterThan(WANTED / 2);
   }
@@ -90,7 +90,7 @@ class BallastTest {
 
   private void giveWayUndisturbed(long ours, int calls) throws IOException {
     for (int call = 0; call < calls; call++) {
-      ballast.giveWay(ours);
+      reserve.giveWay(ours);
     }
   }
 }

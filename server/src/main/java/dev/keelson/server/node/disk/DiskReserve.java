@@ -18,7 +18,7 @@ import java.nio.file.Path;
  * up room only while work waits for it, in steps that start small and double. If another program
  * takes them, it pauses and starts small again. One thread adjusts it, and any may ask its size.
  */
-final class Ballast {
+final class DiskReserve {
   /** The opening of a data folder. It may be repeated. */
   interface Start<T> {
     T run() throws IOException;
@@ -46,7 +46,7 @@ final class Ballast {
 
   private int pausedCalls;
 
-  Ballast(Path folder) throws IOException {
+  DiskReserve(Path folder) throws IOException {
     file = folder.resolve("reserve");
     bytes = Files.exists(file) ? Files.size(file) : 0;
   }
@@ -57,11 +57,11 @@ final class Ballast {
       try {
         return start.run();
       } catch (IOException e) {
-        Ballast ballast = new Ballast(folder);
-        if (!FullDisk.isCauseOf(e) || ballast.bytes == 0 || step == START_STEPS) {
+        DiskReserve reserve = new DiskReserve(folder);
+        if (!FullDisk.isCauseOf(e) || reserve.bytes == 0 || step == START_STEPS) {
           throw e;
         }
-        ballast.shrinkTo(Math.max(0, ballast.bytes - START_STEP_BYTES));
+        reserve.shrinkTo(Math.max(0, reserve.bytes - START_STEP_BYTES));
       }
     }
   }
