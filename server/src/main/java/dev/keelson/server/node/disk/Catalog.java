@@ -143,7 +143,9 @@ final class Catalog {
     }
   }
 
-  /** Starts a new manifest file if the old one is mostly outdated, and the new one fits. */
+  /**
+   * Starts a new manifest file if the old one is mostly outdated or damaged, and the new one fits.
+   */
   synchronized void rollOverIfDue(long freeBytes) throws IOException, InterruptedException {
     if (log.isDueForRollover(manifest.size())
         && manifest.size() * ManifestLog.ENTRY_BYTES <= freeBytes / 2) {

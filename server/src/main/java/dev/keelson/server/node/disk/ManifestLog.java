@@ -9,6 +9,7 @@ import dev.keelson.protocol.Codec;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -71,6 +73,9 @@ final class ManifestLog {
   /** How many entries and removals the manifest's file holds. */
   private long loggedEntries;
 
+  /** The number of the last file in which the scrub found damage, or -1. */
+  private volatile long damagedManifest = -1;
+
   private final AtomicLong writtenBytes = new AtomicLong();
 
   ManifestLog(Path folder) {
@@ -120,7 +125,25 @@ final class ManifestLog {
   }
 
   boolean isDueForRollover(long liveEntries) {
-    return loggedEntries > GROWTH * liveEntries + LEAST_ROLLOVER_ENTRIES;
+    return loggedEntries > GROWTH * liveEntries + LEAST_ROLLOVER_ENTRIES
+        || damagedManifest == record.manifest();
+  }
+
+  /**
+   * Reads the manifest's file, which a quiet store may keep for months and only a start would read.
+   * Returns false if it is damaged, which makes a rollover due. Commits may go on meanwhile.
+   */
+  boolean scrub() throws ClosedChannelException {
+    CheckpointRecord scrubbed = record;
+    try {
+      readEdits(scrubbed, _ -> {});
+      return true;
+    } catch (ClosedChannelException stopping) {
+      throw stopping;
+    } catch (IOException e) {
+      damagedManifest = scrubbed.manifest();
+      return scrubbed.manifest() != record.manifest(); // If so, a rollover has deleted it.
+    }
   }
 
   /** Writes the state for the checkpoint with this sequence. Commits may go on meanwhile. */
@@ -252,6 +275,23 @@ final class ManifestLog {
 
   private Contents read(CheckpointRecord found) throws IOException {
     Map<Long, ManifestEntry> entries = new Long2ObjectOpenHashMap<>();
+    readEdits(
+        found,
+        edit -> {
+          edit.put().forEach(entry -> entries.put(entry.id(), entry));
+          Arrays.stream(edit.removed()).forEach(entries::remove);
+          loggedEntries += sizeOf(edit);
+        });
+    return new Contents(
+        found,
+        found.image() == 0
+            ? null
+            : VersionedFile.read(imageFile(found.image()), IMAGE_VERSION, IMAGE_VERSION).body(),
+        entries.values().stream().sorted(comparingLong(ManifestEntry::id)).toList());
+  }
+
+  private void readEdits(CheckpointRecord found, Consumer<ManifestEdit> visitor)
+      throws IOException {
     Path path = manifestFile(found.manifest());
     try (Table file = new Table(path, found.manifest(), new ClockCache(1))) {
       ByteBuffer head = ByteBuffer.allocate(Integer.BYTES).order(Table.ORDER);
@@ -266,18 +306,10 @@ final class ManifestLog {
                 file.readSection(at, length),
                 Integer.BYTES,
                 length - Integer.BYTES - Table.CHECKSUM_BYTES);
-        edit.put().forEach(entry -> entries.put(entry.id(), entry));
-        Arrays.stream(edit.removed()).forEach(entries::remove);
-        loggedEntries += sizeOf(edit);
+        visitor.accept(edit);
         at += length;
       }
     }
-    return new Contents(
-        found,
-        found.image() == 0
-            ? null
-            : VersionedFile.read(imageFile(found.image()), IMAGE_VERSION, IMAGE_VERSION).body(),
-        entries.values().stream().sorted(comparingLong(ManifestEntry::id)).toList());
   }
 
   /** An edit counts too, so that empty ones do not pile up. */

@@ -228,6 +228,19 @@ final class ObjectStore implements Closeable {
     }
   }
 
+  /** Has a damaged manifest written anew from memory. */
+  void scrubManifest() {
+    try {
+      if (!log.scrub()) {
+        damagedBlocks.incrementAndGet();
+        LOG.warn("The manifest in {} is damaged, and will be written anew", folder);
+        wakeMerging();
+      }
+    } catch (ClosedChannelException stopping) {
+      // The scrub ends at its next pause.
+    }
+  }
+
   void onDamagedIndex() {
     damagedIndexes.incrementAndGet();
   }

@@ -25,6 +25,9 @@ final class Scrubber {
   /** A snapshot keeps replaced versions on disk, so each is held for only this much reading. */
   private static final long SLICE_BYTES = 8 << 20;
 
+  /** The manifest is checked at the start of a pass, and about once an hour during it. */
+  private static final int SLICES_PER_MANIFEST = 4096;
+
   private static final int OBJECT_COST_BYTES = 32;
   private static final int EXTENT_COST_BYTES = 4 << 10;
 
@@ -37,6 +40,7 @@ final class Scrubber {
   private final ObjectStore store;
   private long nextId;
   private long sliceBytes;
+  private long slices;
 
   Scrubber(ObjectStore store) {
     this.store = store;
@@ -81,6 +85,9 @@ final class Scrubber {
   private Duration pass() throws InterruptedException {
     Duration total = Duration.ZERO;
     for (boolean more = true; more; ) {
+      if (slices++ % SLICES_PER_MANIFEST == 0 || total.isZero()) {
+        store.scrubManifest();
+      }
       more = checkSlice();
       Duration pause = Duration.ofSeconds(sliceBytes).dividedBy(BYTES_PER_SECOND);
       Thread.sleep(pause);

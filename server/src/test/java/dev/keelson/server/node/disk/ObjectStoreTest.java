@@ -849,6 +849,24 @@ class ObjectStoreTest {
     assertThatThrownBy(() -> reopen()).hasMessageContaining("checksum is wrong");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManifestThatIsDamagedOrLostIsWrittenAnewAfterTheScrub(boolean lost) throws Exception {
+    NavigableMap<Long, Row> rows = ship(1, 3, 1);
+    store.store(checkpoint("state", List.of(), rows), CUT);
+    store.scrubManifest();
+    assertThat(counter("store_damaged_blocks")).isZero();
+    flip(folder.resolve("manifest-1"), 9);
+    if (lost) {
+      Files.delete(folder.resolve("manifest-1"));
+    }
+    store.scrubManifest();
+    mergeAll(ROOMY);
+    assertThat(counter("store_damaged_blocks")).isOne();
+    reopen();
+    assertShows(store.snapshot(), rows);
+  }
+
   @Test
   void aFlippedBitAnywhereInATableIsNeverServed() throws Exception {
     Map<Long, Row> rows = Map.of(64L, new Row(1, "a"), 65L, new Row(2, null), 200L, new Row(3, ""));
