@@ -359,6 +359,62 @@ class ObjectStoreTest {
   }
 
   @Test
+  void aCheckpointGivesWayToMergesThatAreFarBehindButNotUntilTheyAreDone() throws Exception {
+    int extents = 200;
+    int rounds = MergePlanner.TIER_RUNS + ObjectStore.TOLERATED_LAG + 2;
+    Map<Long, Row> rows = new HashMap<>();
+    for (long round = 1; round <= rounds; round++) {
+      rows.clear();
+      for (long extent = 0; extent < extents; extent++) {
+        rows.put(extent * EXTENT + round, new Row(round, text(400)));
+      }
+      store.store(checkpoint("", List.of(), rows), CUT);
+    }
+    while (counter("store_merged_bytes") == 0) {
+      store.merge(() -> NEARLY_FULL); // It takes one tier at a time.
+    }
+    assertThat(gauge("store_merges_behind")).isOne();
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<Object> stored =
+          thread.submit(
+              () -> {
+                store.store(checkpoint("", List.of(), Map.of()), CUT);
+                return null;
+              });
+      while (counter("store_merge_wait_micros") == 0) {
+        Thread.sleep(1);
+      }
+      assertThat(stored).isNotDone();
+      for (long end = 2 * store.bytes() / rounds; counter("store_merged_bytes") < end; ) {
+        store.merge(() -> NEARLY_FULL);
+      }
+      stored.get();
+    }
+    assertThat(gauge("store_merges_behind")).isOne();
+  }
+
+  @Test
+  void tiersThatWaitForALargeMergeHaveTheirNewestRunsMergedMeanwhile() throws Exception {
+    NavigableMap<Long, Row> model = new TreeMap<>();
+    for (int round = 0; round <= MergePlanner.TIER_RUNS + MergePlanner.WAITING_RUNS; round++) {
+      int units = round < MergePlanner.TIER_RUNS ? 15 - round : 1;
+      Map<Long, Row> rows = new HashMap<>();
+      for (long extent = 0; extent < 3; extent++) {
+        rows.put(extent * EXTENT + round, new Row(round + 1L, text(1000 * units)));
+      }
+      store.store(checkpoint("", List.of(), rows), CUT);
+      model.putAll(rows);
+    }
+    List<Long> merged = new ArrayList<>(List.of(0L));
+    while (store.merge(() -> NEARLY_FULL)) {
+      merged.add(counter("store_merged_bytes"));
+    }
+    assertThat(merged.get(1)).as("one tier whole").isGreaterThan(100_000);
+    assertThat(merged.get(2) - merged.get(1)).as("the top of another").isLessThan(10_000);
+    assertShows(store.snapshot(), model);
+  }
+
+  @Test
   void aLightScatteredLoadLeavesFewFiles() throws Exception {
     NavigableMap<Long, Row> model = new TreeMap<>();
     for (int round = 1; round <= 300; round++) {
