@@ -20,15 +20,7 @@ final class DeletionThatAddsElsewhere {
   public static void main(String[] args) {
     Rig.race(
         () -> {
-          List<String> addresses =
-              List.of("127.0.0.1:" + Rig.freePort(), "127.0.0.1:" + Rig.freePort());
-          Cluster cluster = Cluster.init("a", addresses, "--replication", "1", "--shards", "2");
-          for (String node : List.of("node-1", "node-2")) {
-            Path settings = cluster.folder.resolve(node).resolve("keelson.toml");
-            Files.writeString(
-                settings, "disk_limit_bytes = " + LIMIT_BYTES + "\n" + Files.readString(settings));
-          }
-          cluster.start();
+          Cluster cluster = twoSmallNodes();
           long[] sources = emptyObjects(cluster, 0, MOVED);
           long[] targets = emptyObjects(cluster, 1, MOVED);
           long[] fillers = emptyObjects(cluster, 1, 1000);
@@ -53,8 +45,20 @@ final class DeletionThatAddsElsewhere {
         });
   }
 
+  /** Each holds the only copy of one shard. */
+  static Cluster twoSmallNodes() throws Exception {
+    List<String> addresses = List.of("127.0.0.1:" + Rig.freePort(), "127.0.0.1:" + Rig.freePort());
+    Cluster cluster = Cluster.init("a", addresses, "--replication", "1", "--shards", "2");
+    for (String node : List.of("node-1", "node-2")) {
+      Path settings = cluster.folder.resolve(node).resolve("keelson.toml");
+      Files.writeString(
+          settings, "disk_limit_bytes = " + LIMIT_BYTES + "\n" + Files.readString(settings));
+    }
+    return cluster.start();
+  }
+
   /** The cluster chooses the shard in which a client creates. */
-  private static long[] emptyObjects(Cluster cluster, int shard, int count) throws IOException {
+  static long[] emptyObjects(Cluster cluster, int shard, int count) throws IOException {
     LongStream.Builder ids = LongStream.builder();
     for (int found = 0; found < count; ) {
       try (Database db = Database.connect(cluster.via(1))) {
@@ -71,7 +75,7 @@ final class DeletionThatAddsElsewhere {
   }
 
   /** Makes them large, until that is refused. */
-  private static void fill(Database db, long[] ids) {
+  static void fill(Database db, long[] ids) {
     for (long id : ids) {
       if (Rig.thrownBy(() -> db.write(tx -> tx.put(id, new byte[VALUE_BYTES]))) != null) {
         return;
