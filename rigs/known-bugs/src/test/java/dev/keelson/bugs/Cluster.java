@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.objects.Keelson;
-import dev.keelson.server.node.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +17,6 @@ import java.util.stream.Stream;
 
 /** Nodes in processes of their own, driven through the {@code keelson} command. */
 public final class Cluster {
-  private static final Path CLOCKS = Rig.FOLDER.resolve("clocks");
 
   public final Path folder;
 
@@ -102,21 +99,15 @@ public final class Cluster {
     return this;
   }
 
-  /** Starts one node with a clock that is so far ahead, and does not wait for it. */
-  public void launch(int node, Duration ahead) throws Exception {
+  /** Starts one node, and does not wait for it. */
+  public void launch(int node) throws Exception {
     must(
         """
-        export KEELSON_JAVA_OPTS+=' -D%s=%s'; cd %s/node-%d
-        echo -n %d > ahead
-        (mv ahead %2$s/$BASHPID && exec $K node --config $PWD/keelson.toml) > output 2>&1 &
+        cd %s/node-%d
+        $K node --config $PWD/keelson.toml > output 2>&1 &
         echo $! > pid
         """
-            .formatted(
-                WallClock.PROPERTY,
-                Files.createDirectories(CLOCKS),
-                folder,
-                node,
-                ahead.toMillis()));
+            .formatted(folder, node));
   }
 
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */

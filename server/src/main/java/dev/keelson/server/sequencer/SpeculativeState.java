@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The end of the log in one leader's term: a ledger that also holds what is proposed and not yet
@@ -29,6 +31,7 @@ import java.util.function.LongFunction;
  * first.
  */
 final class SpeculativeState {
+  private static final Logger LOG = LoggerFactory.getLogger(SpeculativeState.class);
 
   private static final long IDLE_ENTRY_MICROS = 500_000;
   private static final long LONGEST_TIME_STEP_MICROS = 1_000_000;
@@ -67,6 +70,7 @@ final class SpeculativeState {
   private long batchForTheseVoters;
 
   private boolean votersAreChanging;
+  private boolean announcedUndated;
 
   SpeculativeState(CoreContext context, Raft raft, Ledger applied, ClusterClock clock) {
     this.stamps = new CommitStamps(clock, applied.times().lastMillis(), context.now());
@@ -112,6 +116,18 @@ final class SpeculativeState {
       ledger.advanceTo(ledger.timeMillis() + millis);
       if (stamps.advance(now)) {
         log(new Command.Epoch(context.randomId()));
+      }
+      announceDating();
+    }
+  }
+
+  private void announceDating() {
+    if (announcedUndated != (stamps.millis() == UNDATED)) {
+      announcedUndated = !announcedUndated;
+      if (announcedUndated) {
+        LOG.warn("Commits are undated, since most nodes' clocks are not heard to agree within 1 s");
+      } else {
+        LOG.info("Commits are dated again");
       }
     }
   }

@@ -49,7 +49,7 @@ final class SnapshotInMemoryAlone {
   /** Unlike {@link Cluster#start}, this does not wait for them to be healthy. */
   private static void launch(Cluster cluster) throws Exception {
     for (int node = 1; node <= 3; node++) {
-      cluster.launch(node, Duration.ZERO);
+      cluster.launch(node);
     }
   }
 
