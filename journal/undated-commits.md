@@ -34,6 +34,11 @@ The first version failed 5 of 400 seeds, all with needlessly undated commits.
 
 One more in 2,000 had a single voter beside two learners, whose monotonic clock leapt. It waited only if it had lost most *voters*. Now it waits if it has lost most clocks.
 
+After that 2,000 seeds passed. With the rule broken on purpose, so that one clock is enough, 22 of 300 fail.
+
+One torture run had every time 5.8 s late, and more by 1% of each second, with no clock fault. The machine's own time of day was then measured gaining 0.5% on its monotonic clock, by which the run records.
+The same seed passed while the two kept step. The checker cannot tell such a machine from a fault.
+
 ## Costs, and what is left
 
 - With one node of three down and one clock wrong, commits used to get the time of the clock that had not been set. They are undated now, and the tests of that guess were replaced.

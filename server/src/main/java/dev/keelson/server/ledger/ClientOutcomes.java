@@ -85,10 +85,16 @@ public final class ClientOutcomes {
   /** The sum of the clients' checksums, kept up to date since adding them up takes too long. */
   private long checksum;
 
-  // What counts towards the bounds.
+  /** The clients that hold no locks. After a registration, {@code counted <= MAX_CLIENTS}. */
   private int counted;
+
+  /** The sum of those clients' lanes, which {@code MAX_LANES} bounds in the same way. */
   private int lanes;
+
+  /** The sum of {@code lanesAsHolder()} over the other clients, and of the values below. */
   private long holdersLanes;
+
+  /** That sum by name. No value is 0. */
   private final Map<String, Long> holdersLanesByName = new HashMap<>();
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
