@@ -29,6 +29,8 @@ So each tree has exactly one form, and `Document.decode(bytes).encode()` gives t
 An export must carry all three, and the plain arrays of export formats 1 and 2, and of files that people write, must stay unstated.
 The `[key, value]` pairs inside a map's set are lists, and are also read if they are unstated.
 
+A set, and a map whose keys are not text, is 3 bytes longer than before. An object of an earlier format that those tags would take past the size limit is written without them, and stays unstated.
+
 | option | why not |
 |---|---|
 | Tag only sets, and take every other array for a list | Every set that was ever stored becomes a list, which its own program may not write |
@@ -115,5 +117,4 @@ Old sets cost two table entries each, until their field is marked.
 
 - A write decodes the stored object again, although `modify` has just read it. The cache could say that it was whole.
 - Rebuilt old sets of one field that all share an element take quadratic time: 170 ms for 10,000.
-- A set, and a map whose keys are not text, is 3 bytes longer than in 0.4.0. An object that was within that of the size limit can be read, but must be split to be written.
 - The codec is still in one package with the API. `Binder` makes `Ref`s and `Index`es and they hold codecs, so parting them needs a factory between the two.

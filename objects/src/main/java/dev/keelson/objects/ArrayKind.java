@@ -63,6 +63,17 @@ enum ArrayKind {
     return false;
   }
 
+  /** Makes every array within a tree unstated, and returns the tree or what takes its place. */
+  static JsonNode unstate(JsonNode node) {
+    if (node.isArray()) {
+      ArrayNode plain = UNSTATED.newNode();
+      node.forEach(item -> plain.add(unstate(item)));
+      return plain;
+    }
+    node.properties().forEach(field -> field.setValue(unstate(field.getValue())));
+    return node;
+  }
+
   ArrayNode newNode() {
     return this == UNSTATED ? JsonNodeFactory.instance.arrayNode() : new Stated(this);
   }

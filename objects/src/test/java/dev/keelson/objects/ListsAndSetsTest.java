@@ -2,6 +2,9 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.protocol.Limits;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -159,6 +162,22 @@ class ListsAndSetsTest extends SharedObjects {
       assertRefused(tx -> tx.modify(voyage, same -> same), "Trip.stops");
       assertRefused(tx -> tx.create(tx.get(voyage)), "Trip.stops");
     }
+  }
+
+  @Test
+  void anOldObjectAtTheSizeLimitCanStillBeWritten() {
+    record Scan(@Unordered Set<Integer> decks, Blob image) {}
+    var fields = JsonNodeFactory.instance.objectNode();
+    fields.putArray("decks").add(2).add(1);
+    int overhead =
+        new Document("Scan", fields.put("image", new byte[1 << 16])).encode().length - (1 << 16);
+    byte[] stored =
+        new Document("Scan", fields.put("image", new byte[Limits.OBJECT_BYTES - overhead]))
+            .encode();
+    var codec = ObjectCodec.of(Scan.class);
+    byte[] next = codec.encodeOver(codec.write(codec.decode(stored)), stored);
+    assertThat(Arrays.mismatch(next, stored)).isEqualTo(-1);
+    assertThat(next.length).isEqualTo(Limits.OBJECT_BYTES);
   }
 
   @Test
