@@ -1,0 +1,67 @@
+# A swarm, needed bytes, distant engineers and a large ship
+
+## The problem
+
+On traffic with a busy area that moves, twelve servers had sent 71 KB a transaction and 3,500 changes a commit. No workload showed that, nothing said how much of it was needed,
+no engineer could be far away, and a large ship kept all homes in its first 7.7 GB. The redesigns could not have been judged.
+
+All figures are of release 0.4.0 under the new benchmark, on 32 vCPUs: three servers on 8 cores, 15 s, one run a row, a fresh seed each. Every answer was right. The host held the machine up in the rows with a star.
+
+## Varying the swarm
+
+| workstations | busy updates offered a second | varied | committed a second | KB shipped | KB needed | changes per transaction | per commit | update p99 with, without the plan, ms |
+|---|---|---|---|---|---|---|---|---|
+| 300* | 20 | the defaults | 3,922 | 60 | 29 | 36 | 596 | 18, 14 |
+| 1,000* | 65 | the defaults | 9,955 | 52 | 37 | 58 | 1,236 | seconds |
+| 300* | 195 | | 3,874 | 102 | 37 | 206 | 3,266 | 173, 221 |
+| 300 | 195 | | 3,896 | 109 | 39 | 218 | 3,611 | 97, 78 |
+| 600 | 195 | | 5,945 | 81 | 38 | 151 | 3,380 | seconds |
+| 1,000* | 195 | | 5,546 | 58 | 42 | 85 | 2,031 | seconds |
+| 300 | 195 | a jump every 30 s | 3,862 | 88 | 31 | 303 | 4,832 | 69, 71 |
+| 1,000 | 195 | a jump every 30 s | 6,705 | 42 | 28 | 137 | 3,858 | seconds |
+| 1,000 | 195 | `--rewrite-share 1` | 7,573 | 85 | 44 | 99 | 2,429 | seconds |
+| 300 | 195 | `--typed` | 1,346 | 68 | 45 | 82 | 2,408 | seconds |
+| 1,000* | 195 | `--typed` | 1,750 | 60 | 44 | 32 | 721 | seconds |
+| 300 | 195 | Valkey | 3,930 | 52 | 39 | | | 91, 75 |
+
+- **Changes per transaction follow the rate of edits,** and changes per commit follow the number of holders too. So 300 workstations whose updates all go to the busy area show each what one of 3,000 would see.
+- **The defaults were kept.** At Keelworks' rate they give 58 to 109 KB and 2,000 to 3,600 changes a commit, on both sides of the 71 KB and 3,500 that the twelve servers showed while they too were behind.
+  A longer stay sends more changes and fewer first reads.
+- **A wrong guess: that changes are most of the bytes.** With a tenth of the edits, 60 KB are still shipped for 29 needed. The rest is presumably read ahead in vain, which was not measured.
+- **A backlog flatters the ratio.** It falls from 2.8 to 1.4, as fewer edits commit. Compare `shipped_per_needed_byte` only between runs that carry their load.
+- **The workstations fill before the servers.** A transaction costs them 2.8 ms, against 0.8 with Valkey, and over 9 ms typed. One machine therefore cannot run 1,000 of them. The typed cost was not profiled.
+- Valkey does three times the work for each server core here. It pulls, and sends whole parts. Its figures for `peak-a` at saturation were 11,159 a second and 9,063 a core-second.
+
+## Needed bytes
+
+| option | outcome |
+|---|---|
+| Keep each workstation's old values, and compare | Doubles every cache. Used only in the test |
+| Note each write's changed bytes in the shared ledger | Blind to other machines' writes |
+| Derive the changed words from the object's number and version | Chosen. One integer for each object, shared while an assembly is as it was warmed |
+
+It was 28 of 1,199 samples of a worker's Java code in `swarm`, and 49 of 971 in `peak-a`. It takes a part that is created in a deleted one's slot for a stale one, which is about one write in 300.
+
+## The long link
+
+| option | outcome |
+|---|---|
+| A second proxy in front of each node | A referral names the node's own address, and so leads around it |
+| Wrapping the client's platform | Not the public client, and no use to a peer or a site node |
+| A SOCKS5 proxy for whole processes | Chosen. A client that stopped using `java.net.Socket` would escape it, so a far commit in under one round trip fails the run |
+
+A site node needs to dial through `LongLink.address()`, and its workstations then drop the link's JVM options. [The benchmarks' page](../docs/benchmarks.md#baselines) has the figures.
+In `peak-a` a warm far transaction takes one round trip, but the plan's median rises from 6 ms to 50 at 80 ms, and to 142 at 240. With links to follow, far workstations fall behind:
+832 of about 3,250 a second committed in `drift` at 240 ms, and 554 of 975 in `swarm` at 80. Whether the client's limits or the benchmark's lanes fill first there was not traced.
+
+## A large ship
+
+Spacing whole homes evenly would have ended all sharing between neighbours, and made the large trial easier than the small. Their halves are spaced instead.
+Popularity and the order of reviews are computed, with no table of the ship. The ledger of versions is sparse, but reading a hole of shared memory allocates it, so each page has a flag.
+Drawing and the audit's choice are tested at 3.5 billion objects. Loading and running that many is still to do.
+
+## Valkey
+
+The first driver let one transaction of a workstation use its connection at a time, which bursts and distance would have punished, so requests are now pipelined. It asked again only about the newest invalidations,
+which need never end in a busy area, so each round now repeats the earlier ones' questions. It also fetched a head before its assembly, though both lie under one key.
+It speaks RESP3 itself, since freshness rests on reading invalidations and replies in their one order. It does not send differences, which would cost its one thread more.
