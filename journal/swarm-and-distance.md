@@ -58,7 +58,8 @@ In `peak-a` a warm far transaction takes one round trip, but the plan's median r
 
 Spacing whole homes evenly would have ended all sharing between neighbours, and made the large trial easier than the small. Their halves are spaced instead.
 Popularity and the order of reviews are computed, with no table of the ship. The ledger of versions is sparse, but reading a hole of shared memory allocates it, so each page has a flag.
-Drawing and the audit's choice are tested at 3.5 billion objects. Loading and running that many is still to do.
+Drawing and the audit's choice are tested at 3.5 billion objects. The largest real run was `drift` on 100 million small parts, with 20 workstations on 4 cores:
+it passed its audit, and its one full cache held 1,910 MiB. The catalogue of ids still grows with the ship, by 16 bytes for each run of consecutive ids.
 
 ## Valkey
 
