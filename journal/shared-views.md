@@ -27,6 +27,18 @@ before the check for reentry changed nothing.
 The typed layer has a second lock, for operations of several steps such as a change to an index. It is not held while `modify` calls the application, which
 may wait for threads that need it. Two threads that modify one object are refused instead.
 
+### A lock that an overflow left held
+
+`CaughtErrorTest` once hung for good. `ViewLock.close` called nothing, and was thought to need less stack than `acquire`. But the compiler inlines `acquire`, and
+leaves `close` a real call on the path of an exception, so that call overflowed. An independent model review showed it in 9 runs of 9 by keeping `close` from being inlined, against 0 of 3 otherwise.
+Any call can overflow, so the lock is now released by a store to a field in a `finally`. That also restores the holder that was, so there is no depth to get wrong.
+
+| instead | why not |
+|---|---|
+| `synchronized`, which the JVM releases | A view waits for fetches under its lock, which pins a virtual thread's carrier on Java 21 |
+| One method that takes a lambda | It allocates where it is not inlined, and a cached read must not |
+| Probe the stack first | That is many calls for each cached read. The typed layer's lock and the editing session's, which had no protection, do that now, as the client's did |
+
 ## Calls inside a body
 
 A `write` inside a body committed again at each rerun, and made the outer one conflict. Such calls are refused. A nested `read` repeats harmlessly, but an

@@ -12,6 +12,8 @@ module keelson.client {
       keelson.objects;
   exports dev.keelson.client.internal.index to
       keelson.objects;
+  exports dev.keelson.client.internal.session to
+      keelson.objects;
   exports dev.keelson.client.internal.txn to
       keelson.objects;
   // For the codec of its records.

@@ -44,9 +44,12 @@ final class ClashFinder {
   static List<Clash> find(EditLog log, Attempt now) {
     ClashFinder finder = new ClashFinder(log, now);
     List<RecordedEdit> edits = log.edits(); // A display asks while another thread may add one.
-    try (var guard = now.viewLock.acquire()) {
+    long outer = now.viewLock.acquire();
+    try {
       finder.prefetch(edits);
       edits.forEach(finder::check);
+    } finally {
+      now.viewLock.holder = outer;
     }
     return List.copyOf(finder.found);
   }

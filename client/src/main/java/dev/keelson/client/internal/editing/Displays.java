@@ -118,7 +118,8 @@ final class Displays {
    * by standing still.
    */
   private Unsaved unsavedAt(Attempt attempt) {
-    try (var guard = attempt.viewLock.acquire()) {
+    long outer = attempt.viewLock.acquire();
+    try {
       while (true) {
         SaveAttempt save = state.lastSave;
         boolean undecided = save.mayHaveWritten();
@@ -135,6 +136,8 @@ final class Displays {
           return new Unsaved(edits, save);
         }
       }
+    } finally {
+      attempt.viewLock.holder = outer;
     }
   }
 

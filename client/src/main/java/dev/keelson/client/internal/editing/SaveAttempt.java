@@ -104,9 +104,12 @@ final class SaveAttempt {
    * the answer "unknown" it then never commits: had it been deferred, asking has numbered it (I12).
    */
   boolean isMissingFrom(Attempt view) {
-    try (var guard = view.viewLock.acquire()) {
+    long outer = view.viewLock.acquire();
+    try {
       view.prefetch(written);
       return Arrays.stream(written).anyMatch(id -> view.committedVersion(id) <= after);
+    } finally {
+      view.viewLock.holder = outer;
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.txn.Transactions;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -68,6 +69,7 @@ final class SessionLock {
   }
 
   private void lock() {
+    Headroom.checkForCall();
     try {
       lock.lockInterruptibly();
     } catch (InterruptedException e) {

@@ -102,7 +102,8 @@ final class UnsavedObjects {
   /** What a save in this transaction replaces. It has found no clash, and written nothing yet. */
   SaveAttempt.Replaced replacedIn(Tx tx) {
     long[] ids = ids().sorted().toArray();
-    try (var guard = tx.viewLock.acquire()) {
+    long outer = tx.viewLock.acquire();
+    try {
       return new SaveAttempt.Replaced(
           ids,
           LongStream.of(ids)
@@ -112,6 +113,8 @@ final class UnsavedObjects {
                           ? tx.committedVersion(id)
                           : 0)
               .toArray());
+    } finally {
+      tx.viewLock.holder = outer;
     }
   }
 

@@ -9,7 +9,14 @@ public final class Headroom {
   /** At 80 bytes or more a level, enough for what is done under a lock. */
   private static final int LOCK_LEVELS = 64;
 
+  private static final int UNLOCK_LEVELS = 16;
+
   private Headroom() {}
+
+  /** Leaves room to release a lock of the JDK's that is taken next. */
+  public static void checkForUnlock() {
+    check(UNLOCK_LEVELS);
+  }
 
   static void checkForLock() {
     check(LOCK_LEVELS);

@@ -133,7 +133,8 @@ public class Attempt extends OnlineView {
    */
   @Override
   public final long commitNumber() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       beforeShowingNumber();
       if (!isConfirmed() && !isKnownStale()) {
         checkOpen();
@@ -141,6 +142,8 @@ public class Attempt extends OnlineView {
       }
       numberShown = true;
       return snapshot();
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

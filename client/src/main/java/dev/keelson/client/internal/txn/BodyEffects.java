@@ -33,7 +33,8 @@ record BodyEffects(
    * nothing and returns false.
    */
   boolean repeatIn(Tx tx) {
-    try (var guard = tx.viewLock.acquire()) {
+    long outer = tx.viewLock.acquire();
+    try {
       PageMasks wanted = new PageMasks();
       wanted.addAll(reads);
       tx.prefetch(wanted);
@@ -49,6 +50,8 @@ record BodyEffects(
       }
       tx.message = message;
       return true;
+    } finally {
+      tx.viewLock.holder = outer;
     }
   }
 

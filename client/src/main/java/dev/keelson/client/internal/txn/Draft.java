@@ -138,7 +138,8 @@ public final class Draft extends Tx {
   }
 
   private long place(byte[] value, LongSupplier fresh) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       long id = host.formerId(value);
       if (id == 0) {
         id = fresh.getAsLong();
@@ -147,6 +148,8 @@ public final class Draft extends Tx {
       }
       host.onCreated(id, value);
       return id;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -193,13 +196,16 @@ public final class Draft extends Tx {
 
   /** Whether an object exists. Only if it does not is that a read of it. */
   public boolean existsUnread(long id) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       if (inspect(id).exists()) {
         restOn(id);
         newestRead = Math.max(newestRead, at.isNumbered() ? at.number() : 0);
         return true;
       }
       return get(id) != null;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -211,8 +217,11 @@ public final class Draft extends Tx {
 
   @Override
   public boolean hasRead(long id) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       return super.hasRead(id) || readUnsaved.contains(id);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -238,8 +247,11 @@ public final class Draft extends Tx {
   }
 
   public void restOnEdit(long serial) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       restsOn.add(serial);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

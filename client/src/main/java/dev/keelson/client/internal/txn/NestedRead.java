@@ -28,7 +28,8 @@ final class NestedRead extends OverlayView {
 
   /** Moves the run to the present if it can, and tells whether the read is to be a view of it. */
   static boolean joins(Tx run) {
-    try (var guard = run.viewLock.acquire()) {
+    long outer = run.viewLock.acquire();
+    try {
       run.checkOpen();
       run.checkIntact();
       boolean isLost = !run.renewPresent();
@@ -40,6 +41,8 @@ final class NestedRead extends OverlayView {
         throw run.interrupt();
       }
       return true;
+    } finally {
+      run.viewLock.holder = outer;
     }
   }
 
@@ -60,16 +63,20 @@ final class NestedRead extends OverlayView {
 
   @Override
   public void prefetch(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       run.prefetch(ids);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   /** The run stands still at this number, but only until this read ends. */
   @Override
   public long commitNumber() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       run.beforeShowingNumber();
       if (!numberShown) {
@@ -77,6 +84,8 @@ final class NestedRead extends OverlayView {
         numberShown = true;
       }
       return run.snapshot();
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -89,11 +98,14 @@ final class NestedRead extends OverlayView {
   }
 
   private void end() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       ended = true;
       if (numberShown) {
         run.countNestedAtNumber(-1);
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 }

@@ -156,12 +156,15 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   /** Runs a step that changes what the transaction has read or written, under its lock. */
   private <T> T changing(Supplier<T> step) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkIntact();
       return step.get();
     } catch (Error e) {
       brokenBy = e;
       throw e;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -284,9 +287,12 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     } else if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("A commit's message must be text");
     }
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       message = text;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -330,7 +336,8 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
   @Override
   public long commit() {
     shared.bodies.checkOutside("commit");
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       endBy(fetcher.newDeadline());
       if (additions != null) {
@@ -346,6 +353,8 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
       long number = tryCommit(null).orElseThrow(this::conflict);
       shared.refiller.awaitPicture(deadline());
       return number;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -376,9 +385,12 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   @Override
   public Structures structures() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       additions = additions == null ? new Additions(this) : additions;
       return additions;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -419,34 +431,43 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   @Override
   public boolean isDoomed() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       try {
         return isBroken() || isKnownStale() || !catchUp();
       } catch (DatabaseReplacedException e) {
         return true;
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public void abort() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       closeReading();
       end(false);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   /** Only the application closes one, so nothing looks at what it read after this. */
   @Override
   public void close() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       abort();
       if (seen != null && brokenBy == null) {
         cache.giveBack(reads);
         cache.giveBack(seen);
         seen = null;
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -651,14 +672,18 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   @Override
   public boolean hasRead(long id) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       return reads.contains(id) || (deferred != null && deferred.read().contains(id));
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   /** Tells of each id that the written objects hold, or that has been given a root's name. */
   public void forEachReference(EditingSession.References references, LongConsumer told) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       for (Write write : writes.inOrder()) {
         if (isObject(write.id()) && write.kind() != Write.Kind.DELETE) {
           references.forEach(write.value().clone(), told);
@@ -667,6 +692,8 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
       if (rootNames != null) {
         rootNames.forEachNewTarget(told);
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

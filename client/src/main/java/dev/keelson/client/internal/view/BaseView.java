@@ -82,55 +82,73 @@ public abstract class BaseView implements View {
 
   @Override
   public final byte @Nullable [] get(long id) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       return find(id) ? at.copyOfValue() : null;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public final int read(long id, byte[] into) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       if (!find(id)) {
         return -1;
       }
       System.arraycopy(at.bytes, at.offset, into, 0, Math.min(at.length, into.length));
       return at.length;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   @SuppressWarnings("unchecked") // What is kept under a decoder is what that decoder returned.
   public final <T> @Nullable T get(long id, Decoder<T> decoder) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       if (readDecoded(id, decoder) instanceof Object kept) {
         return (T) kept;
       }
       return find(id) ? decode(id, decoder) : null;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public List<byte @Nullable []> getMany(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       for (long id : ids) {
         values.add(get(id));
       }
       return values;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       Subgraph.prefetch(this, id, depth, references);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public final long version(long id) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       return isObject(id) ? committedVersion(id) : 0;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -142,20 +160,26 @@ public abstract class BaseView implements View {
 
   @Override
   public final OptionalLong root(String name) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       Long id = findRoot(name);
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public final Map<String, Long> roots() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       Map<String, Long> roots = new TreeMap<>();
       for (int slot = 0; slot < Ids.SLOTS; slot++) {
         roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
       }
       return Collections.unmodifiableMap(roots);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

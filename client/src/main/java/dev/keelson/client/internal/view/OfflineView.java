@@ -95,9 +95,12 @@ public final class OfflineView extends BaseView {
 
   @Override
   public long commitNumber() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       earliest = Math.max(earliest, latest);
       return latest;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 }

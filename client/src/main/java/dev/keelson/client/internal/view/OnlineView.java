@@ -265,7 +265,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   @Override
   public final List<byte @Nullable []> getMany(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       List<byte @Nullable []> found = new ArrayList<>(ids.length);
       follow(ids, batchBytes());
       while (found.size() < ids.length) {
@@ -276,14 +277,19 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         }
       }
       return found;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public final void prefetch(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       follow(ids.clone(), Math.max(HeldPages.MAX_BYTES, cache.budget.room() / 2));
       readAhead(ids, 0, Math.min(ids.length, OVERLAPPED_READS));
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -336,7 +342,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Ends the reading. Does nothing the second time. */
   public final void endReading() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       if (!ended) {
         ended = true;
         endedNanos = session.platform.nanoTime();
@@ -354,16 +361,21 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         cache.decodedShare.report(decodes);
         session.counters.onReads(hits, misses);
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   /** Ends the reading where no commit follows. Does nothing if it has ended. */
   protected final void closeReading() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       if (!ended) {
         endReading();
         awaitPicture();
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

@@ -90,7 +90,8 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
 
   @Override
   public List<byte @Nullable []> getMany(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       List<byte @Nullable []> values = new ArrayList<>(ids.length);
       while (values.size() < ids.length) {
         long[] rest = Arrays.copyOfRange(ids, values.size(), stretchEnd(ids, values.size()));
@@ -98,12 +99,15 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
         values.addAll(super.getMany(rest));
       }
       return values;
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
   @Override
   public void prefetch(long... ids) {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       checkOpen();
       load(
           Arrays.stream(ids)
@@ -121,6 +125,8 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
         room -=
             weight(loadLarge(Arrays.copyOfRange(large, from, to)).values().toArray(Copy[]::new));
       }
+    } finally {
+      viewLock.holder = outer;
     }
   }
 
@@ -150,12 +156,15 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
 
   @Override
   public void close() {
-    try (var guard = viewLock.acquire()) {
+    long outer = viewLock.acquire();
+    try {
       closed = true;
       pages.clear();
       decoded.clear();
       charge(-bytes);
       session.closeReader(cache, this);
+    } finally {
+      viewLock.holder = outer;
     }
   }
 

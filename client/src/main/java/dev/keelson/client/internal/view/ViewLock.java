@@ -7,8 +7,20 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * A reentrant lock that makes the threads which share a view take turns. Every cached read takes
  * it, and almost always finds it free. So a waiter polls instead of queueing.
+ *
+ * <p>It has no method to release it, since any call can overflow the application's stack, however
+ * little it does. Nothing is called between taking it and the {@code try}, or to release it:
+ *
+ * {@snippet :
+ * long outer = lock.acquire();
+ * try {
+ *   work();
+ * } finally {
+ *   lock.holder = outer;
+ * }
+ * }
  */
-public final class ViewLock implements AutoCloseable {
+public final class ViewLock {
   private static final long FREE = 0;
   private static final long FIRST_PAUSE_NANOS = 10_000;
   private static final long LONGEST_PAUSE_NANOS = 1_000_000;
@@ -23,21 +35,21 @@ public final class ViewLock implements AutoCloseable {
   }
 
   /** The id of the thread that holds the lock. */
-  private volatile long holder;
+  public volatile long holder;
 
-  private int depth;
   private int reentries;
 
-  /** Takes the lock, for a try-with-resources. */
-  public ViewLock acquire() {
+  /** Takes the lock, and returns what {@link #holder} was. If it throws, it has taken nothing. */
+  public long acquire() {
     long thread = Thread.currentThread().threadId();
     if (holder == thread) {
-      depth++;
       reentries++;
-    } else if (!HOLDER.compareAndSet(this, FREE, thread)) {
-      await(thread);
+      return thread;
     }
-    return this;
+    while (!HOLDER.compareAndSet(this, FREE, thread)) {
+      awaitFree();
+    }
+    return FREE;
   }
 
   /** Whether the calling thread holds it. */
@@ -50,25 +62,15 @@ public final class ViewLock implements AutoCloseable {
     return reentries;
   }
 
-  /** It calls nothing, so it needs less stack than taking the lock did. */
-  @Override
-  public void close() {
-    if (depth > 0) {
-      depth--;
-    } else {
-      holder = FREE;
-    }
-  }
-
   /** The holder's own waits have deadlines, so this one needs none. An interrupt stays set. */
-  private void await(long thread) {
+  private void awaitFree() {
     boolean interrupted = false;
     long pause = FIRST_PAUSE_NANOS;
     do {
       interrupted |= Thread.interrupted();
       LockSupport.parkNanos(this, pause);
       pause = Math.min(2 * pause, LONGEST_PAUSE_NANOS);
-    } while (!HOLDER.compareAndSet(this, FREE, thread));
+    } while (holder != FREE);
     if (interrupted) {
       Thread.currentThread().interrupt();
     }
