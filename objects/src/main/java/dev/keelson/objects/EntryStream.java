@@ -40,16 +40,20 @@ final class EntryStream<E> implements Spliterator<E> {
 
   @Override
   public boolean tryAdvance(Consumer<? super E> action) {
-    Entry entry;
-    try (var held = view.guard.lock()) {
-      entry = scan.next();
-    } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + source);
-    }
+    Entry entry = scan.nextAtHand();
+    entry = entry == null ? readNext() : entry;
     if (entry != null) {
       action.accept(element.apply(entry));
     }
     return entry != null;
+  }
+
+  private @Nullable Entry readNext() {
+    try (var held = view.guard.lock()) {
+      return scan.next();
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + source);
+    }
   }
 
   /** Never splits, since the calls of a view take turns. */

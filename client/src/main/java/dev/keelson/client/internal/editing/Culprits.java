@@ -82,10 +82,9 @@ public final class Culprits implements AutoCloseable {
       long id = conflict.id();
       long commit = conflict.currentVersion();
       String type = culprits.typeAround(id, commit);
-      return conflict.naming(
-          type,
-          culprits.attempt(() -> culprits.changedKey(id, type, commit)),
-          culprits.authorOf(commit));
+      Optional<Object> key = culprits.attempt(() -> culprits.changedKey(id, type, commit));
+      Optional<String> author = culprits.authorOf(commit);
+      return type.isEmpty() && author.isEmpty() ? conflict : conflict.naming(type, key, author);
     }
   }
 

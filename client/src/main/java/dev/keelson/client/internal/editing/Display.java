@@ -134,7 +134,10 @@ final class Display extends OverlayView implements Structures.Holder, Structures
 
     @Override
     void onLookUp(Object key, long id, long leaf) {
-      onScanned(EntryRead.of(key, id), leaf);
+      // Most of a redraw shows what the last one did.
+      if (!editing.shownEntries.renew(index, key, id)) {
+        onScanned(EntryRead.of(key, id), leaf);
+      }
     }
 
     @Override

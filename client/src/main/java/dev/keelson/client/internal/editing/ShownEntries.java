@@ -81,14 +81,22 @@ final class ShownEntries {
 
   /** Null if the key has never been shown. */
   synchronized @Nullable Sight of(IndexId index, Object key) {
-    if (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
-        && shown.floorEntry(Cut.below(key)) instanceof Map.Entry<Cut, Segment> floor
-        && floor.getValue().read.range().contains(key)) {
-      return new Sight(floor.getValue().read.found().idOf(key), floor.getValue().asOf, false);
+    if (segmentWith(index, key) instanceof Segment segment) {
+      return new Sight(segment.read.found().idOf(key), segment.asOf, false);
     }
     return forgotten.get(index) instanceof Forgotten vague && vague.range.contains(key)
         ? new Sight(EntryRead.UNKNOWN, vague.asOf, true)
         : null;
+  }
+
+  /** If this is what the key last showed, counts it as shown just now and returns true. */
+  synchronized boolean renew(IndexId index, Object key, long id) {
+    if (segmentWith(index, key) instanceof Segment segment
+        && segment.read.found().idOf(key) == id) {
+      oldestFirst.addLast(segment);
+      return true;
+    }
+    return false;
   }
 
   /** Notes a range that was shown as it was at a commit. */
@@ -143,6 +151,14 @@ final class ShownEntries {
       }
       rest = rest.beyond(next.getKey(), true);
     }
+  }
+
+  private @Nullable Segment segmentWith(IndexId index, Object key) {
+    return segments.get(index) instanceof NavigableMap<Cut, Segment> shown
+            && shown.floorEntry(Cut.below(key)) instanceof Map.Entry<Cut, Segment> floor
+            && floor.getValue().read.range().contains(key)
+        ? floor.getValue()
+        : null;
   }
 
   /** Cuts a range out of the segments that overlap it. */

@@ -9,6 +9,13 @@ public interface Entries {
   interface Scan {
     /** The next entry, or null at the end. It sees each change that was made ahead of it. */
     @Nullable Entry next();
+
+    /**
+     * The next entry if giving it takes no call of the view, or else null. It may overlap calls.
+     */
+    default @Nullable Entry nextAtHand() {
+      return null;
+    }
   }
 
   /** The id under a key, or {@link Entry#NONE}. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The B+tree of one index, as one view sees it. The client caches only what is committed, so the
@@ -27,7 +28,7 @@ public final class Tree implements Entries {
   private final Map<Long, Node> written = new HashMap<>();
 
   /** How often a node has been replaced or deleted. */
-  private long changes;
+  private final AtomicLong changes = new AtomicLong();
 
   public Tree(View view, IndexId index) {
     this.view = view;
@@ -135,7 +136,7 @@ public final class Tree implements Entries {
   }
 
   long changes() {
-    return changes;
+    return changes.get();
   }
 
   /** Takes an id on a page of its own, for a node that is about to be put. */
@@ -152,13 +153,13 @@ public final class Tree implements Entries {
   void put(long id, Node node) {
     transaction().put(id, form.encode(node, root()));
     written.put(id, node);
-    changes++;
+    changes.incrementAndGet();
   }
 
   void deleteNode(long id) {
     transaction().delete(id);
     written.remove(id);
-    changes++;
+    changes.incrementAndGet();
   }
 
   private Transaction transaction() {

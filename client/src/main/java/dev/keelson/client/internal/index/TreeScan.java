@@ -50,6 +50,15 @@ public final class TreeScan implements Entries.Scan {
       }
       nextLeaf();
     }
+    return take();
+  }
+
+  @Override
+  public @Nullable Entry nextAtHand() {
+    return low < high && tree.changes() == 0 ? take() : null;
+  }
+
+  private Entry take() {
     int position = ascending ? low++ : --high;
     lastKey = leaf.key(position);
     return new Entry(lastKey, leaf.id(position));
