@@ -52,6 +52,11 @@ public interface Host {
   void checkpoint(Checkpoint checkpoint, Consumer<StoredObjects> done);
 
   /**
+   * Has the checkpoint under way go as fast as the disk can, since writers will soon wait for it.
+   */
+  default void hurryCheckpoint() {}
+
+  /**
    * Runs slow work, such as a read of the store, on another thread, then its sequel on the logic's.
    */
   <T> void read(Supplier<T> work, Consumer<T> then);

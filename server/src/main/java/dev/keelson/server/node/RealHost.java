@@ -214,6 +214,11 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
+  public void hurryCheckpoint() {
+    disk.hurryCheckpoint();
+  }
+
+  @Override
   public <T> void read(Supplier<T> work, Consumer<T> then) {
     readers.execute(
         () -> {

@@ -29,6 +29,9 @@ final class WriteThrottle {
   /** The share of the remaining room that is handed out evenly. */
   private static final double EVEN_SHARE = 0.6;
 
+  /** Once this much of the head start is used, the checkpoint stops sparing the disk. */
+  private static final double HURRYING_SHARE = 0.85;
+
   private static final long POLL_MICROS = 2_000;
   private static final long LEAST_CHECKPOINT_MICROS = 500_000;
 
@@ -85,6 +88,9 @@ final class WriteThrottle {
   void step() {
     long now = context.now();
     boolean isOverdrawn = isOverdrawn();
+    if (isStoring && unsavedCheckpoints() > HURRYING_SHARE * headStart) {
+      context.host().hurryCheckpoint();
+    }
     while (!delayed.isEmpty()
         && (!isOverdrawn || now - delayed.getFirst().sinceMicros >= MAX_DELAY_MICROS)) {
       delayed.removeFirst().answer.run();

@@ -188,6 +188,10 @@ public final class Disk implements Closeable {
     unsubmitted = new Job(checkpoint, log.cut(), done);
   }
 
+  public void hurryCheckpoint() {
+    store.hurry();
+  }
+
   /** Sets going what this step has appended and asked for. */
   public void endStep() {
     if (unsubmitted != null) {

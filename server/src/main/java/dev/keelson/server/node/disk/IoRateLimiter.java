@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Spreads bulk disk work over time. At full speed it fills the device's queue, and the log's syncs
@@ -13,16 +14,25 @@ final class IoRateLimiter {
   private static final double CALM_NANOS_PER_BYTE = 10; // 100 MB a second
 
   private final double nanosPerByte;
+  private final BooleanSupplier isLifted;
   private long lastNanos = System.nanoTime();
 
   /** Each degree of haste makes the work half as fast again. */
   IoRateLimiter(int haste) {
+    this(haste, () -> false);
+  }
+
+  /** The same, but it never rests while the supplier says so. */
+  IoRateLimiter(int haste, BooleanSupplier isLifted) {
+    this.isLifted = isLifted;
     nanosPerByte = CALM_NANOS_PER_BYTE / Math.pow(1.5, haste);
   }
 
   /** Notes work done, and rests if it is ahead. */
   void after(int doneBytes) {
-    LockSupport.parkNanos(lastNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime());
+    if (!isLifted.getAsBoolean()) {
+      LockSupport.parkNanos(lastNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime());
+    }
     lastNanos = System.nanoTime();
   }
 }

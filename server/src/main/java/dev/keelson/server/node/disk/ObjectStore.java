@@ -69,6 +69,9 @@ final class ObjectStore implements Closeable {
   private final AtomicLong damagedBlocks = new AtomicLong();
   private final AtomicLong damagedIndexes = new AtomicLong();
 
+  /** Whether writers wait, or soon will, for the checkpoint under way. */
+  private volatile boolean isHurried;
+
   // The checkpointing thread's: the last checkpoint's end and size, and what was merged before it.
   private final TableWriter checkpointWriter;
   private long storedNanos = System.nanoTime() - SOON_NANOS;
@@ -177,7 +180,8 @@ final class ObjectStore implements Closeable {
   void store(Checkpoint checkpoint, LogPosition cut) throws IOException, InterruptedException {
     IoRateLimiter rateLimiter =
         new IoRateLimiter(
-            System.nanoTime() - storedNanos < SOON_NANOS ? IoRateLimiter.FULL_HASTE : 0);
+            System.nanoTime() - storedNanos < SOON_NANOS ? IoRateLimiter.FULL_HASTE : 0,
+            () -> isHurried);
     giveWayToMerges();
     byte[] state = checkpoint.state().get();
     long table = tables.newNumber();
@@ -199,8 +203,14 @@ final class ObjectStore implements Closeable {
     checkpointedBytes.addAndGet(storedBytes);
     catalog.warm(runs);
     storedNanos = System.nanoTime();
+    isHurried = false;
     merger.onCheckpoint();
     wakeMerging();
+  }
+
+  /** Lifts the rate limit of the checkpoint under way, or else of the next. */
+  void hurry() {
+    isHurried = true;
   }
 
   /**
