@@ -17,8 +17,8 @@ final class WriteThrottle {
   /** Writes are refused once this many checkpoints' worth waits to be stored. */
   static final int REFUSING_CHECKPOINTS = 2;
 
-  /** A gateway takes a replica for silent soon after this. */
-  static final long MAX_DELAY_MICROS = 250_000;
+  /** A gateway may give up on a replica soon after this. */
+  static final long MAX_DELAY_MICROS = 1_500_000;
 
   /** A checkpoint this much larger than its usual size shows that writers outran the one before. */
   private static final double OVERSIZE = 1.125;
