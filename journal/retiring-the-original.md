@@ -19,15 +19,29 @@ refuses that folder from then on. Why a node does not answer is printed, and nev
 checks everything that can refuse, and retires nothing unless it can finish. It also refuses while a node has commits that the backup lacks, unless told to
 abandon them. A live database nearly always has some. The data stays for `salvage`.
 
-A node says which database it has, and where that came from, out of its own ledger (`DescribeOwn`), so no majority is needed. The nodes that answer name the members, which covers
+A node says which database it has, and where that came from, out of its own log (`DescribeOwn`), so no majority is needed. The nodes that answer name the members, which covers
 those that joined after the backup. An original that is live ends the walk up its ancestors, since its own promotion dealt with those.
 
 **Left.**
 
 - A false word. That is the [failure model](../docs/guarantees.md#the-failure-model).
-- A node halts 250 ms after its note is durable, so that its answer gets out. What the original commits between the check and then is abandoned unasked. The restored database serves only after they have all stopped answering.
-- A 0.4.0 node cannot be retired. 0.4.0 refused to promote beside one whatever the operator said. Now the word overrides that.
-- A sibling that restarted without a majority may not have applied its own promotion yet, and then passes for a rehearsal.
+- A commit that comes between the check and the last node's retirement stops `promote` half-way. Leaders go first, so that usually nothing is retired by then.
+- The simulation never retires a node.
+
+## Three ways past the check
+
+An independent model review showed each with a test that failed.
+
+| what happened | rule | test in `PromotionTest` |
+|---|---|---|
+| A node that had restarted without a quorum reported the last commit that it had *applied*. Acknowledged commits in the rest of its log were abandoned unasked. That is the usual state of an original | A node answers from its whole log (`LocalAdmin`). So a sibling's promotion and a new member count too, applied or not | `aCommitThatARestartedNodeHasNotApplied...` |
+| A retired node took commits for the 250 ms until it halted, and nothing checked again before it retired | `Retire` names the last commit that may be there. The core checks that and stops in one step. An acknowledged commit is in most voters' logs, so one of them refuses | `aNodeRetiresOnlyWithoutLaterCommits...` |
+| `--unreached-are-gone` passed over a running node of 0.4.0, or one that had revoked the admin | What completes a handshake as an unrevoked node of this authority runs, and no word covers it | `anOriginalThat...StopsAPromotion` |
+
+Freezing all nodes first would make the second all or nothing. But a freeze must end if `promote` dies, so it needs a lease, and then the same check at retirement is needed anyway. It would also
+let a refused `promote` stall a live database.
+
+Also read, with nothing found: who may retire a node, a repeated or interrupted `promote`, the dash, and the exemption of revocations from tickets.
 
 ## Four smaller faults
 

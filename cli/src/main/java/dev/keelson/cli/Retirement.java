@@ -4,24 +4,25 @@ import dev.keelson.cli.backup.Original;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
-import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
  * Retires the databases that a rehearsal is to replace: those that it came from, and their other
  * promoted restores. Each of their nodes is either retired or declared gone by the operator.
- * Nothing is inferred from why a node does not answer.
+ * Nothing is inferred from why an address is silent, and no word passes over a node that runs.
  */
 final class Retirement implements AutoCloseable {
   private static final int ASKED_AT_ONCE = 64;
@@ -30,15 +31,20 @@ final class Retirement implements AutoCloseable {
     String address();
   }
 
-  /** A node that answered, with what its own ledger says. */
-  private record Reached(String address, NodeStatus status, Reply.Described database)
-      implements Finding {}
+  /** A node that answered, with what its own log says. */
+  private record Reached(String address, Reply.OwnLog log) implements Finding {}
 
-  private record Unreached(String address, String reason) implements Finding {}
+  /**
+   * No answer came.
+   *
+   * @param runs whether a node is there all the same, which may be a rival
+   */
+  private record Unreached(String address, String reason, boolean runs) implements Finding {}
 
   private final AdminClient admin;
   private final ClientOptions cluster;
   private final long successor;
+  private final List<String> successorsAddresses;
   private final List<Original> originals;
   private final Map<String, Finding> findings = new LinkedHashMap<>();
 
@@ -49,6 +55,7 @@ final class Retirement implements AutoCloseable {
     admin = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE));
     this.cluster = cluster;
     successor = rehearsal.identity();
+    successorsAddresses = rehearsal.gateways();
     originals = Original.in(rehearsal.source());
   }
 
@@ -62,13 +69,19 @@ final class Retirement implements AutoCloseable {
         Stream.concat(originals.stream().flatMap(one -> one.addresses().stream()), hints.stream()));
     List<String> ahead = rivals.stream().filter(this::isAhead).map(Reached::address).toList();
     Set<String> missing = missing();
+    List<String> running = runningUnanswered();
     List<String> objections = new ArrayList<>();
+    if (!running.isEmpty()) {
+      objections.add(
+          "These nodes run, may belong to the original, and cannot be retired: %s. Stop them for good, and then give --unreached-are-gone."
+              .formatted(String.join("; ", running)));
+    }
     if (!ahead.isEmpty() && !declared.abandonLaterCommits) {
       objections.add(
           "The original, or a promoted restore of it, still runs at %s, with commits that the backup lacks. Restore a newer backup, or give --abandon-later-commits to stop it for good."
               .formatted(String.join(", ", ahead)));
     }
-    if (!missing.isEmpty() && !declared.unreachedAreGone) {
+    if (running.isEmpty() && !missing.isEmpty() && !declared.unreachedAreGone) {
       objections.add(
           "These nodes of the original cannot be retired: %s. If they came back, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
               .formatted(String.join("; ", missing)));
@@ -77,7 +90,7 @@ final class Retirement implements AutoCloseable {
       throw new CommandException(
           "Nothing was retired or promoted. " + String.join(" ", objections));
     }
-    retireAll(out);
+    retireAll(declared, out);
     missing.forEach(node -> out.println("Gone, by your word: " + Printable.printable(node) + "."));
   }
 
@@ -92,26 +105,37 @@ final class Retirement implements AutoCloseable {
       findings.put(finding.address(), finding);
       // One node may answer under several spellings of its address.
       if (finding instanceof Reached node
-          && isRival(node.database())
-          && !hasRival(node.database().identity(), node.status().node())) {
+          && isRival(node.log())
+          && !hasRival(node.log().identity(), node.log().node())) {
         rivals.add(node);
       }
     }
     search(
         rivals.stream()
-            .flatMap(rival -> rival.status().members().stream())
-            .map(NodeStatus.Member::address));
+            .flatMap(rival -> rival.log().members().stream())
+            .map(Reply.OwnLog.Member::address));
   }
 
   private Finding ask(String address) {
+    AtomicBoolean runs = new AtomicBoolean();
     try {
-      return new Reached(address, admin.status(address), admin.describe(address));
+      return new Reached(address, admin.describe(address, () -> runs.set(true)));
     } catch (KeelsonException e) {
-      return new Unreached(address, String.valueOf(e.getMessage()).replace(address + ": ", ""));
+      String reason = String.valueOf(e.getMessage()).replace(address + ": ", "");
+      return new Unreached(address, reason, runs.get());
     }
   }
 
-  private boolean isRival(Reply.Described database) {
+  private List<String> runningUnanswered() {
+    return findings.values().stream()
+        .filter(finding -> finding instanceof Unreached silent && silent.runs())
+        .map(Finding::address)
+        .filter(address -> !successorsAddresses.contains(address))
+        .map(this::describeMissing)
+        .toList();
+  }
+
+  private boolean isRival(Reply.OwnLog database) {
     return isOriginal(database.identity())
         || (database.identity() != successor
             && !database.rehearsal()
@@ -123,28 +147,32 @@ final class Retirement implements AutoCloseable {
   }
 
   private Stream<Reached> rivalsOf(long database) {
-    return rivals.stream().filter(rival -> rival.database().identity() == database);
+    return rivals.stream().filter(rival -> rival.log().identity() == database);
   }
 
   private boolean hasRival(long database, int node) {
-    return rivalsOf(database).anyMatch(rival -> rival.status().node() == node);
+    return rivalsOf(database).anyMatch(rival -> rival.log().node() == node);
   }
 
-  /** Whether the node has a commit that did not come down to the backup. */
   private boolean isAhead(Reached node) {
+    return node.log().commitNumber() > lastCommitKept(node);
+  }
+
+  /** The last commit of the node's database that came down to the backup, or -1 for a sibling. */
+  private long lastCommitKept(Reached node) {
     return originals.stream()
-        .noneMatch(
-            original ->
-                original.database() == node.database().identity()
-                    && original.commitNumber() >= node.status().commitNumber());
+        .filter(original -> original.database() == node.log().identity())
+        .mapToLong(Original::commitNumber)
+        .max()
+        .orElse(-1);
   }
 
   /** The nodes that were not reached, in words. A database's own nodes know its members best. */
   private Set<String> missing() {
     Set<String> missing = new LinkedHashSet<>();
     for (Reached rival : rivals) {
-      rival.status().members().stream()
-          .filter(member -> !hasRival(rival.database().identity(), member.node()))
+      rival.log().members().stream()
+          .filter(member -> !hasRival(rival.log().identity(), member.node()))
           .forEach(member -> missing.add(describeMissing(member.address())));
     }
     for (Original original : originals) {
@@ -155,7 +183,7 @@ final class Retirement implements AutoCloseable {
                 .formatted(original.database()));
       } else if (reached.isEmpty()) {
         original.addresses().forEach(address -> missing.add(describeMissing(address)));
-      } else if (reached.stream().anyMatch(node -> !node.database().rehearsal())) {
+      } else if (reached.stream().anyMatch(node -> !node.log().rehearsal())) {
         break; // Its own promotion has dealt with the earlier ones.
       }
     }
@@ -170,14 +198,25 @@ final class Retirement implements AutoCloseable {
     return "%s (%s)".formatted(address, why);
   }
 
-  /** A node answers once its disk has the note, and may still take commits until it has halted. */
-  private void retireAll(PrintWriter out) {
+  /**
+   * Each node checks again for later commits, as it stops taking any. Leaders have them first, so
+   * they go first, and a refusal nearly always comes before anything is retired.
+   */
+  private void retireAll(PromotionOptions declared, PrintWriter out) {
+    rivals.sort(Comparator.comparing(node -> !node.log().leads()));
     try (AdminClient patient = AdminClient.connect(cluster)) {
       for (Reached node : rivals) {
-        patient.retire(node.address(), node.database().identity(), successor);
+        long through = declared.abandonLaterCommits ? Long.MAX_VALUE : lastCommitKept(node);
+        try {
+          patient.retire(node.address(), node.log().identity(), successor, through);
+        } catch (KeelsonException e) {
+          throw new CommandException(
+              "Nothing was promoted, since %s did not retire: %s. Run `keelson promote` again."
+                  .formatted(node.address(), e.getMessage()));
+        }
         out.printf(
             "Retired node %d of database %016x, at %s.%n",
-            node.status().node(), node.database().identity(), Printable.printable(node.address()));
+            node.log().node(), node.log().identity(), Printable.printable(node.address()));
       }
     }
     for (Reached node : rivals) {

@@ -10,6 +10,7 @@ import dev.keelson.cli.backup.Section;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
@@ -95,6 +96,37 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
+  void aCommitThatARestartedNodeHasNotAppliedIsNotAbandoned() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    old.stop();
+    // Two nodes are no quorum after a restart, and one of them has the commit.
+    for (int node : List.of(1, 2)) {
+      old.nodes().add(Node.start(old.folder().config(node), Tuning.forHeap(256 << 20)));
+    }
+    keelson("promote", GONE, target.at()).failsWith(ABANDON);
+  }
+
+  @Test
+  void aNodeRetiresOnlyWithoutLaterCommitsAndThenTakesNone() throws IOException {
+    Cluster live = cluster(1);
+    String node = live.addresses().getFirst();
+    long identity = live.folder().database();
+    Database db = connect(live.options());
+    Database late = connect(live.options().withTimeout(BRIEF));
+    long number = db.write(tx -> tx.create(VALUE));
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      assertThatThrownBy(() -> admin.retire(node, identity, 7, number - 1))
+          .hasMessageContaining("has commits after");
+      admin.retire(node, identity, 7, db.write(tx -> tx.create(VALUE)));
+      assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
+          .isInstanceOf(KeelsonException.class);
+    }
+    assertRetired(live);
+  }
+
+  @Test
   void aNodeThatCannotNoteItsRetirementStopsThePromotion() throws IOException {
     Cluster old = cluster(1);
     Cluster target = rehearsalOf(old, backup(old));
@@ -111,9 +143,9 @@ class PromotionTest extends RestoreFixture {
     Path ann = issue(live, "ann", "ann");
     try (AdminClient writer = AdminClient.connect(live.options().withCredentials(ann));
         AdminClient admin = AdminClient.connect(live.options())) {
-      assertThatThrownBy(() -> writer.retire(node, identity, 7))
+      assertThatThrownBy(() -> writer.retire(node, identity, 7, Long.MAX_VALUE))
           .isInstanceOf(AccessDeniedException.class);
-      assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7))
+      assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7, Long.MAX_VALUE))
           .hasMessageContaining("another database");
     }
     restart(live);
@@ -208,6 +240,7 @@ class PromotionTest extends RestoreFixture {
       admin.revoke("admin-2");
     }
     keelson("promote", target.at()).failsWith("revoked");
+    keelson("promote", GONE, ABANDON, target.at()).failsWith("revoked");
     connect(old.options()).write(tx -> tx.create(VALUE));
   }
 
@@ -224,6 +257,7 @@ class PromotionTest extends RestoreFixture {
       older.bind(Addresses.resolve(old.addresses().getFirst()));
       Thread.startVirtualThread(() -> greetAll(older, preamble));
       keelson("promote", target.at()).failsWith("protocol version");
+      keelson("promote", GONE, ABANDON, target.at()).failsWith("protocol version");
     }
   }
 

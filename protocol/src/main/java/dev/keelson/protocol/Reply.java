@@ -149,6 +149,25 @@ public sealed interface Reply {
   }
 
   /**
+   * What one node's whole log says of its database, as in {@link Described}. Without a leader a
+   * node cannot tell which of its last entries were acknowledged, so all of them count.
+   *
+   * @param members also those that the last entries would remove
+   */
+  @Tag(30)
+  record OwnLog(
+      int node,
+      boolean leads,
+      long identity,
+      boolean rehearsal,
+      String source,
+      long commitNumber,
+      List<Member> members)
+      implements Reply {
+    public record Member(int node, String address) {}
+  }
+
+  /**
    * Every commit from this one on can be read, and the log holds those after it.
    *
    * @param millis a time by which this commit had been made, or {@link Long#MAX_VALUE}

@@ -446,18 +446,19 @@ public sealed interface Request {
     @Tag(31)
     record Vouch() implements Local {}
 
-    /** Answered {@link Reply.Described}, as far as this node has applied the log. */
+    /** Answered {@link Reply.OwnLog}. */
     @Tag(36)
     record DescribeOwn() implements Local {}
 
     /**
-     * Has this node note on its disk that its database is replaced. It then halts, and never starts
-     * on that disk again.
+     * Has this node note on its disk that its database is replaced. It takes no more entries into
+     * its log, soon halts, and never starts on that disk again.
      *
      * @param database it is refused if the node belongs to another
+     * @param throughCommit it is refused if the node's log has a later commit, applied or not
      */
     @Tag(37)
-    record Retire(long database, long successor) implements Local {}
+    record Retire(long database, long successor, long throughCommit) implements Local {}
 
     /** Adds a node, or changes its address or zone and ends its draining. */
     @Tag(32)

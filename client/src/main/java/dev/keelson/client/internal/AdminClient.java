@@ -179,14 +179,20 @@ public final class AdminClient implements Admin {
     return call(new Request.Describe(), Reply.Described.class);
   }
 
-  /** What one node's ledger holds. It needs no quorum, and so may be out of date. */
-  public Reply.Described describe(String address) {
-    return Caller.expect(ask(address, new Request.Admin.DescribeOwn()), Reply.Described.class);
+  /**
+   * What one node's log holds. It needs no quorum, and so may be out of date.
+   *
+   * @param onNode runs, on any thread, if a node is found to run there, even if this then throws
+   */
+  public Reply.OwnLog describe(String address, Runnable onNode) {
+    return Caller.expect(ask(address, new Request.Admin.DescribeOwn(), onNode), Reply.OwnLog.class);
   }
 
-  /** Stops one node of this database for good. It needs no quorum. */
-  public void retire(String address, long database, long successor) {
-    Caller.expect(ask(address, new Request.Admin.Retire(database, successor)), Reply.Done.class);
+  /** Stops one node for good, as in {@link Request.Admin.Retire}. It needs no quorum. */
+  public void retire(String address, long database, long successor, long throughCommit) {
+    Caller.expect(
+        ask(address, new Request.Admin.Retire(database, successor, throughCommit)),
+        Reply.Done.class);
   }
 
   /** Where the history begins on the nodes that answer. */
@@ -287,8 +293,12 @@ public final class AdminClient implements Admin {
     return new Caller(client.session, client.timeoutNanos).call(history, request, expected);
   }
 
-  /** Makes one call on a connection of its own, with no session. */
   private Reply ask(String address, Request.Admin.Local request) {
+    return ask(address, request, () -> {});
+  }
+
+  /** Makes one call on a connection of its own, with no session. */
+  private Reply ask(String address, Request.Admin.Local request, Runnable onNode) {
     Platform.Signal done = platform.newSignal();
     CompletableFuture<Reply> result = new CompletableFuture<>();
     Platform.Listener listener =
@@ -304,6 +314,11 @@ public final class AdminClient implements Admin {
 
           @Override
           public void onProgress() {}
+
+          @Override
+          public void onNode() {
+            onNode.run();
+          }
 
           @Override
           public void onClosed(String reason, boolean denied) {

@@ -14,7 +14,6 @@ import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
@@ -45,6 +44,7 @@ final class Gateways implements LedgerView.Listener {
   private final QuorumRead quorumRead;
   private final Feed feed;
   private final Shards shards;
+  private final LocalAdmin localAdmin;
   private final Supplier<NodeStatus> status;
   private final List<Link> links = new ArrayList<>();
   private final Contention contention = new Contention();
@@ -62,12 +62,14 @@ final class Gateways implements LedgerView.Listener {
       QuorumRead quorumRead,
       Feed feed,
       Shards shards,
+      LocalAdmin localAdmin,
       Supplier<NodeStatus> status) {
     this.context = context;
     this.raft = raft;
     this.quorumRead = quorumRead;
     this.feed = feed;
     this.shards = shards;
+    this.localAdmin = localAdmin;
     this.status = status;
     for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
       links.add(new Link(agent));
@@ -227,9 +229,10 @@ final class Gateways implements LedgerView.Listener {
             quorumRead.whenPresent(
                 () -> mailbox.send(new ToGateway.Present(ticket, quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
-        case ToCore.Vouch(long call, String admin) -> answer(call, vouch(admin));
+        case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
+        case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.Retire(long call, String admin, Request.Admin.Retire request) ->
-            answer(call, retire(admin, request));
+            answer(call, localAdmin.retire(admin, request));
         case ToCore.AskOwner(long call, long client) ->
             answer(
                 call,
@@ -243,35 +246,6 @@ final class Gateways implements LedgerView.Listener {
           contention.note(latest.conflicts());
         }
       }
-    }
-
-    /** With no leader, the node cannot tell which of its last entries count. So all of them do. */
-    private boolean mayBeRevoked(String admin) {
-      return feed.ledger().isRevoked(admin)
-          || raft.unapplied().anyMatch(entry -> Feed.revokes(entry, admin));
-    }
-
-    private Reply retire(String admin, Request.Admin.Retire request) {
-      if (mayBeRevoked(admin)) {
-        return Ledger.refusalOfRevoked(admin);
-      } else if (request.database() == 0 || request.database() != feed.ledger().identity()) {
-        return new Reply.Refused(Reply.Reason.INVALID, "This node belongs to another database");
-      }
-      return context.host().retire(request.successor())
-          ? Reply.DONE
-          : new Reply.Refused(
-              Reply.Reason.INVALID,
-              "Node " + context.node() + " cannot write that it is retired. Its log says why");
-    }
-
-    private Reply vouch(String admin) {
-      if (mayBeRevoked(admin)) {
-        return Ledger.refusalOfRevoked(admin);
-      }
-      return raft.vouch()
-          ? Reply.DONE
-          : new Reply.Refused(
-              Reply.Reason.INVALID, "This node's disk is empty, so nobody can vouch for it");
     }
 
     private void answer(long call, Reply reply) {

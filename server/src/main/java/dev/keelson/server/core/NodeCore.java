@@ -57,6 +57,7 @@ public final class NodeCore implements NodeLogic {
   private final QuorumRead quorumRead;
   private final ShardReader reader;
   private final Shards shards;
+  private final LocalAdmin localAdmin;
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
@@ -121,7 +122,8 @@ public final class NodeCore implements NodeLogic {
             context, feed, reader, recovered.objects(), shardsImage, history, staged, records);
     rescue = shards::rescue;
     rescueRecord = shards::rescue;
-    gateways = new Gateways(context, raft, quorumRead, feed, shards, this::status);
+    localAdmin = new LocalAdmin(context, raft, feed);
+    gateways = new Gateways(context, raft, quorumRead, feed, shards, localAdmin, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -173,7 +175,9 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public void onMessage(int from, PeerMessage message) {
-    if (isRevoked(from)) {
+    if (localAdmin.isRetired()) {
+      return;
+    } else if (isRevoked(from)) {
       context.count(Counter.FOREIGN_MESSAGES);
       return;
     }
@@ -238,7 +242,9 @@ public final class NodeCore implements NodeLogic {
 
   @Override
   public long step() {
-    if (context.ticker.isDue(context.now())) {
+    if (localAdmin.isRetired()) {
+      return Long.MAX_VALUE;
+    } else if (context.ticker.isDue(context.now())) {
       tick();
     }
     deliverOwnMessages();

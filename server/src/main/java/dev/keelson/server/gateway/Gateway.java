@@ -310,7 +310,8 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           core.ask(
               asked -> new ToCore.Vouch(asked, session.name),
               reply -> sessions.answer(session, call, reply));
-      case Admin.DescribeOwn _ -> sessions.answer(session, call, openings.describe());
+      case Admin.DescribeOwn _ ->
+          core.ask(ToCore.DescribeOwn::new, reply -> sessions.answer(session, call, reply));
       case Admin.Retire retire ->
           core.ask(
               asked -> new ToCore.Retire(asked, session.name, retire),

@@ -25,6 +25,9 @@ public sealed interface ToCore {
   record Vouch(long call, String admin) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
+  record DescribeOwn(long call) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
   record Retire(long call, String admin, Request.Admin.Retire request) implements ToCore {}
 
   /**

@@ -51,11 +51,6 @@ public final class Feed extends LedgerView implements StateMachine {
     super(Math.min(MAX_REMEMBERED_CHANGES, tuning.rememberedChanges()));
   }
 
-  /** Whether an entry of the log would revoke this name. */
-  public static boolean revokes(byte[] data, String name) {
-    return Batch.CODEC.decode(data).commands().contains(new Command.Revoke(name));
-  }
-
   /** The topologies that an entry of the log would put in force. */
   public static Stream<Topology> topologiesIn(byte[] data) {
     return Batch.CODEC.decode(data).commands().stream()

@@ -67,6 +67,9 @@ public interface Platform {
     /** Part of a large message has moved, so the gateway is not silent. */
     void onProgress();
 
+    /** The other side has shown itself to be a node, whether or not it goes on to answer. */
+    default void onNode() {}
+
     /**
      * The link failed or the other side ended it.
      *

@@ -254,6 +254,7 @@ final class SocketLink implements Platform.Link {
     }
     try {
       Socket secure = security.secure(socket);
+      listener.onNode();
       listener.onProgress();
       return secure;
     } catch (SSLException e) {
@@ -271,7 +272,11 @@ final class SocketLink implements Platform.Link {
     try {
       stream.write(encoded.array(), 0, encoded.size());
       version = Wire.readNodesPreamble(in);
+      listener.onNode();
     } catch (MalformedException e) {
+      if (String.valueOf(e.getMessage()).startsWith(Wire.OTHER_VERSION)) {
+        listener.onNode();
+      }
       throw security == null ? new Stranger(e) : new Denied(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       // A node with TLS just hangs up on a client without, which looks like a node that died.
