@@ -13,6 +13,7 @@ import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
@@ -203,13 +204,12 @@ class RecoveryTest {
     Path data;
     LocalCluster.Spec spec = small(2).withReplication(1).withShards(2);
     try (LocalCluster old = Clusters.started(scratch.resolve("old"), spec)) {
-      do {
-        try (Database database = Database.connect(old.clientOptions())) {
-          long id = database.update(tx -> tx.createApart(new byte[] {7}));
-          database.write(tx -> tx.setRoot("shard " + Ids.shard(id), id));
-          objects = everything(database);
-        }
-      } while (objects.keySet().stream().map(Ids::shard).distinct().count() < 2);
+      // The lost shard has the first commit, so that no commit can be salvaged whole.
+      createRootedIn(1, old);
+      createRootedIn(0, old);
+      try (Database database = Database.connect(old.clientOptions())) {
+        objects = everything(database);
+      }
       try (Admin admin = Admin.connect(old.clientOptions())) {
         data =
             old.dataFolder(admin.status(old.address(1)).shards().getFirst().replicas().getFirst());
@@ -225,6 +225,21 @@ class RecoveryTest {
       try (Database database = Database.connect(fresh.clientOptions())) {
         assertThat(everything(database)).isEqualTo(objects);
         assertThat(database.read(View::roots)).containsOnlyKeys("shard 0", "shard 1");
+      }
+    }
+  }
+
+  /** New clients get their pages from the shards in turn, of those whose nodes have reported. */
+  private static void createRootedIn(int shard, LocalCluster cluster) {
+    while (true) {
+      try (Database database = Database.connect(cluster.clientOptions());
+          OpenTransaction tx = database.begin()) {
+        long id = tx.createApart(new byte[] {7});
+        if (Ids.shard(id) == shard) {
+          tx.commit();
+          database.write(next -> next.setRoot("shard " + shard, id));
+          return;
+        }
       }
     }
   }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -111,9 +112,11 @@ class RestoreResumingTest {
     Restore restore = Restore.of(List.of(full, changes), SILENT);
     try (LocalCluster fresh = Clusters.started(scratch, small(1))) {
       ClientOptions rehearsal = fresh.clientOptions().withRehearsal(true);
+      // Other connections report their batches too, before they notice the takeover.
+      AtomicBoolean overtaken = new AtomicBoolean();
       Meter overtaking =
           (objects, _) -> {
-            if (objects > OBJECTS) {
+            if (objects > OBJECTS && !overtaken.getAndSet(true)) {
               keelson("restore", full, changes, at(fresh)).succeeds();
               try (Database db = Database.connect(rehearsal)) {
                 db.write(tx -> tx.put(ids[0], new byte[] {2}));
