@@ -127,6 +127,27 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
+  void whatARehearsalRevokesErasesNoCacheFile() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path file = scratch.resolve("ann.cache");
+    try (Database db = Database.connect(old.options().withCredentials(ann).withCacheFile(file))) {
+      db.write(tx -> tx.create(VALUE));
+    }
+    long saved = Files.size(file);
+    Cluster target = rehearsalOf(old, backup(old));
+    try (Admin admin = Admin.connect(target.options().withRehearsal(true))) {
+      admin.revoke("ann");
+    }
+    try {
+      Database.connect(target.options().withCredentials(ann).withCacheFile(file)).close();
+    } catch (AccessDeniedException expected) {
+      // Or it has started offline, if the rehearsal was slow to say so.
+    }
+    assertThat(Files.size(file)).isGreaterThanOrEqualTo(saved);
+  }
+
+  @Test
   void aNodeThatCannotNoteItsRetirementStopsThePromotion() throws IOException {
     Cluster old = cluster(1);
     Cluster target = rehearsalOf(old, backup(old));

@@ -68,9 +68,7 @@ final class LocalAdmin {
     if (ledgerOfWholeLog().isRevoked(admin)) {
       return Ledger.refusalOfRevoked(admin);
     }
-    return raft.vouch()
-        ? Reply.DONE
-        : refusal("has an empty disk, so nobody can vouch for it");
+    return raft.vouch() ? Reply.DONE : refusal("has an empty disk, so nobody can vouch for it");
   }
 
   private Ledger ledgerOfWholeLog() {

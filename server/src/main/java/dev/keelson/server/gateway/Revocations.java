@@ -38,7 +38,7 @@ final class Revocations {
 
   /** Answers a call of a session that is shut out, and closes it. */
   void turnAway(Session session, long call) {
-    session.link.send(REVOKED);
+    tellToErase(session);
     sessions.answer(session, call, refusalOf(session));
     sessions.close(session);
   }
@@ -63,12 +63,19 @@ final class Revocations {
     if (seen > 0) {
       for (Session session : List.copyOf(sessions.all())) {
         if (shutsOut(session)) {
-          session.link.send(REVOKED);
+          tellToErase(session);
           // Not as the answer to a call, since a commit that is under way may still succeed.
           session.link.send(new Answer(0, null, refusalOf(session)));
           sessions.close(session);
         }
       }
+    }
+  }
+
+  /** What a rehearsal revokes says nothing of the live database, which a cache file is of. */
+  private void tellToErase(Session session) {
+    if (!feed.ledger().isRehearsal()) {
+      session.link.send(REVOKED);
     }
   }
 

@@ -67,7 +67,7 @@ final class RecordFile implements AutoCloseable {
   }
 
   private void writeStart() throws IOException {
-    boolean isNew = file.length() == 0;
+    boolean isNew = file.length() <= START;
     file.seek(MAGIC.length);
     int format = file.read();
     if (!isNew && (format < OLDEST_FORMAT || format > FORMAT)) {
@@ -78,19 +78,24 @@ final class RecordFile implements AutoCloseable {
     file.seek(0);
     file.write(start);
     if (isNew) {
-      sync(); // Or a power cut could leave zeros, which would be taken for another program's.
+      sync(); // Or a power cut could leave many zeros, which would be taken for another program's.
     }
   }
 
-  /** Whether there is nothing to lose here but a cache: no file, an empty one, or one of ours. */
+  /**
+   * Whether there is nothing to lose here but a cache: no file, one of ours, or what a crash leaves
+   * of a new one. That is part of the magic, if anything, or the header's length in zeros.
+   */
   static boolean isOurs(Path path) throws IOException {
     if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
     }
     // Unlike a channel, this stream also works on an interrupted thread.
     try (var in = new FileInputStream(path.toFile())) {
-      byte[] found = in.readNBytes(MAGIC.length);
-      return found.length == 0 || Arrays.equals(found, MAGIC);
+      byte[] found = in.readNBytes(START + 1);
+      int length = Math.min(found.length, MAGIC.length);
+      return Arrays.equals(found, 0, length, MAGIC, 0, length)
+          || Arrays.equals(found, new byte[START]);
     }
   }
 

@@ -41,6 +41,28 @@ class NeighbouringFilesTest extends ScriptedTest {
     assertUntouched(model);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "KEELS", "KEELSON CACHE", "\0\0\0\0\0\0\0\0\0\0\0\0\0\0"})
+  void whatACrashLeavesOfANewHeaderIsOurs(String left) throws IOException {
+    Files.writeString(folder.resolve("hull"), left);
+    Files.writeString(folder.resolve("hull.new"), left);
+    try (Database db = connect()) {
+      read(db, X);
+    }
+    try (PageLog log = new PageLog(folder.resolve("hull"), new Budget(1 << 20))) {
+      log.compact();
+      assertThat(log.pageIds()).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 15})
+  void otherFilesOfZerosAreNot(int length) throws IOException {
+    Path zeros = Files.write(folder.resolve("hull"), new byte[length]);
+    assertThatThrownBy(this::connect).hasMessageContaining("not a cache file");
+    assertThat(zeros).hasBinaryContent(new byte[length]);
+  }
+
   @Test
   void aFileWithTheLocksName() throws IOException {
     Path lock = plant("hull.lock");
