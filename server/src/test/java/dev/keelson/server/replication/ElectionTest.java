@@ -5,6 +5,7 @@ import static dev.keelson.server.replication.RaftGroup.IDENTITY;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.support.ScriptedNetwork;
 import dev.keelson.server.support.ScriptedNode;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
@@ -12,6 +13,8 @@ import dev.keelson.server.wire.PeerMessage.AskVote;
 import dev.keelson.server.wire.PeerMessage.Vote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who gets a vote, and which votes make a leader. */
 class ElectionTest {
@@ -93,6 +96,54 @@ class ElectionTest {
     group.node(2).logStalled = false;
     group.run(10);
     assertThat(group.raft(2).leader()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votesForATermThatTheCandidateForgotElectNobody(boolean isVouchedFor) {
+    group.propose(1, "a");
+    var votes = standWithAStuckDisk(2);
+    long forgotten = group.raft(2).term();
+    group.node(2).crash();
+    group.node(2).logStalled = false;
+    group.node(2).start();
+    assertThat(group.raft(2).term()).isEqualTo(term);
+    if (isVouchedFor) {
+      group.raft(2).vouch();
+    }
+    group.run(1500);
+    votes.release();
+    group.elect(isVouchedFor ? 2 : 1);
+
+    assertThat(group.sent(Append.class, ANY, ANY)).noneMatch(append -> append.term() == forgotten);
+    group.run(500);
+    assertThat(group.text(2)).isEqualTo("a");
+  }
+
+  @Test
+  void candidateWhoseDiskSticksIsPassedOver() {
+    group = RaftGroup.of(5);
+    standWithAStuckDisk(2).release();
+    group.run(50);
+    assertThat(group.raft(2).leader()).isZero();
+
+    group.elect(3);
+    group.propose(3, "a");
+    group.node(2).logStalled = false;
+    group.run(500);
+    assertThat(group.sent(Append.class, 2, ANY)).isEmpty();
+    assertThat(group.text(2)).isEqualTo("a");
+  }
+
+  /** The leader hands over to this node. All others vote for it, and their votes are held. */
+  private ScriptedNetwork<RaftGroup.Member>.Hold standWithAStuckDisk(int node) {
+    group.node(node).logStalled = true;
+    var votes = group.hold(Vote.class, ANY, node);
+    group.raft(1).abdicate();
+    group.nominate(node);
+    group.runUntil(() -> votes.held().size() == group.nodes().size() - 1);
+    assertThat(votes.held()).allMatch(sent -> ((Vote) sent.message()).granted());
+    return votes;
   }
 
   @Test
