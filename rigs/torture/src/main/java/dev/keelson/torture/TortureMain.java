@@ -136,7 +136,8 @@ public final class TortureMain implements Callable<Integer> {
 
   private void torture(Path root, Path histories, HistoryFile history, List<FaultKind> kinds)
       throws IOException, InterruptedException {
-    try (Rig rig = new Rig(root, founders == null ? nodes : founders, nodes, replication)) {
+    try (Rig rig =
+        new Rig(root, founders == null ? nodes : founders, nodes, replication, history.clock())) {
       history.add(new Event.Supervised());
       rig.start();
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));

@@ -1,6 +1,7 @@
 package dev.keelson.torture.fault;
 
 import dev.keelson.server.node.WallClock;
+import dev.keelson.torture.history.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,8 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Sets the time of day of single node processes wrong. The machine's clock is not touched. */
-record Clocks(Path folder) {
+/**
+ * The nodes' times of day. They follow the clock that the history is recorded by, unless a fault
+ * sets one wrong. So a step of the machine's own time of day is no fault that is off the record.
+ */
+record Clocks(Path folder, Clock right) {
   /** The last is longer than history is kept. */
   private static final List<Duration> ERRORS =
       List.of(Duration.ofSeconds(3), Duration.ofMinutes(5), Duration.ofDays(10));
@@ -21,8 +25,10 @@ record Clocks(Path folder) {
     return random.nextInt(3) == 0 ? error.negated() : error;
   }
 
-  String jvmOption() {
-    return "-D" + WallClock.PROPERTY + "=" + folder.toAbsolutePath();
+  List<String> jvmOptions() {
+    return List.of(
+        "-D" + WallClock.PROPERTY + "=" + folder.toAbsolutePath(),
+        "-D" + WallClock.SHIFT_PROPERTY + "=" + right.shiftMicros());
   }
 
   void setWrong(long pid, Duration error) throws IOException {

@@ -6,6 +6,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.torture.history.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,11 +52,13 @@ public final class Rig implements AutoCloseable {
   final Set<Integer> members = new ConcurrentSkipListSet<>();
 
   /** Makes a cluster of the founders in the folder, and starts nothing. */
-  public Rig(Path folder, int founders, int size, int replication) {
+  public Rig(Path folder, int founders, int size, int replication, Clock clock) {
     this.folder = folder;
     this.size = size;
     this.replication = replication;
-    clocks = new Clocks(folder.resolve("clocks"));
+    clocks = new Clocks(folder.resolve("clocks"), clock);
+    List<String> jvmOptions = new ArrayList<>(clocks.jvmOptions());
+    jvmOptions.add(Slowdown.jvmOption(folder.resolve("cluster")));
     LocalCluster.Spec spec = LocalCluster.Spec.of(founders);
     cluster =
         LocalCluster.create(
@@ -63,8 +66,7 @@ public final class Rig implements AutoCloseable {
             (founders < replication ? spec : spec.withReplication(replication))
                 .withHeapMegabytes(HEAP_MEGABYTES)
                 .withDiskLimitBytes(DISK_LIMIT_BYTES)
-                .withJvmOptions(
-                    List.of(Slowdown.jvmOption(folder.resolve("cluster")), clocks.jvmOption()))
+                .withJvmOptions(jvmOptions)
                 .withAdvertise(network::proxy));
     members.addAll(cluster.nodes());
     admin =
