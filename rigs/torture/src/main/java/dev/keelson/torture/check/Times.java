@@ -12,8 +12,8 @@ import java.util.NavigableMap;
 /**
  * Checks the times of commits, and the commits that times lead to. Whatever the clocks do, a time
  * keeps its answer and a later time has no earlier one. While most nodes' clocks are right, times
- * must also be true, which only a run that shares their machine can tell. Only wrong clocks or the
- * loss of most nodes excuse an undated commit.
+ * must also be true, which only a run that shares their machine can tell. One node that is lost or
+ * has a wrong clock excuses no undated commit.
  */
 final class Times {
   private static final long TOLERANCE_MICROS = 1_000_000;
@@ -120,9 +120,8 @@ final class Times {
 
   private boolean mayBeUndated(Span span) {
     Span widened = span.narrowed(-UNDATED_MICROS);
-    return faults.stream()
-        .filter(fault -> fault.kind().startsWith("clock-") || !fault.tolerated())
-        .anyMatch(fault -> fault.span().overlaps(widened));
+    return !areClocksRight(widened)
+        || faults.stream().anyMatch(fault -> !fault.tolerated() && fault.span().overlaps(widened));
   }
 
   private boolean areClocksRight(Span span) {

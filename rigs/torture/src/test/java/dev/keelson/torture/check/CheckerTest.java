@@ -376,6 +376,22 @@ class CheckerTest {
   }
 
   @Test
+  void oneWrongClockExcusesNoUndatedCommit() {
+    add("bob", new Event.Supervised());
+    Span spell = new Span(9 * SECOND, 20 * SECOND);
+    add("bob", new Event.Fault("clock-step", "", spell, true, ""));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    add("ann", new Event.Logged(2, Event.Logged.UNDATED, new long[] {X}));
+    add(
+        "ann",
+        new Event.TimeRefused(
+            12_000, spell.narrowed(5 * SECOND), "too few of the servers' clocks"));
+    assertThat(audit(2, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 2L));
+    add("bob", new Event.Fault("kill", "overlapping", spell, false, ""));
+    assertThat(check(Duration.ZERO).violations()).isZero();
+  }
+
+  @Test
   void clocksThatAreSetBackLaterExcuseNoRefusal() {
     add("bob", new Event.Supervised());
     add("ann", new Event.TimeRefused(12_000, new Span(15 * SECOND, 16 * SECOND), "early"));
