@@ -30,6 +30,10 @@ public final class Cable {
   public final int port = Rig.freePort();
   public final Way up = new Way();
   public final Way down = new Way();
+
+  /** For how long a new connection carries nothing, as its handshakes take on a slow link. */
+  public volatile Duration connecting = Duration.ZERO;
+
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   public Cable() throws IOException {
@@ -82,6 +86,7 @@ public final class Cable {
               thrownBy(
                   () -> {
                     to.setTcpNoDelay(true);
+                    Thread.sleep(connecting);
                     byte[] buffer = new byte[4096];
                     boolean holed = false; // A stream that has lost bytes can carry no more.
                     for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {

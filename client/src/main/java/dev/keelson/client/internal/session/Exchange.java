@@ -23,6 +23,8 @@ public final class Exchange {
   /** Whether it may have reached a gateway. */
   public boolean sent;
 
+  long sentNanos;
+
   /** Whether the session ended with the call unanswered. */
   boolean lost;
 

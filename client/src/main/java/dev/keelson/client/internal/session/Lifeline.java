@@ -31,6 +31,12 @@ final class Lifeline {
 
   private static final int PROBE_TICKS = 12;
 
+  /** A heartbeat that is unanswered for this long may be behind a large call or answer. */
+  private static final long HELD_UP_NANOS = 750_000_000;
+
+  /** The session is relied on again once no heartbeat has been held up for this long. */
+  private static final int WARY_TICKS = 32;
+
   private final Session session;
   private final Hello.Client hello;
   private final Gateways gateways;
@@ -41,13 +47,25 @@ final class Lifeline {
 
   private int ticksSinceRenewal;
 
+  /** What is left of {@link #WARY_TICKS}. */
+  private int waryTicks;
+
   Lifeline(Session session, Hello.Client hello, Gateways gateways) {
     this.session = session;
     this.hello = hello;
     this.gateways = gateways;
   }
 
-  /** The session's gateway has shown that it reaches the sequencer, or there is no lock to keep. */
+  /**
+   * The session's gateway has shown that it reaches the sequencer. Between two large calls that is
+   * not enough: the heartbeats that waited behind the first repeat a stamp from before it.
+   */
+  void onQuorum() {
+    if (waryTicks == 0) {
+      rest();
+    }
+  }
+
   void rest() {
     ticksSinceRenewal = 0;
     untried.clear();
@@ -58,8 +76,14 @@ final class Lifeline {
 
   void tick() {
     if (!session.leases.renewsLocks()) {
+      waryTicks = 0;
       rest();
       return;
+    }
+    boolean isHeldUp = session.heartbeatWaitNanos() >= HELD_UP_NANOS;
+    waryTicks = isHeldUp ? WARY_TICKS : Math.max(0, waryTicks - 1);
+    if (isHeldUp && attempts.isEmpty()) {
+      ticksSinceRenewal = Math.max(ticksSinceRenewal, DOUBT_TICKS - 1);
     }
     for (Attempt attempt : List.copyOf(attempts.values())) {
       attempt.tick();

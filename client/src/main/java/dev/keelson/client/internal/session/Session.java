@@ -366,6 +366,15 @@ public final class Session {
             null));
   }
 
+  /** For how long the oldest unanswered heartbeat has waited, or 0. */
+  long heartbeatWaitNanos() {
+    return sent.values().stream()
+        .filter(call -> call.request instanceof Request.Heartbeat)
+        .mapToLong(call -> platform.nanoTime() - call.sentNanos)
+        .findFirst()
+        .orElse(0);
+  }
+
   public void flush() {
     Connection current = connection;
     if (current != null) {
@@ -622,7 +631,7 @@ public final class Session {
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, now);
     } else if (from.open && Liveness.showsQuorum(reply)) {
-      lifeline.rest();
+      lifeline.onQuorum();
     }
     if (changes != null && from.open) {
       cache.advance(changes);
@@ -703,7 +712,7 @@ public final class Session {
     tenants.forEach(Tenant::onOpened);
     if (counters.sessions() > 1) {
       postHeartbeat();
-      lifeline.rest();
+      lifeline.onQuorum();
     }
     sendQueued();
   }
@@ -800,9 +809,10 @@ public final class Session {
     }
     Request request = exchange.request;
     exchange.sent = true;
+    exchange.sentNanos = platform.nanoTime();
     long id = takeCallId();
     if (sent.isEmpty()) {
-      quietSinceNanos = platform.nanoTime();
+      quietSinceNanos = exchange.sentNanos;
     }
     if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
       sent.put(id, exchange);
@@ -811,7 +821,7 @@ public final class Session {
       counters.onRequest();
     }
     leases.onCall(request);
-    window.onSent(exchange, id, platform.nanoTime());
+    window.onSent(exchange, id, exchange.sentNanos);
     if (resting) {
       scheduleTick(0);
     }

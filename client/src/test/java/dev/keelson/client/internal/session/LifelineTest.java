@@ -11,6 +11,7 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that can reach any sound node renews its locks within their lease. */
 class LifelineTest {
@@ -41,6 +43,12 @@ class LifelineTest {
   private final Session session =
       new Session(platform, ClientOptions.of(NODES.toArray(String[]::new)), cache);
   private final Map<String, State> states = new HashMap<>();
+  private final IdentityHashMap<ManualLink, Long> connectedNanos = new IdentityHashMap<>();
+  private long connectingNanos;
+
+  /** Until then the first link's calls wait behind a large one. */
+  private long uploadEndNanos;
+
   private long renewedNanos;
   private long longestGapNanos;
 
@@ -80,6 +88,22 @@ class LifelineTest {
     assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
   }
 
+  /** A new connection takes about five round trips to renew, here of 250 ms and of 750 ms. */
+  @ParameterizedTest
+  @ValueSource(ints = {1250, 3750})
+  void behindOneUploadAfterAnother(int connectingMillis) {
+    connectingNanos = connectingMillis * MILLISECOND;
+    for (long upload = SECOND; upload < 9 * SECOND; upload += 3 * TICK_NANOS) {
+      for (int uploads = 0; uploads < 5; uploads++) {
+        uploadEndNanos = platform.nanoTime() + upload;
+        run(upload);
+      }
+      run(10 * SECOND);
+      assertThat(longestGapNanos).as("uploads of %d ns", upload).isLessThan(WELL_WITHIN_THE_LEASE);
+      assertThat(platform.links).filteredOn(link -> !link.closed().get()).hasSize(1);
+    }
+  }
+
   @Test
   void aSoundGatewayOrNoLockTakesNoSecondConnection() {
     run(30 * SECOND);
@@ -108,6 +132,13 @@ class LifelineTest {
       platform.advance(TICK_NANOS);
       longestGapNanos = Math.max(longestGapNanos, platform.nanoTime() - renewedNanos);
       for (ManualLink link : List.copyOf(platform.links)) {
+        long now = platform.nanoTime();
+        if (link.equals(platform.links.getFirst()) && now < uploadEndNanos) {
+          link.listener().onProgress();
+          continue;
+        } else if (now < connectedNanos.computeIfAbsent(link, _ -> now + connectingNanos)) {
+          continue;
+        }
         for (Call call : List.copyOf(link.calls())) {
           if (!link.closed().get()) {
             serve(link, call.request());
