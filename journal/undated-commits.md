@@ -17,7 +17,7 @@ None can work, since nothing on a node tells a long outage from fast clocks.
 | A new leader | It asks as it wins, so the answers come before its first entry commits. Its sequencer starts only then | Asking from the sequencer costs one more round trip, and leaves undated the deferred commits that it numbers first |
 | When commits wait | Only after the time was lost for want of answers: 1 s once most voters are heard, 45 s in all | Waiting whenever clocks disagree would stall a cluster whose clocks are about a second apart |
 | The mark | A command `Undated` in the log, a time of 0 in the commit's record, and an epoch for each stretch | No release stored a time of 0, so old records and ledger images keep their layouts |
-| The API | `Commit.time()` is null, and `isDated()` false | `Optional` breaks every program that prints a time, also on healthy clusters |
+| The API | `Commit.time()` throws an exception that names `isDated()` | `Optional` breaks every program that prints a time, also on healthy clusters. Null, the first choice, fails far from its cause or is stored as a time |
 
 Staged writes, locks, claims and pins run on the log's clock, which leaders advance by their monotonic clocks. The history ages by `SteadyClock`. Neither reads the agreed time, and
 `ClocksTest.leasesAndTheHistoryAgeAsUsualWhileCommitsAreUndated` keeps it so.

@@ -9,7 +9,6 @@ import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -158,10 +157,10 @@ final class LogCommand extends Subcommand {
   }
 
   private void print(Commit commit, String what) {
-    Instant time = commit.time();
     if (json) {
       ObjectNode line = JsonNodeFactory.instance.objectNode();
-      line.put("commit", commit.number()).put("time", time != null ? time.toString() : null);
+      line.put("commit", commit.number())
+          .put("time", commit.isDated() ? commit.time().toString() : null);
       line.put("author", commit.author()).put("message", commit.message());
       commit.written().forEach(line.putArray("written")::add);
       commit.deleted().forEach(line.putArray("deleted")::add);
@@ -172,7 +171,7 @@ final class LogCommand extends Subcommand {
               Locale.ROOT,
               "%d  %s  %s  %s%s%n",
               commit.number(),
-              time != null ? Moment.print(time) : "undated",
+              commit.isDated() ? Moment.print(commit.time()) : "undated",
               printable(commit.author()),
               what,
               commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');

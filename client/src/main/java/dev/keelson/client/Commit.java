@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A committed transaction, as the {@link History} remembers it.
  *
- * @param time when it was made, or null if it is undated: most of the servers' clocks were not
- *     heard to agree within a second then
+ * @param time when it was made. Null makes an undated commit
  * @param author the name in its client's certificate, or without TLS the name that the client gave
  * @param message from {@link Transaction#setMessage}, or empty
  * @param written the objects that it created or changed, in order of id
@@ -28,7 +27,22 @@ public record Commit(
    */
   public static final long NONE = 0;
 
-  /** Whether it has a {@link #time}. */
+  /**
+   * When it was made, by the servers' clocks.
+   *
+   * @throws IllegalStateException unless it {@link #isDated}
+   */
+  @Override
+  public Instant time() {
+    if (time == null) {
+      throw new IllegalStateException(
+          "Commit %d has no time, since too few of the servers' clocks agreed when it was made. Check isDated() before calling time()."
+              .formatted(number));
+    }
+    return time;
+  }
+
+  /** Whether it has a {@link #time()}, which takes most of the servers' clocks to have agreed. */
   public boolean isDated() {
     return time != null;
   }

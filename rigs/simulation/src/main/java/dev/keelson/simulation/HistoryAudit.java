@@ -157,8 +157,8 @@ final class HistoryAudit {
         spell ->
             oracle.wasSentBy(number, spell.toMicros())
                 && !oracle.wasAnsweredBy(number, spell.fromMicros());
-    if (commit.time() instanceof Instant time) {
-      long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
+    if (commit.isDated()) {
+      long micros = (commit.time().toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
       if (!oracle.mayHaveCommittedAt(number, micros, clocks.errorMillis(meanwhile) * MILLIS)) {
         throw new Violation("time", commit + " was made at another time, by most clocks");
       }
@@ -172,9 +172,10 @@ final class HistoryAudit {
 
   /** A commit's own time leads to the last commit that has that time. */
   private void checkOwnTime(History history, Commit commit) {
-    if (!(commit.time() instanceof Instant time)) {
+    if (!commit.isDated()) {
       return;
     }
+    Instant time = commit.time();
     long last =
         history
             .commitsAfter(commit.number())

@@ -111,7 +111,7 @@ class ClocksTest {
     three.forEach(Machine::vouch);
 
     long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
-    assertThat(writer.<Commit>call(db -> db.history().commit(number)).time()).isNull();
+    assertThat(writer.<Commit>call(db -> db.history().commit(number)).isDated()).isFalse();
     assertThat(five.total("commits_undated")).isEqualTo(1);
   }
 
@@ -306,7 +306,12 @@ class ClocksTest {
   }
 
   private void assertUndated(long number) {
-    assertThat(user.<Commit>call(db -> db.history().commit(number)).time()).isNull();
+    Commit commit = user.call(db -> db.history().commit(number));
+    assertThat(commit.isDated()).isFalse();
+    assertThat(commit.toString()).contains("number=" + number);
+    assertThatThrownBy(commit::time)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("isDated()");
   }
 
   private void restartTwoAfter(long outageMicros) {

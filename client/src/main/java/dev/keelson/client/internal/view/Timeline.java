@@ -262,10 +262,10 @@ public record Timeline(PastReads reads) {
     long high = run.last;
     while (low < high) {
       long middle = (low + high + 1) >>> 1;
-      Instant made = new CommitLog(reads).commit(middle).time();
-      if (made == null) {
+      Commit commit = new CommitLog(reads).commit(middle);
+      if (!commit.isDated()) {
         throw amongUndated(time, middle, middle); // Its epoch has been forgotten.
-      } else if (made.isAfter(time)) {
+      } else if (commit.time().isAfter(time)) {
         high = middle - 1;
       } else {
         low = middle;
@@ -298,8 +298,7 @@ public record Timeline(PastReads reads) {
       long[] rest = Arrays.copyOfRange(numbers, times.size(), numbers.length);
       List<Commit> some = log.some(rest);
       for (Commit commit : some.isEmpty() ? List.of(log.commit(rest[0])) : some) {
-        times.put(
-            commit.number(), commit.time() instanceof Instant made ? made.toEpochMilli() : UNDATED);
+        times.put(commit.number(), commit.isDated() ? commit.time().toEpochMilli() : UNDATED);
       }
     }
     return times;

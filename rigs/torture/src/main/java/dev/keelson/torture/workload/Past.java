@@ -66,8 +66,7 @@ final class Past {
             .mapToLong(id -> id)
             .sorted()
             .toArray();
-    Instant time = commit.time();
-    long millis = time != null ? time.toEpochMilli() : Event.Logged.UNDATED;
+    long millis = commit.isDated() ? commit.time().toEpochMilli() : Event.Logged.UNDATED;
     record.add(new Event.Logged(commit.number(), millis, keys));
     return keys;
   }
