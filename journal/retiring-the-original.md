@@ -38,6 +38,9 @@ An independent model review showed each with a test that failed.
 | A retired node took commits for the 250 ms until it halted, and nothing checked again before it retired | `Retire` names the last commit that may be there. The core checks that and stops in one step. An acknowledged commit is in most voters' logs, so one of them refuses | `aNodeRetiresOnlyWithoutLaterCommits...` |
 | `--unreached-are-gone` passed over a running node of 0.4.0, or one that had revoked the admin | What completes a handshake as an unrevoked node of this authority runs, and no word covers it | `anOriginalThat...StopsAPromotion` |
 
+In 30 promotions of three nodes, one commit raced with `promote` at delays of 12 to 360 ms. Nine were acknowledged, and each stopped it with nothing retired, one of them at the second check. The other 21 were not.
+A node also retires for one successor only, or two promotions at once could both pass before it halted.
+
 Freezing all nodes first would make the second all or nothing. But a freeze must end if `promote` dies, so it needs a lease, and then the same check at retirement is needed anyway. It would also
 let a refused `promote` stall a live database.
 

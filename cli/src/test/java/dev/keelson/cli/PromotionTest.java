@@ -120,6 +120,9 @@ class PromotionTest extends RestoreFixture {
       assertThatThrownBy(() -> admin.retire(node, identity, 7, number - 1))
           .hasMessageContaining("has commits after");
       admin.retire(node, identity, 7, db.write(tx -> tx.create(VALUE)));
+      // Two promotions at once must not both succeed, also before the node has halted.
+      assertThatThrownBy(() -> admin.retire(node, identity, 8, Long.MAX_VALUE))
+          .isInstanceOf(KeelsonException.class);
       assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
           .isInstanceOf(KeelsonException.class);
     }

@@ -7,6 +7,7 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -17,7 +18,9 @@ final class LocalAdmin {
   private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
-  private boolean retired;
+
+  /** The database that this node has retired for, if it has. */
+  private OptionalLong successor = OptionalLong.empty();
 
   LocalAdmin(CoreContext context, Raft raft, Feed feed) {
     this.context = context;
@@ -30,7 +33,7 @@ final class LocalAdmin {
    * either made without the retired nodes, or one of them saw it and refused to retire.
    */
   boolean isRetired() {
-    return retired;
+    return successor.isPresent();
   }
 
   Reply describe() {
@@ -55,12 +58,14 @@ final class LocalAdmin {
       return Ledger.refusalOfRevoked(admin);
     } else if (request.database() == 0 || request.database() != whole.identity()) {
       return refusal("belongs to another database");
+    } else if (successor.orElse(request.successor()) != request.successor()) {
+      return refusal("has just retired for another restore");
     } else if (whole.commitNumber() > request.throughCommit()) {
       return refusal("has commits after " + request.throughCommit());
     } else if (!context.host().retire(request.successor())) {
       return refusal("cannot write that it is retired. Its log says why");
     }
-    retired = true;
+    successor = OptionalLong.of(request.successor());
     return Reply.DONE;
   }
 
