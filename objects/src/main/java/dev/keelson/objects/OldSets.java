@@ -2,13 +2,15 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One field can hold many arrays, as in a list of records. Which of them became which is never
  * guessed. A record or set that was passed on answers for its own arrays. Every other set that is
- * written to the field must agree with all of the field's other arrays.
+ * written to the field must agree with all of the field's other arrays. It may also be an edited
+ * copy of one that was passed on, so it may contradict that only as one of the others does.
  */
 final class OldSets {
   /** An unstated array that was read as a set, with its elements in their stored order. */
@@ -30,6 +33,15 @@ final class OldSets {
     Read(CollectionBinding binding, @Nullable Object[] items) {
       this.binding = binding;
       this.items = items;
+    }
+
+    private Slot slot() {
+      return Slot.of(binding);
+    }
+
+    /** The {@link Content} of its elements, in order. */
+    private List<Object> elements() {
+      return Stream.of(items).map(item -> Content.ofValue(binding.element(), item)).toList();
     }
   }
 
@@ -52,14 +64,15 @@ final class OldSets {
     }
   }
 
-  /** An array as the {@link Content} of its elements, in order. */
-  private record Order(Slot slot, List<Object> elements) {}
+  /** An element's index in one of the arrays that were read. */
+  private record Place(int array, int index) {}
+
+  /** Arrays that share elements take quadratic time to compare. This many steps take a second. */
+  private static final long MOST_STEPS = 250_000_000;
 
   private final byte[] bytes;
   private final List<Write> writes;
   private final boolean[] isChecked;
-
-  private final IdentityHashMap<Read, Order> orders = new IdentityHashMap<>();
 
   /** The reads of the outermost ranges that have been checked, by their first write. */
   private final TreeMap<Integer, List<Read>> settledFrom = new TreeMap<>();
@@ -79,12 +92,12 @@ final class OldSets {
     if (reads.isEmpty() || from == to) {
       return;
     }
-    Map<Slot, List<List<Object>>> before = unsettled(reads, from);
+    Set<Slot> slots = reads.stream().map(Read::slot).collect(Collectors.toSet());
     Map<Slot, List<List<Object>>> after = new HashMap<>();
     List<Write> checked = new ArrayList<>();
     for (int i = from; i < to; i++) {
       Write write = writes.get(i);
-      if (!isChecked[i] && before.containsKey(Slot.of(write.binding))) {
+      if (!isChecked[i] && slots.contains(Slot.of(write.binding))) {
         isChecked[i] = true;
         List<Object> elements = elements(write);
         if (elements.size() > 1) {
@@ -93,40 +106,38 @@ final class OldSets {
         }
       }
     }
+    SortedMap<Integer, List<Read>> inner = settledFrom.tailMap(from);
     after.forEach(
-        (slot, arrays) -> checkOrder(slot.field, Objects.requireNonNull(before.get(slot)), arrays));
+        (slot, arrays) ->
+            checkSlot(slot, reads, inner.values().stream().flatMap(List::stream), arrays));
+    inner.clear();
+    settledFrom.put(from, reads);
     Literal head = ArrayKind.UNSTATED_HEAD;
     checked.forEach(write -> System.arraycopy(head.bytes(), 0, bytes, write.offset, head.length()));
   }
 
-  /** By field, the arrays that no record inside this range has answered for. It settles them. */
-  private Map<Slot, List<List<Object>>> unsettled(List<Read> reads, int from) {
-    Map<Order, Integer> inner = new HashMap<>();
-    settledFrom.tailMap(from).values().stream()
-        .flatMap(List::stream)
-        .distinct()
-        .forEach(read -> inner.merge(order(read), 1, Integer::sum));
-    settledFrom.tailMap(from).clear();
-    settledFrom.put(from, reads);
-    Map<Slot, List<List<Object>>> byField = new HashMap<>();
-    for (Read read : reads) {
-      Order order = order(read);
-      if (inner.merge(order, -1, Integer::sum) < 0) {
-        byField.computeIfAbsent(order.slot, key -> new ArrayList<>()).add(order.elements);
-      }
+  private static void checkSlot(
+      Slot slot, List<Read> reads, Stream<Read> passedOn, List<List<Object>> after) {
+    Set<Object> written = after.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<List<Object>, Integer> answered = new HashMap<>();
+    relevant(passedOn.distinct(), slot, written)
+        .forEach(array -> answered.merge(array, 1, Integer::sum));
+    List<List<Object>> open = new ArrayList<>();
+    Set<List<Object>> settled = new HashSet<>();
+    relevant(reads.stream(), slot, written)
+        .forEach(
+            array -> (answered.merge(array, -1, Integer::sum) < 0 ? open : settled).add(array));
+    if (!open.equals(after)) {
+      checkOrder(slot.field, new HashSet<>(open), settled, new HashSet<>(after));
     }
-    return byField;
   }
 
-  private Order order(Read read) {
-    return orders.computeIfAbsent(
-        read,
-        key ->
-            new Order(
-                Slot.of(read.binding),
-                Stream.of(read.items)
-                    .map(item -> Content.ofValue(read.binding.element(), item))
-                    .toList()));
+  /** A slot's arrays that put at least two of these elements in an order. */
+  private static Stream<List<Object>> relevant(Stream<Read> reads, Slot slot, Set<Object> written) {
+    return reads
+        .filter(read -> read.slot().equals(slot))
+        .map(Read::elements)
+        .filter(array -> array.stream().filter(written::contains).count() > 1);
   }
 
   private List<Object> elements(Write write) {
@@ -137,39 +148,67 @@ final class OldSets {
     return elements;
   }
 
+  /** The settled arrays are those that were passed on, and the open ones are the rest. */
   private static void checkOrder(
-      String field, List<List<Object>> before, List<List<Object>> after) {
-    if (before.equals(after)) {
-      return;
-    }
-    record Place(int array, int index) {}
+      String field, Set<List<Object>> open, Set<List<Object>> settled, Set<List<Object>> after) {
+    List<List<Object>> before = Stream.concat(open.stream(), settled.stream()).toList();
     Map<Object, List<Place>> places = new HashMap<>();
-    int arrays = 0;
-    for (List<Object> array : new HashSet<>(before)) {
-      for (int i = 0; i < array.size(); i++) {
-        places.computeIfAbsent(array.get(i), key -> new ArrayList<>()).add(new Place(arrays, i));
+    for (int array = 0; array < before.size(); array++) {
+      List<Object> elements = before.get(array);
+      for (int i = 0; i < elements.size(); i++) {
+        places.computeIfAbsent(elements.get(i), key -> new ArrayList<>(1)).add(new Place(array, i));
       }
-      arrays++;
+    }
+    List<List<List<Place>>> sets =
+        after.stream()
+            .map(set -> set.stream().map(item -> places.getOrDefault(item, List.of())).toList())
+            .toList();
+    if (sets.stream().flatMap(List::stream).mapToLong(List::size).sum() > MOST_STEPS) {
+      throw refusal(field, "lists, too many to check that this write keeps their orders");
     }
     // For each old array: the last new one that had an element of it, and that element's index.
-    int[] seenIn = new int[arrays];
-    int[] reached = new int[arrays];
+    int[] seenIn = new int[before.size()];
+    int[] reached = new int[before.size()];
     int current = 0;
-    for (List<Object> array : new HashSet<>(after)) {
+    for (List<List<Place>> set : sets) {
       current++;
-      for (Object element : array) {
-        for (Place place : places.getOrDefault(element, List.of())) {
+      BitSet contradicted = new BitSet();
+      for (List<Place> element : set) {
+        for (Place place : element) {
           if (seenIn[place.array] == current && reached[place.array] > place.index) {
-            throw new WrongTypeException(
-                field
-                    + " was stored by an earlier release or an import, and may be a list, whose"
-                    + " order this write would change. If it always was a set, mark the field"
-                    + " @Unordered. Otherwise declare a List");
+            contradicted.set(place.array);
           }
           seenIn[place.array] = current;
           reached[place.array] = place.index;
         }
       }
+      if (!contradicted.isEmpty() && !isExcused(set, contradicted, open.size())) {
+        throw refusal(field, "a list, whose order this write would change");
+      }
     }
+  }
+
+  /**
+   * Whether a set contradicts no open array, and one open array has all that the set shares with
+   * the arrays that it does contradict. The open arrays have the lowest numbers.
+   */
+  private static boolean isExcused(List<List<Place>> set, BitSet contradicted, int openArrays) {
+    BitSet witnesses = new BitSet();
+    witnesses.set(0, openArrays);
+    for (List<Place> element : set) {
+      BitSet holders = new BitSet();
+      element.forEach(place -> holders.set(place.array));
+      if (holders.intersects(contradicted)) {
+        witnesses.and(holders);
+      }
+    }
+    return contradicted.nextSetBit(0) >= openArrays && !witnesses.isEmpty();
+  }
+
+  private static WrongTypeException refusal(String field, String danger) {
+    return new WrongTypeException(
+        ("%s was stored by an earlier release or an import, and may be %s. If it always was a set,"
+                + " mark the field @Unordered. Otherwise declare a List")
+            .formatted(field, danger));
   }
 }

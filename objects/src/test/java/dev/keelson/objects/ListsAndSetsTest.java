@@ -9,10 +9,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A tool that reads a set never reorders what is, or may be, a list. */
@@ -145,6 +149,43 @@ class ListsAndSetsTest extends SharedObjects {
         tx -> tx.modify(plan, old -> new Plan(List.of(old.trips().getFirst(), back))),
         "@Unordered");
     modify(plan, old -> new Plan(old.trips().stream().map(trip -> trip.change(_ -> {})).toList()));
+  }
+
+  @Test
+  void keepingAnOldArrayElsewhereDoesNotLetItsFieldBeShuffled() {
+    record Route(Set<String> stops, @MayBeAbsent Set<String> previous) {}
+    Ref<Route> route = imported(Route.class, "{'stops':['tank','pump','cooler']}");
+    assertRefused(
+        tx -> tx.modify(route, old -> new Route(new TreeSet<>(old.stops()), old.stops())),
+        "Route.stops",
+        "@Unordered");
+
+    record Revised(Visits now, Optional<Visits> previous) {}
+    Ref<Revised> revised = imported(Revised.class, "{'now':" + OUT + "}");
+    var sorted = new Visits("out", new TreeSet<>(STOPS));
+    assertRefused(
+        tx -> tx.modify(revised, old -> new Revised(sorted, Optional.of(old.now()))),
+        "Trip.stops",
+        "@Unordered");
+    modify(
+        revised, old -> new Revised(old.now().change(s -> s.add("drain")), Optional.of(old.now())));
+    assertThat(Document.isSet(fields(revised).get("now").get("stops"))).isFalse();
+  }
+
+  @Test
+  void oldArraysThatAreTooManyToCompareNeedTheMark() {
+    String trips =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> "{'name':'','stops':['tank','pump','%d']}".formatted(i))
+            .collect(Collectors.joining(",", "{'trips':[", "]}"));
+    Ref<Plan> plan = imported(Plan.class, trips);
+    UnaryOperator<Visits> copy = trip -> trip.change(_ -> {});
+    modify(plan, old -> new Plan(old.trips().stream().map(copy).toList()));
+    assertRefused(
+        tx -> tx.modify(plan, old -> new Plan(old.trips().stream().skip(1).map(copy).toList())),
+        "Trip.stops",
+        "too many",
+        "@Unordered");
   }
 
   @Test
