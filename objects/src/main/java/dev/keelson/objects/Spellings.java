@@ -2,13 +2,16 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the stored form of numbers that a {@code float} or {@code double} reads whole, but would
@@ -16,7 +19,8 @@ import java.util.TreeMap;
  * a wider type would read as 0.10000000149. So a value is written as it was stored in the record
  * that is passed on, or else in the object that is replaced.
  *
- * <p>Either form is the same number to the program, so this never refuses.
+ * <p>Either form is the same number to the program, so this never refuses. If the source has a
+ * value in several forms, each {@link Path} keeps its own.
  */
 final class Spellings {
   /** A {@code float} or {@code double}, and the range of bytes that it was read from. */
@@ -24,7 +28,7 @@ final class Spellings {
 
   /** A record in some bytes. */
   record Source(RecordBinding record, byte[] bytes, int at) {
-    List<Real> reals() {
+    private List<Real> reals() {
       List<Real> reals = new ArrayList<>();
       Decoding in = new Decoding(bytes, null);
       in.at = at;
@@ -32,12 +36,46 @@ final class Spellings {
       record.read(in);
       return reals;
     }
+
+    private JsonNode form(Real real) {
+      return new CborInput(bytes, real.from).node();
+    }
+
+    /** Of two forms of a value the first, unless it is only what the value is written as. */
+    private Real preferred(Real first, Real second) {
+      return isWrittenAs(first.value, form(first)) ? second : first;
+    }
+
+    private boolean areAlike(Real one, Real other) {
+      return Arrays.equals(bytes, one.from, one.to, bytes, other.from, other.to);
+    }
+
+    /** Those of its numbers that have one of these values, by path and value. */
+    private Map<Group, List<Real>> groups(List<Real> reals, Set<Number> values) {
+      Map<Integer, Real> byOffset = new HashMap<>();
+      reals.stream()
+          .filter(real -> values.contains(real.value))
+          .forEach(real -> byOffset.put(real.from, real));
+      Map<Group, List<Real>> groups = new HashMap<>();
+      walk(new CborInput(bytes, at), null, byOffset, groups);
+      return groups;
+    }
   }
+
+  /** The field names and map keys that lead to an item. The elements of an array share one. */
+  private record Path(@Nullable Path parent, String key) {}
+
+  private record Group(@Nullable Path path, Number value) {}
+
+  /** A number of the write, and the stored bytes that take its place. */
+  private record Edit(Real write, byte[] source, Real form) {}
 
   private final byte[] written;
 
-  /** The stored forms for the numbers of a write, in the order of their bytes. */
-  private final Map<Real, JsonNode> forms = new TreeMap<>(Comparator.comparingInt(Real::from));
+  /** The offsets of the numbers whose form has been decided. */
+  private final BitSet decided = new BitSet();
+
+  private final List<Edit> edits = new ArrayList<>();
 
   Spellings(byte[] written) {
     this.written = written;
@@ -81,37 +119,79 @@ final class Spellings {
         : stored.decimalValue().compareTo(BigDecimal.valueOf(written)) == 0;
   }
 
-  /**
-   * Spells the record at an offset of the write as the source does, where no earlier call has. A
-   * value with several forms gets them in turn.
-   */
+  /** Spells the record at an offset of the write as the source does, where no earlier call has. */
   void follow(Source source, int at) {
-    Map<Number, ArrayDeque<Real>> stored = new HashMap<>();
-    for (Real read : source.reals()) {
-      stored.computeIfAbsent(read.value, key -> new ArrayDeque<>(1)).add(read);
+    List<Real> reads = source.reals();
+    Map<Number, Real> forms = new HashMap<>();
+    Set<Number> mixed = new HashSet<>();
+    for (Real read : reads) {
+      if (forms.putIfAbsent(read.value, read) instanceof Real known
+          && !source.areAlike(known, read)) {
+        mixed.add(read.value);
+        forms.put(read.value, source.preferred(known, read));
+      }
     }
-    for (Real write : new Source(source.record, written, at).reals()) {
-      if (stored.get(write.value) instanceof ArrayDeque<Real> reads) {
-        Real read = reads.size() > 1 ? reads.removeFirst() : reads.getFirst();
-        forms.computeIfAbsent(write, key -> new CborInput(source.bytes, read.from).node());
+    Source target = new Source(source.record, written, at);
+    List<Real> writes = target.reals();
+    if (!mixed.isEmpty()) {
+      Map<Group, List<Real>> before = source.groups(reads, mixed);
+      target
+          .groups(writes, mixed)
+          .forEach((group, after) -> follow(source, before.getOrDefault(group, List.of()), after));
+    }
+    for (Real write : writes) {
+      spell(write, source, forms.get(write.value));
+    }
+  }
+
+  /**
+   * Gives one value's numbers in one path their forms in turn. If their count has changed, there is
+   * no telling which stayed, and none of them gets the added digits of a float.
+   */
+  private void follow(Source source, List<Real> before, List<Real> after) {
+    Real preferred = before.stream().reduce(source::preferred).orElse(null);
+    for (int i = 0; i < after.size(); i++) {
+      spell(after.get(i), source, before.size() == after.size() ? before.get(i) : preferred);
+    }
+  }
+
+  private void spell(Real write, Source source, @Nullable Real form) {
+    if (form != null && !decided.get(write.from)) {
+      decided.set(write.from);
+      if (!isWrittenAs(write.value, source.form(form))) {
+        edits.add(new Edit(write, source.bytes, form));
       }
     }
   }
 
+  private static void walk(
+      CborInput in, @Nullable Path path, Map<Integer, Real> wanted, Map<Group, List<Real>> found) {
+    in.takeArrayKind();
+    boolean isMap = in.is(Cbor.MAP);
+    if (isMap || in.is(Cbor.ARRAY)) {
+      for (int left = in.length(); left > 0; left--) {
+        walk(in, isMap ? new Path(path, in.text()) : path, wanted, found);
+      }
+      return;
+    }
+    if (wanted.get(in.at) instanceof Real real) {
+      found.computeIfAbsent(new Group(path, real.value), key -> new ArrayList<>(1)).add(real);
+    }
+    in.skip();
+  }
+
   /** The bytes of the write, with the forms that were found. */
   byte[] result() {
-    if (forms.isEmpty()) {
+    if (edits.isEmpty()) {
       return written;
     }
+    edits.sort(Comparator.comparingInt(edit -> edit.write.from));
     CborOutput out = new CborOutput(written.length);
     int done = 0;
-    for (Map.Entry<Real, JsonNode> form : forms.entrySet()) {
-      Real write = form.getKey();
-      if (!isWrittenAs(write.value, form.getValue())) {
-        out.put(written, done, write.from);
-        out.node(form.getValue());
-        done = write.to;
-      }
+    for (Edit edit : edits) {
+      out.put(written, done, edit.write.from);
+      out.node(new CborInput(edit.source, edit.form.from).node());
+      done = edit.write.to;
     }
     out.put(written, done, written.length);
     return out.toArray();

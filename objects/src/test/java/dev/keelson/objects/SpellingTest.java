@@ -6,7 +6,9 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,43 @@ class SpellingTest extends SharedObjects {
     modify(curve.as(FloatCurve.class), old -> new FloatCurve(old.points(), old.knots(), "b"));
     assertThat(read(curve).points()).isEqualTo(points);
     assertThat(read(curve).knots()).containsExactly(0.1, 0.1f);
+  }
+
+  @Test
+  void anEditDoesNotGiveItsSpellingToAnotherField() {
+    record Plate(Wide web, Wide flange, Map<String, Double> gaps) {}
+    @StoredAs("Plate")
+    record FloatPlate(Narrow web, Narrow flange, Map<String, Float> gaps) {}
+    for (double web : new double[] {0.1, 0.1f}) {
+      double other = web == 0.1 ? 0.1f : 0.1;
+      var gaps = new TreeMap<>(Map.of("aft", other, "fore", web));
+      Ref<Plate> plate = store(new Plate(new Wide(web), new Wide(other), gaps));
+      modify(
+          plate.as(FloatPlate.class),
+          old ->
+              new FloatPlate(
+                  new Narrow(5), new Narrow(0.1f), new TreeMap<>(old.gaps()).descendingMap()));
+      assertThat(read(plate)).isEqualTo(new Plate(new Wide(5), new Wide(other), gaps));
+    }
+  }
+
+  @Test
+  void aShortDecimalDoesNotGetTheDigitsOfAFloatThatWasRemoved() {
+    Ref<Curve> curve = store(new Curve(List.of(), new double[] {0.1f, 0.1}, "a"));
+    modify(curve.as(FloatCurve.class), old -> new FloatCurve(List.of(), new float[] {0.1f}, "a"));
+    assertThat(read(curve).knots()).containsExactly(0.1);
+  }
+
+  @Test
+  void nestedRecordsDoNotEachKeepACopyOfTheirSpellings() {
+    record Link(float x, String text, Optional<Link> next) {}
+    String link = "{'x':0.1,'text':'" + "x".repeat(1000) + "','next':";
+    String chain = link.repeat(200) + "null" + "}".repeat(200);
+    Ref<Link> ref = imported(Link.class, chain);
+    long before = db.stats().cachedBytes();
+    read(ref);
+    assertThat(db.stats().cachedBytes() - before).isLessThan(10L * chain.length());
+    assertThat(json(store(read(ref)))).isEqualTo(chain);
   }
 
   @Test
