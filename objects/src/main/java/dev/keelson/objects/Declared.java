@@ -7,6 +7,7 @@ import java.lang.reflect.TypeVariable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +60,15 @@ record Declared(Class<?> raw, List<Declared> arguments) {
     return handedOn.keySet().containsAll(variables)
         ? new Declared(subtype, variables.stream().map(handedOn::get).toList())
         : of(subtype);
+  }
+
+  @Override
+  public String toString() {
+    return raw.isArray() || arguments.isEmpty()
+        ? raw.getTypeName()
+        : arguments.stream()
+            .map(Declared::toString)
+            .collect(Collectors.joining(", ", raw.getTypeName() + "<", ">"));
   }
 
   private int classCount() {
