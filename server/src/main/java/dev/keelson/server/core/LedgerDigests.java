@@ -118,7 +118,9 @@ final class LedgerDigests implements LedgerView.Listener {
     for (List<Integer> others : votersByChecksum.values()) {
       if (others.size() >= majority) {
         String why =
-            "This node's ledger differs from that of nodes %s. Move its data folder away, and start it with their release"
+            ("This node's ledger differs from that of nodes %s. If every shard is served without"
+                    + " it, move its data folder away, and start it with their release. If not, the"
+                    + " folder may be a last copy: keep it, and restore a backup or run `keelson salvage`")
                 .formatted(others);
         context.host().quarantine(why); // Or each restart would serve it for another period.
         throw new IllegalStateException(why);

@@ -173,13 +173,18 @@ public final class Ledger {
 
   /**
    * Captures the ledger now, for a checksum on any thread. It leaves out the times, which a node
-   * that was upgraded from 0.3.0 has only from its own last checkpoint on.
+   * that was upgraded from 0.3.0 has only from its own last checkpoint on, and the order of a
+   * client's locks, which that release's checkpoints did not keep.
    */
   public LongSupplier checksum() {
     Ledger rest = outline();
-    Image image = rest.image(List.of(), locks.image(), claims.image(), deferred());
     long ofClients = clients().checksum();
+    List<Locks.Image> ofLocks = locks.image();
+    Claims.Image ofClaims = claims.image();
+    List<Command.Defer> waiting = deferred();
     return () -> {
+      List<Locks.Image> sorted = ofLocks.stream().map(Locks.Image::sorted).toList();
+      Image image = rest.image(List.of(), sorted, ofClaims, waiting);
       CRC32C checksum = new CRC32C();
       checksum.update(Feed.CODEC.encode(new Feed.Image(image, List.of(), 0)));
       return ofClients + checksum.getValue();

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,14 @@ public final class Locks {
   private static final int TIDIED_PAGES = 10_000;
 
   /** A client's locks, and when it was last heard from. */
-  public record Image(long client, long heardMillis, List<Command.Lock> locks) {}
+  public record Image(long client, long heardMillis, List<Command.Lock> locks) {
+    Image sorted() {
+      return new Image(
+          client,
+          heardMillis,
+          locks.stream().sorted(Comparator.comparingLong(Command.Lock::lock)).toList());
+    }
+  }
 
   /** A client, from its first lock until it has none. */
   private static final class Holder {

@@ -83,6 +83,19 @@ class LargeLedgerTest {
     assertThat(seen).doesNotContain(checksumOfEveryCopy());
   }
 
+  /** Up to 0.3.0 a checkpoint sorted a client's locks, and a replay keeps the order of the log. */
+  @Test
+  void theChecksumIgnoresTheOrderOfAClientsLocks() {
+    ledger.apply(new Command.Register(1, "ann"));
+    Ledger other = ledger.copy();
+    List<Command> locks =
+        List.of(
+            new Command.Lock(1, 1, ObjectSet.of(128)), new Command.Lock(1, 2, ObjectSet.of(129)));
+    locks.forEach(ledger::apply);
+    locks.reversed().forEach(other::apply);
+    assertThat(other.checksum().getAsLong()).isEqualTo(checksumOfEveryCopy());
+  }
+
   private long checksumOfEveryCopy() {
     long checksum = ledger.checksum().getAsLong();
     assertThat(ledger.copy().checksum().getAsLong()).isEqualTo(checksum);

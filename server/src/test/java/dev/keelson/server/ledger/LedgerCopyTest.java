@@ -50,9 +50,13 @@ class LedgerCopyTest {
       Ledger left = ledger;
       byte[] was = encode(left);
       ledger = left.copy();
+      Ledger restarted = new Ledger(Feed.CODEC.decode(was).ledger());
       assertThat(encode(ledger)).isEqualTo(was);
       for (int step = 0; step < 10; step++) {
-        change(random, 1 + 10L * round + step);
+        long seed = random.nextLong();
+        change(ledger, new SplittableRandom(seed), 1 + 10L * round + step);
+        change(restarted, new SplittableRandom(seed), 1 + 10L * round + step);
+        assertThat(restarted.checksum().getAsLong()).isEqualTo(ledger.checksum().getAsLong());
         assertHoldsWhatItsImageSays(ledger);
       }
       assertThat(encode(left)).isEqualTo(was);
@@ -60,7 +64,7 @@ class LedgerCopyTest {
     }
   }
 
-  private void change(SplittableRandom random, long number) {
+  private static void change(Ledger ledger, SplittableRandom random, long number) {
     long client = random.nextLong(1, 5);
     LongStream some = random.longs(20, FIRST, FIRST + OBJECTS);
     switch (random.nextInt(5)) {
