@@ -1,5 +1,6 @@
 package dev.keelson.protocol;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,18 @@ public final class Codec<T> {
     }
     Codec<T> known = earlier.get(version);
     return known != null ? known : earlier.computeIfAbsent(version, v -> new Codec<>(type, v));
+  }
+
+  /** Whether the value has the same bytes in that version and in every later one. */
+  boolean isAlikeSince(FormatVersion oldest, T value) {
+    byte[] own = encode(value);
+    try {
+      return Arrays.stream(FormatVersion.values())
+          .filter(version -> version.includes(oldest))
+          .allMatch(version -> Arrays.equals(at(version).encode(value), own));
+    } catch (NotInVersionException e) {
+      return false;
+    }
   }
 
   public void write(T value, Output out) {

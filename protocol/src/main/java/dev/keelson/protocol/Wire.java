@@ -50,6 +50,15 @@ public final class Wire {
     return Offer.ALL.clientVersionWith(Offer.of(readFully(in, Offer.BYTES)));
   }
 
+  /**
+   * Whether a client may send a call right behind its hello, which saves a round trip. It may if
+   * the frame fits, and is the same whichever version is then agreed on.
+   */
+  public static boolean mayPrecedeOffer(Call call, int roomBytes) {
+    return Integer.BYTES + CALL.encode(call).length <= roomBytes
+        && CALL.isAlikeSince(FormatVersion.OLDEST_WRITTEN, call);
+  }
+
   /** Throws {@link MalformedException}, saying why, unless an offer follows these bytes. */
   public static void checkMagic(byte[] received) {
     int mismatch = Arrays.mismatch(received, MAGIC);

@@ -87,6 +87,14 @@ public class VersionsTest {
   }
 
   @Test
+  void onlyWhatNoLaterVersionChangedCanBeSentBeforeOneIsAgreedOn() {
+    assertThat(THEN.isAlikeSince(V0_1, new Then.Order(7, Then.Kind.PIPE))).isTrue();
+    assertThat(NOW.isAlikeSince(V0_5, PLAIN)).isTrue();
+    assertThat(NOW.isAlikeSince(V0_4, PLAIN)).isFalse();
+    assertThat(NOW.isAlikeSince(V0_4, new Now.Cancel(7))).isFalse();
+  }
+
+  @Test
   void aComponentWithoutADefaultIsAMistake() {
     assertThatThrownBy(() -> Codec.of(NoDefault.class).at(V0_4))
         .hasMessageContaining("NoDefault.inner has no default");

@@ -55,6 +55,11 @@ public interface Platform {
     /** Closes at once. A callback that is already under way may still arrive. */
     void close();
 
+    /** Whether the name of its host has not resolved yet. */
+    default boolean isLookingUp() {
+      return false;
+    }
+
     long bytesSent();
 
     long bytesReceived();

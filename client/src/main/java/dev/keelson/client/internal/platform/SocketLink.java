@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.Iterator;
 import java.util.Queue;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketLink implements Platform.Link {
   private static final int READ_BUFFER_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 256 << 10;
+
+  /** The most that goes with the hello. A socket's buffer takes it, so the reader never waits. */
+  private static final int EARLY_BYTES = 4 << 10;
 
   /** An answer whose bytes come this far apart is arriving slowly. */
   private static final long PROGRESS_NANOS = 20_000_000;
@@ -100,6 +104,7 @@ final class SocketLink implements Platform.Link {
 
   private volatile OutputStream out = OutputStream.nullOutputStream();
   private volatile boolean closed;
+  private volatile boolean lookingUp = true;
   private volatile long bytesSent;
   private volatile long bytesReceived;
 
@@ -183,6 +188,11 @@ final class SocketLink implements Platform.Link {
   }
 
   @Override
+  public boolean isLookingUp() {
+    return lookingUp;
+  }
+
+  @Override
   public long bytesSent() {
     return bytesSent;
   }
@@ -229,7 +239,7 @@ final class SocketLink implements Platform.Link {
   private Socket connect() throws IOException {
     InetSocketAddress named = parse(address);
     Iterator<InetAddress> hosts =
-        Stream.of(InetAddress.getAllByName(named.getHostString()))
+        Stream.of(lookUp(named.getHostString()))
             .filter(host -> security != null || host.isLoopbackAddress())
             .iterator();
     if (!hosts.hasNext()) {
@@ -263,11 +273,25 @@ final class SocketLink implements Platform.Link {
     }
   }
 
+  private InetAddress[] lookUp(String host) throws IOException {
+    try {
+      InetAddress[] found = InetAddress.getAllByName(host);
+      lookingUp = false;
+      return found;
+    } catch (UnknownHostException e) { // Its message may be no more than the name.
+      throw new IOException("the name " + host + " did not resolve", e);
+    }
+  }
+
   private void greet(OutputStream stream, DataInputStream in) throws IOException {
     for (byte next : Wire.preamble()) {
       encoded.writeByte(next);
     }
     Wire.HELLO.writeFrame(hello, encoded);
+    while (waiting.peek() instanceof Call call
+        && Wire.mayPrecedeOffer(call, EARLY_BYTES - encoded.size())) {
+      calls.writeFrame(waiting.remove(), encoded);
+    }
     FormatVersion version;
     try {
       stream.write(encoded.array(), 0, encoded.size());

@@ -924,7 +924,10 @@ public final class Session {
     if (!current.equals(connection)) {
       return;
     } else if (failure != null) {
-      drop(current, failure, false);
+      drop(
+          current,
+          current.link.isLookingUp() ? "its name did not resolve in time" : failure,
+          false);
       return;
     }
     if (leases.tick(cache.pins(platform.nanoTime())) || liveness.wantsPing()) {
