@@ -14,6 +14,7 @@ import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * The leave to found a database, once. It lies beside one node's settings, and that node's first
  * start uses it up, so a cluster whose disks are wiped waits instead of starting again empty. It
  * also expires, so that a stray copy, deployed with the settings months later, founds nothing.
+ * Among read-only settings only the expiry ends it.
  *
  * @param expires an instant in ISO 8601 form
  * @param replicationIsFixed whether the operator asked for it. If not, it rises to three as nodes
@@ -122,12 +124,8 @@ public record FoundingTicket(
           expires,
           config.data());
       return;
-    } else if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
-      throw new StartupException(
-          file + " must be deleted as it is used, but this user cannot write to its folder");
-    }
-    if (Disk.isUsed(config.data())) {
-      LOG.warn("Deleting {} unused, since {} already holds a node's data", file, config.data());
+    } else if (Disk.isUsed(config.data())) {
+      LOG.warn("{} founds nothing, since {} already holds a node's data", file, config.data());
     } else if (ticket.nodes.stream().noneMatch(node -> isSetUpAs(node, config))) {
       throw new StartupException(
           ("%s founds a database that has no node %d at %s, and that may run already. For a new"
@@ -138,7 +136,16 @@ public record FoundingTicket(
           Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
       LOG.info("Founded a new, empty database {}", HexFormat.of().toHexDigits(identity));
     }
-    Files.delete(file);
+    try {
+      Files.delete(file);
+    } catch (FileSystemException e) {
+      LOG.warn(
+          "Cannot delete {}. Take it out of this node's settings: until {}, a cluster that loses"
+              + " all its disks would start again empty",
+          file,
+          expires);
+      return;
+    }
     PrivateFiles.syncFolderOf(file);
   }
 
