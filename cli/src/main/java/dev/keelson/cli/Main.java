@@ -148,7 +148,7 @@ public final class Main {
     if (System.getenv("KEELSON_TRACE") != null) {
       e.printStackTrace(command.getErr());
     }
-    return CommandLine.ExitCode.SOFTWARE;
+    return command.getCommandSpec().exitCodeOnExecutionException();
   }
 
   private static String describe(Throwable failure) {

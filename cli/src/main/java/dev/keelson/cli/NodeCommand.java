@@ -17,6 +17,9 @@ import picocli.CommandLine.Option;
 final class NodeCommand extends Subcommand {
   private static final Duration LAST_MESSAGE_PATIENCE = Duration.ofSeconds(2);
 
+  /** EX_CONFIG. It tells a supervisor not to start the node again. */
+  private static final int NEEDS_OPERATOR = 78;
+
   @Option(
       names = "--config",
       required = true,
@@ -62,13 +65,15 @@ final class NodeCommand extends Subcommand {
    * it, it goes to a file, and the process ends all the same so that it can be restarted.
    */
   private void prepareToFail(Throwable cause, Runnable endLog) {
+    int exitCode = Node.needsOperator(cause) ? NEEDS_OPERATOR : 1;
+    failWith(exitCode);
     endLog.run();
     if (!Main.ownsProcess()) {
       return;
     }
     Path report = file.resolveSibling("halt_pid" + ProcessHandle.current().pid() + ".log");
     after(LAST_MESSAGE_PATIENCE, () -> writeReport(report, cause));
-    after(LAST_MESSAGE_PATIENCE.multipliedBy(2), () -> Runtime.getRuntime().halt(1));
+    after(LAST_MESSAGE_PATIENCE.multipliedBy(2), () -> Runtime.getRuntime().halt(exitCode));
   }
 
   private static void writeReport(Path report, Throwable cause) {

@@ -25,6 +25,11 @@ abstract class Subcommand implements Callable<Integer> {
     return new ParameterException(spec.commandLine(), message);
   }
 
+  /** Sets the exit code for when the command throws. */
+  final void failWith(int exitCode) {
+    spec.exitCodeOnExecutionException(exitCode);
+  }
+
   final Progress progress() {
     return new Progress(err());
   }

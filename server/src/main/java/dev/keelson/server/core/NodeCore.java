@@ -173,6 +173,11 @@ public final class NodeCore implements NodeLogic {
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
 
+  /** Whether a core threw this because it has applied commits that the voters have lost (I10). */
+  public static boolean hasDiverged(Throwable failure) {
+    return Raft.DIVERGED.equals(failure.getMessage());
+  }
+
   @Override
   public void onMessage(int from, PeerMessage message) {
     if (localAdmin.isRetired()) {

@@ -149,6 +149,17 @@ public final class Node implements AutoCloseable {
     return stopped.join();
   }
 
+  /**
+   * Whether a node that halted or did not start for this reason must wait for an operator. Starting
+   * it again would be refused, let a copy serve, or drop commits that only this node has.
+   */
+  public static boolean needsOperator(Throwable failure) {
+    return failure instanceof UnusableFolderException
+        || failure instanceof NewerFormatException
+        || NodeCore.hasDiverged(failure)
+        || (failure.getCause() instanceof Throwable cause && needsOperator(cause));
+  }
+
   /** Hands over the leadership and sends the workstations away, and then does as {@link #close}. */
   public void stopInOrder() {
     handoverEndNanos = System.nanoTime() + NetworkLimits.HANDOVER_NANOS;

@@ -164,6 +164,7 @@ final class RealHost implements Host, Closeable {
       LoggerFactory.getLogger(RealHost.class)
           .error("Cannot mark the data folder: {}", e.toString());
     }
+    halt.accept(new UnusableFolderException(why));
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.node.disk.HistoryLimits;
+import dev.keelson.server.replication.Raft;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
@@ -118,14 +119,19 @@ class NodeTest {
 
   @Test
   void aQuarantinedFolderIsNeverStartedAgain() {
-    try (Puppet first = new Puppet(config)) {
-      first.ask(
-          host -> {
-            host.quarantine("Its ledger differs");
-            return true;
-          });
-    }
+    Puppet first = new Puppet(config);
+    first.order(host -> host.quarantine("Its ledger differs"));
+    assertThat(first.node.awaitStop().orElseThrow())
+        .hasMessage("Its ledger differs")
+        .matches(Node::needsOperator);
     assertRefused(config, "must not be used. Its ledger differs");
+  }
+
+  @Test
+  void aNodeThatHasCommitsWhichTheOthersLostWaitsForAnOperator() {
+    assertThat(Node.needsOperator(new IllegalStateException(Raft.DIVERGED))).isTrue();
+    assertThat(Node.needsOperator(new IllegalStateException("a broken invariant"))).isFalse();
+    assertThat(Node.needsOperator(new OutOfMemoryError())).isFalse();
   }
 
   @Test

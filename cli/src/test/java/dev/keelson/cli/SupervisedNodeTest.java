@@ -1,0 +1,101 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.LoopbackPorts;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node as systemd or a container runs it. */
+class SupervisedNodeTest {
+  private static final String SETPRIV = "/usr/bin/setpriv";
+
+  private final String address = LoopbackPorts.reserve();
+  @TempDir Path scratch;
+  private ClusterFolder cluster;
+  private Path settings;
+
+  @BeforeEach
+  void init() {
+    cluster = new ClusterFolder(scratch.resolve("cluster"));
+    keelson("init", "--folder", cluster.path(), "--data", scratch.resolve("data"), address)
+        .succeeds();
+    settings = cluster.configFile(1);
+  }
+
+  @Test
+  void theExitCodeSaysWhetherAnotherStartCanHelp() throws IOException {
+    FoundingTicket.redeem(settings, cluster.config(1), Instant.now());
+    try (ServerSocket other = new ServerSocket()) {
+      other.bind(Addresses.resolve(address));
+      keelson("node", "--config", settings).exitsWith(1);
+    }
+    Files.writeString(cluster.config(1).data().resolve("quarantined"), "Its ledger differs");
+    keelson("node", "--config", settings).exitsWith(78);
+  }
+
+  @Test
+  void readOnlySettingsFoundADatabaseThatOutlastsARestart() throws Exception {
+    Path folder = settings.getParent();
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("r-x------"));
+    try {
+      long id = whileRunning(db -> db.update(tx -> tx.create(new byte[] {7})));
+      assertThat(settings.resolveSibling(FoundingTicket.FILE)).exists();
+      assertThat(this.<byte[]>whileRunning(db -> db.read(view -> view.get(id)))).containsExactly(7);
+    } finally {
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  private <T> T whileRunning(Function<Database, T> work) throws Exception {
+    List<String> command = new ArrayList<>();
+    if (Files.isWritable(settings.getParent())) { // Root's node gives up its right to ignore modes.
+      assumeTrue(Files.isExecutable(Path.of(SETPRIV)));
+      command.addAll(List.of(SETPRIV, "--bounding-set=-dac_override", "--inh-caps=-dac_override"));
+    }
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "node",
+            "--config",
+            settings.toString(),
+            "--parent",
+            String.valueOf(ProcessHandle.current().pid())));
+    Process node =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(scratch.resolve("log").toFile())
+            .start();
+    ClientOptions options =
+        ClientOptions.of(address)
+            .withCredentials(cluster.admin())
+            .withTimeout(Duration.ofSeconds(90));
+    try (Database db = Database.connect(options)) {
+      return work.apply(db);
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+}
