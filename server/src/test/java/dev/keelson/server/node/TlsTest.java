@@ -133,6 +133,14 @@ class TlsTest {
     Files.setPosixFilePermissions(
         exposed.resolve("key.pem"), PosixFilePermissions.fromString("rw-r--r--"));
     NodeTest.assertRefused(config.withCredentials(exposed), "chmod 600");
+
+    Path key = exposed.resolve("key.pem");
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("r--r-----"));
+    if (Files.getOwner(key).getName().equals("root")) {
+      new Puppet(config.withCredentials(exposed)).close();
+      Files.setAttribute(key, "unix:uid", 65534);
+    }
+    NodeTest.assertRefused(config.withCredentials(exposed), "chmod 600");
   }
 
   private Puppet start(int id) throws Exception {

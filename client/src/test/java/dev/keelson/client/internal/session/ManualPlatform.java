@@ -40,6 +40,11 @@ final class ManualPlatform implements Platform {
     }
 
     @Override
+    public boolean isLookingUp() {
+      return address.startsWith("unresolved");
+    }
+
+    @Override
     public long bytesSent() {
       return 0;
     }

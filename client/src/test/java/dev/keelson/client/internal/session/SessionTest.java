@@ -57,6 +57,16 @@ class SessionTest {
   }
 
   @Test
+  void aNameServerThatDoesNotAnswerIsToldFromANodeThatDoesNot() {
+    Session other = new Session(platform, ClientOptions.of("unresolved:1"), new Cache(1 << 20));
+    other.submit(null, Request.Sync.PLAIN, null);
+    submit(Request.Sync.PLAIN);
+    platform.advance(60_000_000_000L);
+    assertThat(other.trouble()).isEqualTo("unresolved:1: its name did not resolve in time");
+    assertThat(session.trouble()).isEqualTo("a:1: " + Liveness.FELL_SILENT);
+  }
+
+  @Test
   void aClosedSessionTakesNoCalls() {
     session.close();
     assertThatThrownBy(() -> submit(Request.Sync.PLAIN)).isInstanceOf(IllegalStateException.class);

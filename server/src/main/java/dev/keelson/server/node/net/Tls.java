@@ -150,12 +150,17 @@ public final class Tls {
         .build();
   }
 
+  /** A key that root has mounted can reach an ordinary user's node only through its group. */
   private static void checkPrivate(Path key) throws IOException {
     if (key.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(key);
-      if (permissions.contains(PosixFilePermission.GROUP_READ)
-          || permissions.contains(PosixFilePermission.OTHERS_READ)) {
-        throw new IOException(key + " can be read by other users. Run chmod 600 on it");
+      if (permissions.contains(PosixFilePermission.OTHERS_READ)
+          || (permissions.contains(PosixFilePermission.GROUP_READ)
+              && !Files.getOwner(key).getName().equals("root"))) {
+        throw new IOException(
+            key
+                + " can be read by other users. Run chmod 600 on it, or if root owns it, give it"
+                + " the node's group and mode 440");
       }
     }
   }
