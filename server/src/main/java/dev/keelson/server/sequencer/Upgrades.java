@@ -63,7 +63,7 @@ final class Upgrades {
       } else if (report == null || silentMicros > FRESH_MICROS) {
         return new Refused(
             silentMicros < RESTART_MICROS ? Reason.UNAVAILABLE : Reason.INVALID,
-            "Node %d does not answer, so its release is unknown. Start it, or drain it"
+            "Node %d does not answer, so its release is unknown. Start, replace or drain it"
                 .formatted(node.id()));
       }
       releases.put(node.id(), report.release());
