@@ -61,7 +61,7 @@ class SocketLinkTest implements Platform.Listener {
 
   /** Returns the node's end. */
   private Socket connect(Call... calls) throws IOException {
-    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       SocketLink link = linkTo("127.0.0.1:" + port.getLocalPort());
       for (Call call : calls) {
         link.send(call);
