@@ -22,7 +22,9 @@ import com.fasterxml.jackson.dataformat.cbor.CBORFactoryBuilder;
 import com.fasterxml.jackson.dataformat.cbor.CBORParser;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,32 +94,51 @@ final class ForeignCbor {
     }
   }
 
-  /** The first tag in a document whose meaning a tree does not hold. */
-  static @Nullable Loss unknownTag(byte[] bytes) {
-    try (CBORParser in = CBOR.createParser(bytes)) {
-      next(in);
-      while (!in.getParsingContext().inRoot()) {
-        JsonToken token = next(in);
-        int tag = in.getCurrentTag();
-        boolean isNumber =
-            token.isNumeric()
-                && (tag == Cbor.REFERENCE_TAG
-                    || (tag >= Cbor.POSITIVE_BIG_TAG && tag <= Cbor.DECIMAL_TAG));
-        boolean isKind =
-            token == JsonToken.START_ARRAY
-                && (tag == ArrayKind.SET_TAG || tag == ArrayKind.UNSTATED_TAG);
-        if ((token.isScalarValue() || token.isStructStart())
-            && tag >= 0
-            && tag != SELF_DESCRIBED
-            && !isNumber
-            && !isKind) {
-          return new Loss(Loss.Kind.TAG, String.valueOf(in.currentName()), tag);
+  /**
+   * The first thing in a well-formed document that its tree does not hold. Jackson hides these: it
+   * turns every key into text and a simple value into a number, and shows only some tags.
+   */
+  static @Nullable Loss firstLoss(byte[] bytes) {
+    CborInput in = new CborInput(bytes, 0);
+    in.argument(); // The document's own tag.
+    return lossIn(in, "");
+  }
+
+  private static @Nullable Loss lossIn(CborInput in, String field) {
+    int first = in.peek();
+    int major = first & Cbor.MAJOR;
+    boolean untilBreak = in.take(major | Cbor.INDEFINITE);
+    long argument = untilBreak ? 0 : in.argument();
+    if (major == Cbor.TAG) {
+      boolean isKnown =
+          argument == SELF_DESCRIBED
+              ? !in.is(Cbor.TAG)
+              : Cbor.isWritten(argument, in.peek() & Cbor.MAJOR);
+      return isKnown ? lossIn(in, field) : foreign(field, "the CBOR tag " + argument);
+    } else if (major == Cbor.SIMPLE && !Cbor.isConstant(first)) {
+      boolean isNumber = (first & Cbor.INFO) > Cbor.ONE_BYTE;
+      return isNumber ? null : foreign(field, "the simple value " + argument);
+    } else if (major == Cbor.ARRAY || major == Cbor.MAP || untilBreak) {
+      Set<String> keys = new HashSet<>();
+      for (long left = argument; untilBreak ? !in.take(Cbor.BREAK) : left > 0; left--) {
+        if (major == Cbor.MAP && !in.is(Cbor.TEXT)) {
+          return foreign(field, "a key that is not plain text");
+        }
+        String key = major == Cbor.MAP ? in.text() : field;
+        if (major == Cbor.MAP && !keys.add(key)) {
+          return foreign(key, "a second value");
+        } else if (lossIn(in, key) instanceof Loss loss) {
+          return loss;
         }
       }
-      return null;
-    } catch (IOException e) {
-      throw malformed(e);
+    } else if (major == Cbor.BYTES || major == Cbor.TEXT) {
+      in.at += (int) argument;
     }
+    return null;
+  }
+
+  private static Loss foreign(String field, String what) {
+    return new Loss(Loss.Kind.FOREIGN, field.isEmpty() ? "it" : "its field " + field, what);
   }
 
   private static WrongTypeException malformed(IOException cause) {

@@ -19,9 +19,8 @@ record Loss(Kind kind, String place, Object stored) {
     ROUNDED("%s holds %.80s, which this program's type rounds. Declare a type that holds it"),
     LIST("%s is a list, which this program reads as a %s. Declare a List"),
     REPEAT("%s holds %.80s more than once, which a set hides. Declare a List"),
-    TAG(
-        "its field %.200s has the CBOR tag %s of another program, which a typed write would drop."
-            + " Change it as bytes");
+    FOREIGN(
+        "%.200s has %s from another program, which a typed write would not keep. Change it as bytes");
 
     private final String text;
 

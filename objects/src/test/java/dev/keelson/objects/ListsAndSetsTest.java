@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.protocol.Limits;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -219,6 +221,14 @@ class ListsAndSetsTest extends SharedObjects {
     byte[] next = codec.encodeOver(codec.write(codec.decode(stored)), stored);
     assertThat(Arrays.mismatch(next, stored)).isEqualTo(-1);
     assertThat(next.length).isEqualTo(Limits.OBJECT_BYTES);
+  }
+
+  @Test
+  void aSortedMapHidesNoKey() {
+    record Sizes(SortedMap<BigDecimal, String> names) {}
+    Ref<Sizes> sizes =
+        imported(Sizes.class, "{'names':[[2,'two'],[3,'three'],[2.0,'two exactly']]}");
+    assertRefused(tx -> tx.get(sizes), "field names", "two keys of the map both read as 2.0");
   }
 
   @Test
