@@ -114,8 +114,38 @@ An earlier run at half that load had the large current mesh at 0.44 and 0.64 ms 
 The `float[]` took 18 ms to get while each element was printed to find its shortest decimal. Decimals of up to six digits are now recognised by arithmetic.
 Old sets cost two table entries each, until their field is marked.
 
+## An independent model review
+
+It read the codec against each sentence of the rule, and wrote a fuzzer of its own, whose oracle has its own CBOR parser and compares the stored bytes before and after each write.
+Seven versions of each of 1,450 random families of records copied, rebuilt, shuffled and edited objects, half of which the jars of 0.4.0 had encoded. Some objects of each family then went through export and import.
+In 340,000 writes it found no dropped field, reordered list or invented value, no needless refusal of a marked one-version program, and no difference after an import. It found the first fault below once
+it mixed both spellings of a float and made real edits. Reading found the rest. A test or a program showed each before it was fixed.
+
+| fault | now |
+|---|---|
+| The forms of a float were dealt out in turn across the whole object. With `web` stored as 0.1f and `flange` as 0.1, editing `web` turned `flange` into 0.10000000149 | Each path of field names and map keys keeps its own forms. If an array's count of that value changes, all get the short one |
+| A set or record that was passed on settled its array. So `new Route(new HashSet<>(old.stops()), old.stops())`, which keeps the previous value beside the new one, shuffled an old list | A rebuilt set may contradict a settled array only if one unsettled array has all the elements in question, in the new order |
+| Unknown fields could move from a `Limit<Integer>` to a `Limit<String>` | Their owner includes the type arguments |
+| In another program's CBOR, a write turned the key 1 into "1" and a simple value into a number, and dropped a repeated key and any tag but the outermost. Jackson shows none of these | The bytes are walked without Jackson, and such an object is read in part |
+| A sorted map whose keys compare as equal was called "not well-formed" | The refusal names the field and the key |
+| The test for renumbered keys passed at 0.4.0, since it had no `@Key` | It has one, and fails there |
+
+Large imported objects, with a heap of 512 MB on four busy cores, second of two runs:
+
+| object | before | after |
+|---|---|---|
+| 900 nested records of 2 KB, each with a `float` read from 0.1 | `get` ran out of memory: each level copied its bytes | 0.4 s to `put` |
+| 60,000 rebuilt old sets that share two elements, one removed | 28 s to `put` | Refused before comparing, naming the mark |
+| 1.5 million short decimals as a `float[]` | 4.9 s to `put` | 2.2 s. Exact floats take 0.05 s |
+| 500,000 old sets of three, passed on | `put` ran out of memory | It still does. It takes 4 s in 700 MB |
+
+Left as they are, since the rule calls them spelling or a map's order: -0.0 becomes 0 through a `BigDecimal`, the two spellings of a float can change places within one array that is edited, and an old array
+of pairs that is read as a `Map` may be reordered. Refusing any of them would stop a program with one version of its records.
+
+Instances that were read in part from a watch, `changes`, `versions`, `asOf`, the cache, the offline view, a session and the transaction's own write were all refused in another connection. So were an `overwrite` and a `redo` after a field had arrived.
+The review did not fuzz recursive records, references or indexes, and used no data that releases before 0.4.0 wrote.
+
 ## Left to do
 
 - A write decodes the stored object again, although `modify` has just read it. The cache could say that it was whole.
-- Rebuilt old sets of one field that all share an element take quadratic time: 170 ms for 10,000.
 - The codec is still in one package with the API. `Binder` makes `Ref`s and `Index`es and they hold codecs, so parting them needs a factory between the two.

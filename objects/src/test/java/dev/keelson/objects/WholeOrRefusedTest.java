@@ -56,9 +56,12 @@ class WholeOrRefusedTest extends SharedObjects {
   }
 
   @Test
+  @SuppressWarnings("deprecation") // Release 0.4.0 matched records by their keys.
   void renumberedRecordsDoNotSwapFields() {
-    assertRefused(
-        tx -> tx.put(pipe, new Old.Pipe("main", List.of(new Old.Fitting("F1", 65)))), "heat");
+    record Fitting(@Key String tag, int bore) {}
+    record Pipe(String name, List<Fitting> fittings) {}
+    var renumbered = new Pipe("main", List.of(new Fitting("F1", 65)));
+    assertRefused(tx -> tx.put(pipe.as(Pipe.class), renumbered), "heat");
   }
 
   @Test
