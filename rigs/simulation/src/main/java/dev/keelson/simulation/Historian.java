@@ -8,6 +8,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.Run;
+import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.time.Instant;
@@ -86,13 +87,24 @@ final class Historian {
       boolean isExcused =
           clocks.mayHaveJumped()
               || (e.toString().contains("too few of the servers' clocks")
-                  && clocks.mayBeUndated(_ -> true));
+                  && clocks.mayBeUndated(
+                      spell ->
+                          e.toString().contains("before the first commit")
+                              || adjoins(spell, time)));
       if (!isExcused && !oracle.wasRewound()) {
         throw new Violation("time", "most clocks were right, and yet: " + e.getMessage());
       }
       world.trace().count("times refused", 1);
       return OptionalLong.empty();
     }
+  }
+
+  /** Whether no commit lies between the spell and that time, which it may thus leave unsure. */
+  private boolean adjoins(Clocks.Spell spell, Instant time) {
+    long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * World.MILLIS;
+    long errorMicros = workload.clocks().errorMillis(_ -> true) * World.MILLIS;
+    return !oracle.hasCommitBetween(spell.toMicros(), micros - errorMicros)
+        && !oracle.hasCommitBetween(micros + errorMicros, spell.fromMicros());
   }
 
   private void readSome(History history, long number) {

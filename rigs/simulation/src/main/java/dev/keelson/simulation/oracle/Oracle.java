@@ -178,6 +178,12 @@ public final class Oracle implements Tap {
     return commits.get((int) number - 1).answeredMicros <= micros;
   }
 
+  /** Whether some commit was both sent and answered between these times. */
+  public boolean hasCommitBetween(long fromMicros, long toMicros) {
+    return commits.stream()
+        .anyMatch(fate -> fate.sentMicros > fromMicros && fate.answeredMicros < toMicros);
+  }
+
   /** At least what the records and versions of the commits after this one take in the history. */
   public long historyBytesAfter(long number) {
     long bytes = 0;
