@@ -24,4 +24,17 @@ Seconds from a leader's crash to the next leader in the simulation, as the media
 
 **Cost.** A node whose disk sticks between its pre-vote and its vote now takes the others' votes, and they wait one timeout before they elect another.
 
+**An independent model review** held this against I9, and kept it. What the early request changes, and why each is harmless:
+
+| new state | why no commit is lost |
+|---|---|
+| Others have voted in a term that the candidate forgets | It never led there: `onVote` needs the term on disk, also where the others are a majority without it. The next incarnation draws other ballots, so late votes do not count, vouched for or not. Its own vote in that term was never cast, so it may give it to another |
+| The request names entries that are not on disk | The term's record follows them in the one log, so they are on disk before it leads. Its log cannot change meanwhile, since following ends the election |
+| The request counts a change of voters that is not on disk | A hearer learns only of the change before that, which was committed before this one was appended |
+| Its own vote is made before the fsync, and says whether it was rejoining then | `isWon` is given the present state. A vouching in between costs one more election |
+| It answers quorum reads with a term that it may forget | A higher term only keeps the answer from counting |
+
+Voters still vote only once the term is on disk, and the rule for re-forming still compares incarnations with the pre-vote's. A rolled-back disk forgets terms anyway.
+The replaced test guarded a means, and its successor guards the end. `votesForATermThatTheCandidateForgotElectNobody` and `candidateWhoseDiskSticksIsPassedOver` script the new states. No model checker was run.
+
 **Left.** A pre-vote still waits for the node's pending fsync, which keeps a stuck disk from standing and is about half of what remains.

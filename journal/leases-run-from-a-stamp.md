@@ -19,6 +19,12 @@ Safety is as before: a commit's locks are checked in the ledger.
 
 - A holder sends two heartbeats a second, and not one. A stamp is up to 1.75 s old, plus its way from the leader and back, before the next replaces it. So that way may take about 5 s, where a steady delay used not to count at all.
 - A client that has had no heartbeat answered for 2.5 s asks its gateway for a stamp before it asks for a lock.
-- The second connection has about 3.5 s for four or five round trips. Behind a long upload, a link with round trips of over 0.7 s may lose its locks. These bounds are computed. The tests go to 4 s between nodes and 0.6 s behind an upload.
+- The second connection must open within 4 s, which takes four round trips. Behind a long upload, a link with round trips of about a second loses its locks, which 0.4.0 kept (`UploadOnACloggedLinkLosesLock`). The bounds in round trips are computed.
+
+**An independent model review** found that a live client lost its lock to one upload after another, each of about 3.5 s, where a new connection takes 1.25 s as it does with round trips of 250 ms.
+Heartbeats behind an upload all repeat the stamp from before it, so the session alone leaves a stamp two uploads old. And each commit's answer closed the second connection just before it had renewed.
+The simulation could not show this, since its connections need no handshake. Now a heartbeat that waits 0.75 s opens the second connection, which stays until none has waited so long for 4 s.
+With real processes the second of six such commits was refused before, and none after. `LifelineTest.behindOneUploadAfterAnother` tries uploads of 1 to 9 s.
+Keeping a second connection for every holder would spare the handshake, but double the connections of 3,000 workstations.
 
 **Tests.** In `LocksTest`: `aHeartbeatThatTheNetworkHeldUpDoesNotLengthenADeadClientsLock`, `aLockRequestThatTheNetworkHeldUpDoesNotOutlastItsClient` and `aLockOutlastsFailOversOfItsGatewayAndTheLeader`.

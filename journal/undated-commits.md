@@ -37,7 +37,21 @@ One more in 2,000 had a single voter beside two learners, whose monotonic clock 
 After that 2,000 seeds passed. With the rule broken on purpose, so that one clock is enough, 22 of 300 fail.
 
 One torture run had every time 5.8 s late, and more by 1% of each second, with no clock fault. The machine's own time of day was then measured gaining 0.5% on its monotonic clock, by which the run records.
-The same seed passed while the two kept step. The checker cannot tell such a machine from a fault.
+The same seed passed while the two kept step, which proved nothing. Another run met a step of 79 s.
+
+## An independent model review
+
+**The torture rig was wrong, and not the product.** With `clock_gettime` wrapped so that the time of day steps by 5.7 s and then gains 1%, a run without faults gave 45 such findings, each late by just that error.
+The nodes dated by the machine's time of day, as promised, and the checker judged by the monotonic clock. The nodes of a torture run now read the clock that it records by (`WallClock`), and the same run gives none.
+Recording the machine's steps lost: a step back would then have to excuse refusals, so the check would be weakest when nobody had asked for a fault.
+
+Two checks had become weaker, and are strict again:
+
+- The torture run let one wrong clock excuse undated commits and refused times, although the others are a majority.
+- The simulation let any silence of the clocks excuse every refused time of that run. Now no commit may lie between the two. 1,200 seeds pass.
+
+`UndatedTimesTest` holds the refused times to exactly those around undated commits, on two to five nodes with fail-overs. It found no fault, nor did clocks that step and drift together.
+Restores and drained nodes were only read and left to the simulation.
 
 ## Costs, and what is left
 
