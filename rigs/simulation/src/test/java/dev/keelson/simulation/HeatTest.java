@@ -92,7 +92,9 @@ final class HeatTest {
   void aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead() {
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
     long end = world.nowMicros() + 3 * SECONDS;
-    Supplier<Integer> reading = readUntil(connect(), 50 * MILLIS, end);
+    User reader = connect();
+    List<Reply> toReader = scene.repliesTo(Request.Commit.class, reader.workstation::equals);
+    Supplier<Integer> reading = readUntil(reader, 50 * MILLIS, end);
     while (world.nowMicros() < end) {
       owner.call(
           db ->
@@ -104,6 +106,8 @@ final class HeatTest {
                   }));
     }
 
+    // The reader's first attempt began while the object was cold, so it loses if it is sent.
+    replies.remove(toReader.getFirst());
     assertThat(replies).noneMatch(Reply.Conflict.class::isInstance);
     assertThat(reading.get()).isLessThanOrEqualTo(3);
     assertThat(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -237,12 +238,16 @@ final class Scene {
 
   /** Collects the replies to one kind of request from now on. */
   List<Reply> repliesTo(Class<? extends Request> kind) {
+    return repliesTo(kind, _ -> true);
+  }
+
+  List<Reply> repliesTo(Class<? extends Request> kind, Predicate<Workstation> callers) {
     List<Reply> replies = new ArrayList<>();
     cluster.addTap(
         new Tap() {
           @Override
           public void onAnswer(Connection connection, Request request, Answer answer) {
-            if (kind.isInstance(request)) {
+            if (kind.isInstance(request) && callers.test(connection.workstation())) {
               replies.add(answer.reply());
             }
           }
