@@ -59,3 +59,6 @@ Restores and drained nodes were only read and left to the simulation.
 - The refused stretch reaches to the dated commits on both sides. After an idle weekend, one undated commit on Monday takes the weekend's times with it. Logging the last agreed time would narrow that.
 - The doubt after most clocks are set forward is the leader's alone, and ends with its term.
 - An unstarted node counts after a change of leader, since the ledger does not say which nodes have ever run.
+
+`HeatTest.aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead` had failed once during this work. It failed with 14 of 40 seeds, so any change to the messages could tip it. Its reader's first attempt starts on a cold object and always loses,
+and the test held only if the client noticed before sending. That one answer is now exempt, and 200 seeds pass.
