@@ -130,7 +130,8 @@ public interface EditingSession {
    * many of its type as before, in the same order. A body may run more than once. After any
    * exception the session is as it was.
    *
-   * @param accepted the clashes that the user has been shown
+   * @param accepted the clashes that the user has been shown. Those of edits that have since been
+   *     redone, saved or discarded accept nothing.
    * @return the edits that have taken their places
    * @throws ConflictException if an edit clashes with a version that is neither in that list nor
    *     has been displayed

@@ -30,11 +30,13 @@ final class Accepted {
     }
   }
 
-  /** Adds what an edit rests on, which the user has seen or has accepted before. */
+  /** Adds what an edit replaces, which the user has seen or has accepted before. */
   void add(RecordedEdit edit) {
     long[] read = edit.objects.versions();
     for (int i = 0; i < read.length; i += 2) {
-      versions.merge(read[i], read[i + 1], Math::max);
+      if (RecordedEdit.indexOf(edit.objects.writes(), read[i]) >= 0) {
+        versions.merge(read[i], read[i + 1], Math::max);
+      }
     }
     edit.indexes.forEach(
         (index, use) ->

@@ -43,7 +43,7 @@ final class DraftEntries extends MergedEntries {
   @Override
   long onUnsavedRead(Object key) {
     if (!use.changed().containsKey(key)) {
-      draft.restOnEdit(Objects.requireNonNull(earlier.find(index, key)).edit());
+      restOnChangeOf(key);
     }
     return EntryRead.UNKNOWN;
   }
@@ -57,7 +57,10 @@ final class DraftEntries extends MergedEntries {
   void onScanned(EntryRead read, long leaf) {
     use.scanned().add(read);
     scannedBytes += read.heapBytes();
-    if (read.found().size() == ENTRIES_A_REPORT) {
+    // The account lets a first edit of any size in, but nothing else bounds an edit's scans.
+    if (scannedBytes > draft.cache.budget.edits.limit()) {
+      throw Drafter.noRoom();
+    } else if (read.found().size() == ENTRIES_A_REPORT) {
       Drafter.checkRoom(draft.cache, scannedBytes);
     }
   }
@@ -91,9 +94,15 @@ final class DraftEntries extends MergedEntries {
     for (Entry entry = all.next(); entry != null; entry = all.next()) {
       if (earlier.find(index, entry.key()) == null) {
         checkShown(entry.key(), entry.id(), all.leafId());
+      } else {
+        restOnChangeOf(entry.key()); // Only that edit has checked the entry.
       }
     }
     new Tree(draft, index).delete();
+  }
+
+  private void restOnChangeOf(Object key) {
+    draft.restOnEdit(Objects.requireNonNull(earlier.find(index, key)).edit());
   }
 
   private void checkShown(Object key, long found, long leaf) {

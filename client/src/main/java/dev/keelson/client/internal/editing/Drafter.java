@@ -28,10 +28,14 @@ final class Drafter {
 
   static void checkRoom(Cache cache, long bytes) {
     if (!cache.budget.edits.hasRoom(bytes)) {
-      throw new LimitExceededException(
-          "Unsaved edits have filled their share of the heap. This edit was not made, and the"
-              + " earlier ones are kept: save or discard them first.");
+      throw noRoom();
     }
+  }
+
+  static LimitExceededException noRoom() {
+    return new LimitExceededException(
+        "Unsaved edits have filled their share of the heap. This edit was not made, and the"
+            + " earlier ones are kept: save or discard them first.");
   }
 
   static void checkNotGone(PageMasks gone, long id) {

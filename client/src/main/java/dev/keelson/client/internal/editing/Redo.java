@@ -25,7 +25,9 @@ final class Redo {
   Redo(SessionState state, Drafter drafter, List<Clash> listed) {
     this.state = state;
     this.drafter = drafter;
-    this.listed = List.copyOf(listed);
+    // A key can come back to an entry that was listed long ago, so a clash ends with its edit.
+    Set<Edit> unsaved = new HashSet<>(state.log.edits());
+    this.listed = listed.stream().filter(clash -> unsaved.contains(clash.edit())).toList();
   }
 
   List<Edit> run() {

@@ -128,6 +128,13 @@ final class SaveAttempt {
         () -> view.cache.find(id, view.snapshot()) instanceof Copy copy && copy.number() <= after);
   }
 
+  /** For an attempt that is decided: its state, without its writes and its successors. */
+  SaveAttempt outcomeOnly() {
+    SaveAttempt outcome = new SaveAttempt();
+    outcome.state = state;
+    return outcome;
+  }
+
   boolean mayHaveWritten() {
     return witness != 0 && isUndecided();
   }

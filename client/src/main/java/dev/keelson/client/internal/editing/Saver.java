@@ -146,6 +146,9 @@ final class Saver {
     SaveAttempt save =
         new SaveAttempt(
             tx.snapshot(), tx.writtenIds(), log.witness(), replaced, log.structures.keys());
+    if (state.lastSave.equals(lastDoubted)) {
+      lastDoubted = state.lastSave.outcomeOnly(); // Or it would keep every later attempt alive.
+    }
     state.lastSave.next = save;
     state.lastSave = save;
     return true;

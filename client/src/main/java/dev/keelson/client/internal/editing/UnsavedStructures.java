@@ -85,7 +85,13 @@ final class UnsavedStructures {
                       keys.put(
                           key,
                           new KeyState(
-                              key, id, edit.serial, position, replaced, restsOnDisplay, previous));
+                              previous == null ? key : previous.key, // As the map spells it.
+                              id,
+                              edit.serial,
+                              position,
+                              replaced,
+                              restsOnDisplay,
+                              previous));
                     }));
     edit.added.forEach(
         (id, amount) -> sums.put(id, new SumState(totalWith(id, amount), position, sums.get(id))));

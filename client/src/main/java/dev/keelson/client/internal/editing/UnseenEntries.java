@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells whether an edit is about to replace an entry that the user has not seen. */
 record UnseenEntries(ShownEntries shown, Accepted accepted, Past past) {
+  /** Each takes a few round trips. Past these the key clashes. */
+  private static final int MOST_LEAF_VERSIONS = 100;
+
   /**
    * What the display showed under the key, if that is not what the edit has found. Otherwise null.
    *
@@ -20,15 +23,34 @@ record UnseenEntries(ShownEntries shown, Accepted accepted, Past past) {
     if (sight == null || sight.id() == found || accepted.has(index.root(), key, found)) {
       return null;
     } else if (!sight.isForgotten()) {
-      return sight;
-    } else if (leafVersion.getAsLong() <= sight.asOf()) {
-      return null;
+      return sight.id() == EntryRead.UNKNOWN ? null : sight;
     }
     try {
-      long then = past.tree(index, sight.asOf()).get(key);
-      return then == found ? null : new ShownEntries.Sight(then, sight.asOf(), false);
+      return earlierEntry(index, key, found, leafVersion.getAsLong(), sight);
     } catch (SnapshotTooOldException | NoSuchObjectException e) {
       return found == Entry.NONE ? null : sight; // Without an entry there is none to overwrite.
     }
+  }
+
+  /**
+   * A forgotten key was shown at the sight's commit or at any later one. So its entry counts as
+   * seen only if each version of its leaf since then has had it. A key without an entry has nothing
+   * to overwrite and may lie in a busy last leaf, so only the sight's commit is looked at.
+   */
+  private ShownEntries.@Nullable Sight earlierEntry(
+      IndexId index, Object key, long found, long leafVersion, ShownEntries.Sight forgotten) {
+    long since = leafVersion;
+    for (int versions = 0; since > forgotten.asOf(); versions++) {
+      if (versions == MOST_LEAF_VERSIONS) {
+        return forgotten;
+      }
+      long commit = found == Entry.NONE ? forgotten.asOf() : since - 1;
+      Past.Leaf leaf = past.leafFor(index, commit, key);
+      if (leaf.node().idOf(key) != found) {
+        return new ShownEntries.Sight(leaf.node().idOf(key), commit, false);
+      }
+      since = leaf.version();
+    }
+    return null;
   }
 }

@@ -70,6 +70,10 @@ public final class Holdings {
     }
   }
 
+  public long limit() {
+    return account.limit();
+  }
+
   long used() {
     return account.used();
   }
