@@ -72,3 +72,41 @@ Sessions that each put one random key in an index of 100,000 saved 1,152 times a
 - Naming a typed conflict costs a few round trips, after the commit has failed.
 - For sessions in a file: a `RecordedEdit` is plain data but for its body, and names an index by root and stored type. Its keys need the node codec, and `ShownEntries` lives only in memory.
   Maintained indexes can add their entries to `Changes` at the save.
+
+## An independent model review
+
+**Method.** `SerialReplayTest` runs four threads of sessions, `write`, `begin` and undo on two clients. What a body sees steers it, so a redo often does something else.
+Each run names itself in its commit's message, and the commit log is replayed on a plain map: every read of a committed run, and every display, must match.
+It knows nothing of clashes, so it shares no reasoning with the code. A variant went through a proxy that lost either direction and cut the link, with interrupts and a 300 ms timeout.
+In 20 seeds that had 21 saves and 60 plain commits in doubt, with displays, discards and redos during the doubt. In another run one thread added 1 to a hot sum 6,400 times,
+one saved, and two displayed it online and offline 80,000 times, under the same faults. None of these found a fault in the product. Their three kinds of failure were all the test's:
+a record that is replaced whole, the removal of an absent key, and a `read` body that ran twice.
+
+**Found by reading.** The replay cannot see these, since each is serializable. The first four let a save overwrite a change that the user had not seen.
+
+| fault | rule now |
+|---|---|
+| A redo accepted every version that the old run had read, also if only the new run replaced that object | Only what the old run replaced counts as seen |
+| `redo()` kept its list for ever, so yesterday's removal of a key accepted today's | A listed clash ends with its edit |
+| Deleting an index skipped the keys of earlier edits, and stayed when those were discarded | It rests on them |
+| A forgotten key was compared only with the earliest commit that it might have been shown at. One that was changed, shown and then undone passed | Each version of its leaf since then must have had the entry, 100 at most. An absent key is still compared once, since rising keys would otherwise clash |
+| An edit's scans were unbounded in an empty session, since the account lets the first taker in | They are refused past the edits' share |
+| One doubt kept the keys of all later saves alive. A shown removal from a set made its deletion clash. A display showed `1.00` where the save stored `1.0` | Mended |
+
+**Left as it is.**
+
+- Ids go by position. A body that copies a range, redone after one entry went and another came, hands each id to the next copy, and a later edit with a kept reference changes that one.
+  Refusing when a key gets another id would also refuse a route that takes the next free tags, which is the usual redo. The manual now says so.
+- Taking the first entry of an index again and again is quadratic in a session: 1,000 times took 261 ms against 15 in `write`, and 6,000 took about 10 s. Each stream passes and records all removed keys.
+  Recording ranges of removed keys would end that. It is a known issue, as are three needless clashes.
+
+**Timing,** one run on four cores of a busy machine, with an index of two million. Each edit creates a pipe, files it in the index and a set, adds to and reads a sum, and reads three neighbours. Times are in ms.
+
+| edits | making them | listing clashes, when all clash | redo of all | a discard | save | undo | showing the whole index |
+|---|---|---|---|---|---|---|---|
+| 2,000 | 3,611, cold | 140 | 426 | 16 | 271 | 333 | 1,192 |
+| 16,000 | 8,060 | 1,295 | 4,270 | 77 | 1,072 | 572 | 916 |
+
+A session that was filled to its limit with 40,000 keys, nearly all in leaves of their own, saved in 835 ms.
+
+**Not checked by running:** a restore or a forgotten outcome during a doubt, beyond the existing tests. Export and import, claims, watches and the indexes of 0.4.0 were only read.
