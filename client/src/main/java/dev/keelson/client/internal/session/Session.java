@@ -94,6 +94,7 @@ public final class Session {
   private final Hello.Client hello;
   private final Gateways gateways;
   private final Succession succession;
+  private final List<IdentityProbe> probes = new ArrayList<>();
   private final Liveness liveness = new Liveness();
   private final Lifeline lifeline;
   private final List<Tenant> tenants = new ArrayList<>();
@@ -407,6 +408,7 @@ public final class Session {
         mend();
       }
       closeStandby();
+      closeProbes();
       lifeline.rest();
       Connection current = connection;
       if (current != null) {
@@ -688,6 +690,11 @@ public final class Session {
             welcome.gateways(),
             changes.through());
     if (objection != null) {
+      if (probes.isEmpty() && succession.wantsIdentities()) {
+        succession
+            .untried()
+            .forEach(at -> probes.add(new IdentityProbe(this, succession, hello, at)));
+      }
       drop(from, objection, false);
       return;
     }
@@ -720,6 +727,12 @@ public final class Session {
   private void learn(Connection from, List<String> members) {
     gateways.onOpened(from.address, members);
     succession.onOpened(members);
+    closeProbes();
+  }
+
+  private void closeProbes() {
+    probes.forEach(IdentityProbe::close);
+    probes.clear();
   }
 
   private void drop(Connection gone, String reason, boolean denied) {
@@ -735,7 +748,7 @@ public final class Session {
     if (gone.open) {
       cache.onGap();
     } else {
-      succession.onFailed(gone.address);
+      succession.onTried(gone.address);
     }
     loseSent();
     if (closed) {

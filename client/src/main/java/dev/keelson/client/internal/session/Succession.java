@@ -64,6 +64,11 @@ final class Succession {
     return members.isEmpty() && !answers.isEmpty();
   }
 
+  /** The given addresses that have neither answered nor failed. */
+  List<String> untried() {
+    return given.stream().filter(address -> !tried.contains(address)).sorted().toList();
+  }
+
   /** Notes a node's identity, which is 0 while its disk is empty. */
   void onIdentified(String address, long identity) {
     if (identity != 0) {
@@ -72,7 +77,7 @@ final class Succession {
   }
 
   /** Notes a connection that ended with no session. */
-  void onFailed(String address) {
+  void onTried(String address) {
     tried.add(address);
   }
 

@@ -16,7 +16,7 @@ final class SuccessionTest {
   @Test
   void aMinorityOfTheKnownNodesIsNeverFollowedEvenIfTheRestAreDown() {
     succession.onOpened(NODES);
-    NODES.forEach(succession::onFailed);
+    NODES.forEach(succession::onTried);
     assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5)).contains("majority");
     assertThat(succession.objection(OWN, "c:1", OTHER, NODES, 5)).contains("majority");
   }
@@ -26,14 +26,14 @@ final class SuccessionTest {
     succession.onOpened(NODES);
     assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNotNull();
     assertThat(succession.objection(OWN, "b:1", OTHER, NODES, 5)).isNotNull();
-    succession.onFailed("c:1");
+    succession.onTried("c:1");
     assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNull();
   }
 
   @Test
   void twoOtherDatabasesDoNotAddUpToAMajority() {
     succession.onOpened(NODES);
-    succession.onFailed("c:1");
+    succession.onTried("c:1");
     assertThat(succession.objection(OWN, "a:1", OTHER, NODES, 5)).isNotNull();
     assertThat(succession.objection(OWN, "b:1", OTHER + 1, NODES, 5)).isNotNull();
   }
@@ -54,8 +54,8 @@ final class SuccessionTest {
   @Test
   void aNewClientTakesTheOnlyDatabaseThatAnswersUnlessItsCacheFileHasAnother() {
     assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNotNull();
-    succession.onFailed("a:1");
-    succession.onFailed("b:1");
+    succession.onTried("a:1");
+    succession.onTried("b:1");
     assertThat(succession.objection(OWN, "c:1", OTHER, List.of("c:1"), 5)).contains("cache file");
     assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNull();
   }

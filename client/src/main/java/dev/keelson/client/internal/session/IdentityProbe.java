@@ -1,0 +1,63 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+
+/**
+ * A connection that asks one address which database it holds, and tells {@link Succession}. Many
+ * run at once, so the time to connect does not grow with a list of outdated addresses.
+ *
+ * <p>The client's lock guards it.
+ */
+final class IdentityProbe implements Platform.Listener {
+  private final Session session;
+  private final Succession succession;
+  private final String address;
+  private final Platform.Link link;
+  private boolean closed;
+
+  IdentityProbe(Session session, Succession succession, Hello.Client hello, String address) {
+    this.session = session;
+    this.succession = succession;
+    this.address = address;
+    this.link = session.platform.connect(address, hello, this);
+    link.send(new Call(session.takeCallId(), new Request.Admin.Status()));
+    session.platform.schedule(0, link::flush);
+  }
+
+  /** Nothing that it hears afterwards counts. */
+  void close() {
+    closed = true;
+    link.close();
+  }
+
+  @Override
+  public void onAnswer(Answer answer) {
+    if (answer.reply() instanceof Reply.Status reply) {
+      end(reply.status().identity());
+    }
+  }
+
+  @Override
+  public void onProgress() {}
+
+  @Override
+  public void onClosed(String reason, boolean denied) {
+    end(0);
+  }
+
+  private void end(long identity) {
+    session.runInOrder(
+        () -> {
+          if (!closed) {
+            close();
+            succession.onIdentified(address, identity);
+            succession.onTried(address);
+          }
+        });
+  }
+}
