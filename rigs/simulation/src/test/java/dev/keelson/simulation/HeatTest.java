@@ -90,11 +90,14 @@ final class HeatTest {
 
   @Test
   void aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead() {
-    List<Reply> replies = scene.repliesTo(Request.Commit.class);
     long end = world.nowMicros() + 3 * SECONDS;
     User reader = connect();
-    List<Reply> toReader = scene.repliesTo(Request.Commit.class, reader.workstation::equals);
-    Supplier<Integer> reading = readUntil(reader, 50 * MILLIS, end);
+    int[] begun = {0};
+    // The reader's first attempt begins while the object is cold, so it loses if it is sent.
+    List<Reply> replies =
+        scene.repliesTo(
+            Request.Commit.class, caller -> !caller.equals(reader.workstation) || begun[0] > 1);
+    Supplier<Integer> reading = readUntil(reader, 50 * MILLIS, end, () -> begun[0]++);
     while (world.nowMicros() < end) {
       owner.call(
           db ->
@@ -106,8 +109,6 @@ final class HeatTest {
                   }));
     }
 
-    // The reader's first attempt began while the object was cold, so it loses if it is sent.
-    replies.remove(toReader.getFirst());
     assertThat(replies).noneMatch(Reply.Conflict.class::isInstance);
     assertThat(reading.get()).isLessThanOrEqualTo(3);
     assertThat(
@@ -173,6 +174,11 @@ final class HeatTest {
 
   /** Runs updates that read the plan for so long. The result is the most attempts that one took. */
   private Supplier<Integer> readUntil(User user, long computeMicros, long endMicros) {
+    return readUntil(user, computeMicros, endMicros, () -> {});
+  }
+
+  private Supplier<Integer> readUntil(
+      User user, long computeMicros, long endMicros, Runnable onAttempt) {
     return user.start(
         db -> {
           int most = 0;
@@ -181,6 +187,7 @@ final class HeatTest {
             db.write(
                 tx -> {
                   attempts[0]++;
+                  onAttempt.run();
                   tx.create(tx.get(plan));
                   user.workstation.sleep(computeMicros);
                 });
