@@ -10,8 +10,11 @@ import java.util.function.LongSupplier;
  * <p>While a checkpoint is being stored, the next one gathers in memory. At twice a checkpoint's
  * size writes are refused, and writers that ran freely until then would stop dead. So that room is
  * handed out over time: most of it evenly over as long as the last checkpoint took, and the rest
- * ever more slowly, so that it never runs out. A node whose last checkpoint was of the usual size
- * gets a whole checkpoint's room at once, and so delays nothing while its disk keeps up.
+ * ever more slowly. A node whose last checkpoint was of the usual size gets a whole checkpoint's
+ * room at once, and so delays nothing while its disk keeps up.
+ *
+ * <p>The room can still run out. Writers wait only for a majority of the replicas, and for no
+ * longer than {@link #MAX_DELAY_MICROS}.
  */
 final class WriteThrottle {
   /** Writes are refused once this many checkpoints' worth waits to be stored. */

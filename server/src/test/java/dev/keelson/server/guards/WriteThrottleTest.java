@@ -15,14 +15,32 @@ class WriteThrottleTest {
   @Test
   void writersSlowDownAndAreNotRefusedWhileACheckpointTakesLong() {
     cluster.nodes().forEach(node -> node.checkpointsStalled = true);
-    while (highest("writes_throttled_percent") < 25) {
+    while (highest("writes_throttled_percent") < 50) {
       writer.commit(blind(cluster.a, VALUE)); // It fails if it is refused.
       cluster.run(1);
     }
+    // A writer waits for a majority, so it may outrun the replica that is furthest behind.
+    assertThat(cluster.nodes())
+        .filteredOn(node -> cluster.measure(node.id, "stages_declined") > 0)
+        .hasSizeLessThan(2);
 
     cluster.nodes().forEach(node -> node.checkpointsStalled = false);
-    cluster.run(10_000);
+    cluster.run(20_000);
     assertThat(highest("writes_throttled_percent")).isLessThan(15);
+  }
+
+  @Test
+  void oneSlowReplicaFallsBehindAndRefusesNoWriter() {
+    cluster.node(3).checkpointsStalled = true;
+    for (int commit = 0; commit < 1000; commit++) {
+      writer.commit(blind(cluster.a, VALUE));
+      cluster.run(1);
+    }
+    assertThat(cluster.measure(3, "stages_declined")).isPositive();
+
+    cluster.node(3).checkpointsStalled = false;
+    cluster.run(10_000);
+    assertThat(highest("unapplied_decisions")).isZero();
   }
 
   @Test
