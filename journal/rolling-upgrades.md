@@ -36,7 +36,14 @@ Writing each record in the oldest version that can hold it would have needed no 
 
 ## The handshake
 
-The offer is in the preamble, and the hello never changes. A client used to send its first call behind the hello, and now waits one round trip for the offer. Guessing a version and redialling would save that, at the price of keeping the calls. Not built.
+The offer is in the preamble, and the hello never changes. At first a client waited for the offer before its first call. Guessing a version and redialling would save that round trip, at the price of keeping the calls. Not built.
+Instead a call goes with the hello if its bytes are the same in every version that the client offers. The node needs to know nothing of that, and a release that changes the opening call only pays the round trip again.
+
+| `Database.connect` with TLS, through a proxy that adds 100 ms a round trip | median of 15 |
+|---|---|
+| 0.4.0 | 544 ms |
+| Waiting for the offer, also in the poll for revoked nodes | 749 ms |
+| With early calls | 550 ms |
 
 - **A node offers clients only the cluster version.** The first design offered all that the build knows. A new gateway then forwards a new request to an old leader, which can only be dropped, and the caller times out with no reason.
   A client that connected before the finish is refused its first new call and disconnected, and its retry gets the new version.
@@ -75,10 +82,32 @@ Each added field keeps the old constructor, generated by reflection, so that the
 A torture run with upgrades, kills, isolation, wiped and rolled-back disks acknowledged 27,496 transactions with no error or violation. The longest pause in an upgrade was 861 ms, with a node killed or stopped at each step.
 An earlier run of that seed reported 596 wrong commit times and a pause of 12.7 s. The machine had stalled, and its time of day had stepped 79 s against the monotonic clock that the checker uses.
 
+## An independent model review
+
+**Two right ledgers could differ.** Up to 0.3.0 a checkpoint sorted each client's locks by number, while a replay keeps the order of the log, and locks that are asked for again after a fail-over arrive out of order.
+This was found by comparing how each release applies the log. A first run from 0.3.0 showed nothing. With locks taken all through six pauses of the leader, a healthy node was shut out seconds after the upgrade.
+The checksum now sorts the locks, and a copy of those same folders starts and agrees.
+
+**Nothing pinned the checksum.** The test's second build is made from the same sources, so a release that changed the hash would have passed, and then halted on each node that it reached. Each version's pin now has a sample.
+The pins of `CommitRecord` and of an archive's directory had moved to the unreleased format, where `./keelson pin` would have rewritten them. They are back with format 5. No released layout had changed.
+
+**The advice to move the folder away** could lose last copies when several nodes halt, which more than three nodes allow. It now says so.
+
+| also tried, on real processes | result |
+|---|---|
+| Three nodes of each of the four releases, and seven of 0.4.0, killed under 24 clients with locks, claims (from 0.2.0) and short-lived clients, and then upgraded | All ledgers agreed |
+| The manual, from archives with TLS: 0.4.0, this release and a 0.6.0 with new version numbers. Going back before and after the finish, a finish with a node down and with the leader paused, the old release on an empty disk, a floor | As documented. Two clients with locks had no failed call before the floor, and waited 550 ms at most |
+| Clients and nodes of 0.4.0 against this release, both ways round | Each is told what to do |
+| 3,288 cut or damaged handshakes | The node closed each connection, and stayed healthy |
+
+Only read, and not run: the floor against commits in doubt and cache files, and a finish while a node is added or drained.
+Two old rules differ from today's, so a replay could still differ for real: 0.1.0 forgot lock holders past 50,000 clients, and a restore by 0.2.0 did not move the claims' numbers on. Neither was reproduced.
+
 ## Left to do
 
 - Nothing can be removed from a layout. That needs an `@Until`, once a release drops an old version.
 - One bound, `OLDEST_WRITTEN`, serves clients and peers. Clients will need an older one.
 - A ledger that has gone wrong is served until the next comparison, up to 5 s. Without a majority that agrees, it is served with a warning.
 - If most nodes already run a release with a ledger bug, it is the right node that halts.
+- A node with a wrong ledger needs a new data folder, though its shards may be sound. Taking only the ledger from the majority would keep its replicas.
 - The simulation runs one build. Mixed versions are tested only with real processes.

@@ -9,13 +9,19 @@ import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.TxId;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.shard.HistoryImage;
 import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Claim;
+import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WalRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,16 +71,15 @@ class LayoutsTest {
     if (version.includes(FormatVersion.V0_4)) {
       layouts +=
           at(version, WalRecord.class, Batch.class)
-              + fixed(LegacyCheckpointRecord.Format3.class, LegacyCheckpointRecord.class);
+              + fixed(
+                  LegacyCheckpointRecord.Format3.class,
+                  LegacyCheckpointRecord.class,
+                  Place.Directory.class,
+                  CommitRecord.class);
     }
     if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
-      layouts +=
-          fixed(
-              CheckpointRecord.class,
-              ManifestEdit.class,
-              Place.Directory.class,
-              CommitRecord.class);
-      layouts += ledgersLimits();
+      layouts += fixed(CheckpointRecord.class, ManifestEdit.class);
+      layouts += ledgersLimits() + ledgersChecksum(version);
     }
     assertPinned("data-folder", FormatVersion::folderFormat, version, layouts);
   }
@@ -89,6 +94,26 @@ class LayoutsTest {
             SequencerLimits.MAX_ASKED_TIMES,
             Limits.LOCK_LEASE_MILLIS)
         + "\n";
+  }
+
+  /** A release that computed another at the same cluster version would halt once it is started. */
+  private static String ledgersChecksum(FormatVersion version) {
+    Topology topology = new Topology(List.of(new Topology.Node(1, "a:1", "", false)), List.of(), 1);
+    Ledger ledger = new Ledger(Ledger.Image.founded(7, topology));
+    List.of(
+            new Command.Upgrade(version.folderFormat()),
+            new Command.Register(1, "ann"),
+            new Command.Register(2, "bob"),
+            new Command.Fence(new TxId(1, 3, 5)),
+            new Command.Lock(1, 2, ObjectSet.of(128)),
+            new Command.Lock(1, 1, ObjectSet.of(129)),
+            new Command.Lock(2, 1, ObjectSet.of(130)),
+            new Command.Lease(new long[] {1}, new long[] {1000}),
+            new Command.TakeClaim(new Claim(1, "ann", "hull", 9000, ObjectSet.of(131), null)),
+            new Command.Revoke("cat"))
+        .forEach(ledger::apply);
+    ledger.advanceTo(Limits.LOCK_LEASE_MILLIS + 1);
+    return "Checksum of a ledger\n  " + ledger.checksum().getAsLong() + "\n";
   }
 
   /** Of types that are written in one layout whatever the version, so that Since is no help. */
