@@ -109,4 +109,8 @@ a record that is replaced whole, the removal of an absent key, and a `read` body
 
 A session that was filled to its limit with 40,000 keys, nearly all in leaves of their own, saved in 835 ms.
 
+**Changed tests.** The simulation's oracle now accepts a save without a commit only if every key already had its new value in one snapshot with all of the run's reads, and it holds a refused undo to a key that
+has really changed. Both are sound. The undo and display tests that were replaced expected refusals, and now expect the right entries. `NamedModuleTest` had become a call to a stub.
+It now saves and undoes an index and a sum on the module path, which needs the new service.
+
 **Not checked by running:** a restore or a forgotten outcome during a doubt, beyond the existing tests. Export and import, claims, watches and the indexes of 0.4.0 were only read.

@@ -1,20 +1,21 @@
 package tool;
 
-import dev.keelson.client.Database;
-import dev.keelson.client.EditingSession;
 import dev.keelson.objects.Keelson;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 
-/** Prints the number that a save through the typed layer gets from the byte layer. */
+/** Saves and undoes changes that the client makes through the typed layer's service. */
 public class Saves {
-  public static void main(String[] arguments) {
-    EditingSession raw = stub(EditingSession.class, (self, method, given) -> 17L);
-    var session = Keelson.of(stub(Database.class, (self, method, given) -> raw)).edit();
-    System.out.println(session.save(tx -> tx.setMessage("revision")));
-  }
+  record Pipe(int bore) {}
 
-  private static <T> T stub(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  public static void main(String[] arguments) {
+    try (Keelson db = Keelson.connect(arguments[0])) {
+      var tags = db.update(tx -> tx.createIndex(String.class, Pipe.class));
+      var grams = db.update(tx -> tx.createSum());
+      var session = db.edit();
+      session.write("route", tx -> tags.put(tx, "P-1", tx.create(new Pipe(65))));
+      long commit = session.save(tx -> grams.add(tx, 17));
+      System.out.println(db.<String>read(view -> tags.entries(view).count() + " " + grams.get(view)));
+      db.history().undo(commit);
+      System.out.println(db.<String>read(view -> tags.entries(view).count() + " " + grams.get(view)));
+    }
   }
 }

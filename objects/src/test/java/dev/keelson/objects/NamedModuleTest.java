@@ -2,17 +2,21 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.testkit.TestDatabase;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A tool that is a named module, and opens its package to the typed layer alone. */
 class NamedModuleTest {
+  @AutoClose final TestDatabase database = TestDatabase.start();
+
   @Test
   void aNamedModuleCanUseTheTypedLayer(@TempDir Path folder) throws Exception {
     Path output = folder.resolve("output");
@@ -21,7 +25,8 @@ class NamedModuleTest {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--module-path",
                 libraries(),
-                "src/test/resources/named-module/tool/Saves.java")
+                "src/test/resources/named-module/tool/Saves.java",
+                database.addresses().getFirst())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -30,7 +35,7 @@ class NamedModuleTest {
     } finally {
       process.destroyForcibly();
     }
-    assertThat(Files.readAllLines(output)).endsWith("17");
+    assertThat(Files.readAllLines(output)).endsWith("1 17", "0 0");
   }
 
   private static String libraries() {
