@@ -62,3 +62,6 @@ Restores and drained nodes were only read and left to the simulation.
 
 `HeatTest.aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead` had failed once during this work. It failed with 14 of 40 seeds, so any change to the messages could tip it. Its reader's first attempt starts on a cold object and always loses,
 and the test held only if the client noticed before sending. That one answer is now exempt, and 200 seeds pass.
+
+Seed 1955 then failed with a commit dated two hours early. The only node's clock was wrong, and a second node had been added and not yet started. The product leaves such a node out, as the manual says, and the checker counted it as a right clock.
+The checker now counts an added node from its first answer too.
