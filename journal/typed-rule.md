@@ -139,8 +139,11 @@ Large imported objects, with a heap of 512 MB on four busy cores, second of two 
 | 1.5 million short decimals as a `float[]` | 4.9 s to `put` | 2.2 s. Exact floats take 0.05 s |
 | 500,000 old sets of three, passed on | `put` ran out of memory | It still does. It takes 4 s in 700 MB |
 
-Left as they are, since the rule calls them spelling or a map's order: -0.0 becomes 0 through a `BigDecimal`, the two spellings of a float can change places within one array that is edited, and an old array
-of pairs that is read as a `Map` may be reordered. Refusing any of them would stop a program with one version of its records.
+Left as they are, since the rule calls them spelling: -0.0 becomes 0 through a `BigDecimal`, and the two spellings of a float can change places within one array that is edited.
+Refusing either would stop a program with one version of its records.
+
+An old array of pairs that is read as a `Map` was at first left too, as "a map's order". But one tool's `double[][]` polyline is such an array, and another's `HashMap<Double, Double>` would shuffle it.
+Its keys now count as an old set, and the same mark frees a one-version program. The property test reorders maps too.
 
 Instances that were read in part from a watch, `changes`, `versions`, `asOf`, the cache, the offline view, a session and the transaction's own write were all refused in another connection. So were an `overwrite` and a `redo` after a field had arrived.
 The review did not fuzz recursive records, references or indexes, and used no data that releases before 0.4.0 wrote.

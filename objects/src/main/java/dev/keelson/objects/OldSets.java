@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guards the order of {@linkplain ArrayKind#UNSTATED unstated} arrays that a program reads as sets.
  * They may be lists, so the elements that stay must keep their order, and what is written must
- * still be unstated. An array of fewer than two elements has no order, and becomes a set.
+ * still be unstated. An array of fewer than two elements has no order, and becomes a set. An array
+ * of pairs that is read as a map counts as the set of its keys.
  *
  * <p>One field can hold many arrays, as in a list of records. Which of them became which is never
  * guessed. A record or set that was passed on answers for its own arrays. Every other set that is
@@ -25,12 +26,21 @@ import org.jspecify.annotations.Nullable;
  * copy of one that was passed on, so it may contradict that only as one of the others does.
  */
 final class OldSets {
+  /** A declared set or map. */
+  sealed interface Declaration permits CollectionBinding, MapBinding {
+    /** The field that holds it, for messages. */
+    String field();
+
+    /** Binds a set's elements, or a map's keys. */
+    Binding element();
+  }
+
   /** An unstated array that was read as a set, with its elements in their stored order. */
   static final class Read {
-    private final CollectionBinding binding;
+    private final Declaration binding;
     private final @Nullable Object[] items;
 
-    Read(CollectionBinding binding, @Nullable Object[] items) {
+    Read(Declaration binding, @Nullable Object[] items) {
       this.binding = binding;
       this.items = items;
     }
@@ -46,18 +56,19 @@ final class OldSets {
   }
 
   /** A set in the bytes of a write, whose tag is at this offset. */
-  record Write(CollectionBinding binding, int offset) {}
+  record Write(Declaration binding, int offset) {}
 
   /** A field, and how many collections are inside its arrays, which tells nested sets apart. */
   private record Slot(String field, int height) {
-    static Slot of(CollectionBinding set) {
-      return new Slot(set.field(), heightOf(set.element()));
+    static Slot of(Declaration set) {
+      return new Slot(
+          set.field(), heightOf(set instanceof MapBinding map ? map.value() : set.element()));
     }
 
     private static int heightOf(Binding binding) {
       return switch (binding) {
         case CollectionBinding collection -> 1 + heightOf(collection.element());
-        case MapBinding map -> heightOf(map.value());
+        case MapBinding map -> 1 + heightOf(map.value());
         case OptionalBinding optional -> heightOf(optional.content());
         default -> 0;
       };
@@ -143,7 +154,8 @@ final class OldSets {
   private List<Object> elements(Write write) {
     List<Object> elements = new ArrayList<>();
     for (JsonNode item : new CborInput(bytes, write.offset).node()) {
-      elements.add(Content.of(write.binding.element(), item));
+      JsonNode element = write.binding instanceof MapBinding ? item.get(0) : item;
+      elements.add(Content.of(write.binding.element(), element));
     }
     return elements;
   }
@@ -207,7 +219,7 @@ final class OldSets {
 
   private static WrongTypeException refusal(String field, String danger) {
     return new WrongTypeException(
-        ("%s was stored by an earlier release or an import, and may be %s. If it always was a set,"
+        ("%s was stored by an earlier release or an import, and may be %s. If it always was a set or map,"
                 + " mark the field @Unordered. Otherwise declare a List")
             .formatted(field, danger));
   }

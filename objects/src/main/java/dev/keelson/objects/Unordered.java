@@ -6,7 +6,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Says that the sets in this field always were sets, so their stored order never meant anything.
+ * Says that the sets and maps in this field always were such, so their stored order never meant
+ * anything.
  *
  * <p>Releases up to 0.4.0 stored lists and sets alike, and so does an import of plain JSON arrays.
  * Without this mark, a write of such an array as a set is refused unless the elements that stay

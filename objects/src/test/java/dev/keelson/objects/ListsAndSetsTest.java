@@ -241,8 +241,26 @@ class ListsAndSetsTest extends SharedObjects {
     @StoredAs("Table")
     record Pairs(List<List<Integer>> rows) {}
     Ref<Table> table = imported(Table.class, "{'rows':[[2,0],[1,0]]}");
-    modify(table, same -> same);
+    assertRefused(tx -> tx.modify(table, same -> same), "Table.rows", "@Unordered");
+    @StoredAs("Table")
+    record ByName(Map<String, Integer> rows) {}
+    Ref<ByName> named = imported(ByName.class, "{'rows':[['b',0],['a',0]]}");
+    assertRefused(tx -> tx.modify(named, same -> same), "Table.rows is a list");
+
+    @StoredAs("Table")
+    record InOrder(Map<Integer, Integer> rows) {}
+    modify(table.as(InOrder.class), same -> same);
+    Ref<InOrder> copy = store(new InOrder(read(table, InOrder.class).rows()));
+    for (Ref<?> ref : List.of(table, copy)) {
+      assertThat(json(ref)).isEqualTo("{'rows':[[2,0],[1,0]]}");
+      assertRefused(tx -> tx.modify(ref.as(Table.class), same -> same), "@Unordered");
+    }
+
+    @StoredAs("Table")
+    record AlwaysAMap(@Unordered SortedMap<Integer, Integer> rows) {}
+    modify(table.as(AlwaysAMap.class), same -> same);
     assertThat(json(table)).isEqualTo("{'rows':[[1,0],[2,0]]}");
+    modify(table, same -> same);
     modify(table.as(Pairs.class), same -> same);
     assertRefused(tx -> tx.modify(table, same -> same), "Table.rows is a list");
   }

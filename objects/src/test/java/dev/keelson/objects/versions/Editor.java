@@ -147,10 +147,13 @@ final class Editor {
       case Maybe(Shape content) -> Optional.of(edit(content, ((Optional<?>) value).orElse(null)));
       case Many many -> editItems(many, (Collection<?>) value);
       case Keyed keyed -> {
-        Map<Object, Object> map = new LinkedHashMap<>((Map<?, ?>) value);
+        LinkedHashMap<Object, Object> map = new LinkedHashMap<>((Map<?, ?>) value);
         map.compute(
             key(keyed), (_, old) -> random.nextInt(4) == 0 ? null : edit(keyed.value(), old));
-        yield map;
+        Map<Object, Object> edited =
+            random.nextInt(4) == 0 ? new LinkedHashMap<>(map.reversed()) : map;
+        earlierSets.put(edited, value);
+        yield edited;
       }
       default -> fresh(shape);
     };

@@ -126,6 +126,9 @@ final class ReadModel {
       case Keyed keyed -> {
         Map<?, ?> map = (Map<?, ?>) value;
         assertThat((Object) map.keySet()).isEqualTo(entries(stored).keySet());
+        if (stored.isArray() && !Document.isSet(stored) && !field.isUnordered() && map.size() > 1) {
+          oldSets.add(map);
+        }
         boolean isWhole = true;
         for (var entry : entries(stored).entrySet()) {
           isWhole &= check(field, keyed.value(), entry.getValue(), map.get(entry.getKey()));

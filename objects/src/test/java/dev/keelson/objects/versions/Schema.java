@@ -79,13 +79,13 @@ record Schema(
     return choices.get(random.nextInt(choices.size()));
   }
 
-  /** A tool that reads whatever any other stores. */
+  /** A tool that reads whatever any other stores. It has no sets, and its maps are marked. */
   Schema readingAll(String name) {
     Map<String, Declaration> all = new LinkedHashMap<>();
     for (Declaration record : records.values()) {
       var fields =
           record.fields.stream()
-              .map(f -> new Field(f.name, new Maybe(widest(f.shape)), false, false));
+              .map(f -> new Field(f.name, new Maybe(widest(f.shape)), false, true));
       all.put(record.name, new Declaration(record.name, fields.toList(), false));
     }
     return new Schema(name, all, constants, false);

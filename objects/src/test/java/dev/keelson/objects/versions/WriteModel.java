@@ -71,7 +71,7 @@ final class WriteModel {
       case Many many -> array(many, (Collection<?>) value);
       case Keyed keyed -> {
         ObjectNode object = JsonNodeFactory.instance.objectNode();
-        ArrayNode pairs = Document.set();
+        ArrayNode pairs = emptySet(value);
         ((Map<?, ?>) value)
             .forEach(
                 (key, item) -> {
@@ -93,18 +93,28 @@ final class WriteModel {
         : new BigDecimal(value.toString());
   }
 
-  private ArrayNode array(Many many, Collection<?> items) {
-    ArrayNode array = many.isSet() ? Document.set() : Document.list();
-    if (reads.oldSets.contains(editor.setBeforeEdit(items))) {
-      Collection<?> before = (Collection<?>) editor.setBeforeEdit(items);
-      hasOldSet = true;
-      shufflesOldSet |=
-          !items.stream()
-              .filter(before::contains)
-              .toList()
-              .equals(before.stream().filter(items::contains).toList());
-      array = items.size() > 1 ? JsonNodeFactory.instance.arrayNode() : array;
+  /** The array for a set or a map, which says what it is unless it was made from an old one. */
+  private ArrayNode emptySet(Object value) {
+    if (!reads.oldSets.contains(editor.setBeforeEdit(value))) {
+      return Document.set();
     }
+    Collection<?> items = itemsOrKeys(value);
+    Collection<?> before = itemsOrKeys(editor.setBeforeEdit(value));
+    hasOldSet = true;
+    shufflesOldSet |=
+        !items.stream()
+            .filter(before::contains)
+            .toList()
+            .equals(before.stream().filter(items::contains).toList());
+    return items.size() > 1 ? JsonNodeFactory.instance.arrayNode() : Document.set();
+  }
+
+  private static Collection<?> itemsOrKeys(Object value) {
+    return value instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) value;
+  }
+
+  private ArrayNode array(Many many, Collection<?> items) {
+    ArrayNode array = many.isSet() ? emptySet(items) : Document.list();
     for (Object item : items) {
       array.add(tree(many.element(), item));
     }
