@@ -58,10 +58,16 @@ Restores and drained nodes were only read and left to the simulation.
 - With one node of three down and one clock wrong, commits used to get the time of the clock that had not been set. They are undated now, and the tests of that guess were replaced.
 - The refused stretch reaches to the dated commits on both sides. After an idle weekend, one undated commit on Monday takes the weekend's times with it. Logging the last agreed time would narrow that.
 - The doubt after most clocks are set forward is the leader's alone, and ends with its term.
-- An unstarted node counts after a change of leader, since the ledger does not say which nodes have ever run.
 
 `HeatTest.aCommitThatMustReserveIsToldOnlyOfWhatIsBeingRead` had failed once during this work. It failed with 14 of 40 seeds, so any change to the messages could tip it. Its reader's first attempt starts on a cold object and always loses,
 and the test held only if the client noticed before sending. That one answer is now exempt, and 200 seeds pass.
 
-Seed 1955 then failed with a commit dated two hours early. The only node's clock was wrong, and a second node had been added and not yet started. The product leaves such a node out, as the manual says, and the checker counted it as a right clock.
-The checker now counts an added node from its first answer too.
+## Added nodes
+
+At first a node that had been added was left out of the count until it answered, so that a growing cluster kept its dates. Seed 1955 at `657de5c4` then dated commits two hours early.
+The only node's clock was wrong, a second had been added, and for 0.1 s of that it was running with a right clock that had not been asked yet.
+
+| option | result |
+|---|---|
+| Let the checker leave such a node out too (`cb705634`) | Reverted. It loosened a fault test to fit an exception to the rule |
+| Count every node | Chosen. The seed passes at that commit with the checker unchanged, and the exception's code goes. A cluster that doubles has undated commits until a new node runs |

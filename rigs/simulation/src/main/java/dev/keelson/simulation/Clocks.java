@@ -14,10 +14,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +73,6 @@ final class Clocks implements Tap {
   /** The errors of the wrong answers that are on their way. */
   private final Map<PeerMessage.TellTime, Long> wrongAnswers = new HashMap<>();
 
-  /** The founders, and the added nodes that have told a leader their time. Only they count. */
-  private final Set<Integer> counted = new HashSet<>();
-
   private final Map<Program, Asker> askers = new HashMap<>();
   private final List<Spell> misdating = new ArrayList<>();
   private final List<Spell> undating = new ArrayList<>();
@@ -89,13 +84,6 @@ final class Clocks implements Tap {
     this.world = cluster.world();
     skewed = world.chance(0.5);
     cluster.addTap(this);
-  }
-
-  void onFounded() {
-    for (Machine founder : cluster.machines()) {
-      counted.add(founder.id());
-      mend(founder);
-    }
   }
 
   Instant trueTime() {
@@ -154,7 +142,6 @@ final class Clocks implements Tap {
       long roundTripMillis = Math.abs(leader.wallMillis() - answer.askedMillis());
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
-        counted.add(from);
       }
       if (isWatching) {
         excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
@@ -230,14 +217,9 @@ final class Clocks implements Tap {
   }
 
   private boolean areMostWrongFor(Machine machine) {
-    List<Integer> members =
-        machine.status().members().stream().map(NodeStatus.Member::node).toList();
-    return areMostWrong(members)
-        || areMostWrong(members.stream().filter(counted::contains).toList());
-  }
-
-  private boolean areMostWrong(List<Integer> nodes) {
-    return 2 * nodes.stream().filter(lately::containsKey).count() > nodes.size();
+    List<NodeStatus.Member> members = machine.status().members();
+    long wrong = members.stream().filter(member -> lately.containsKey(member.node())).count();
+    return 2 * wrong > members.size();
   }
 
   private void excuseError(long millis, long forMicros) {

@@ -83,7 +83,7 @@ public final class Simulation {
     } else {
       cluster.found(setup.nodes(), setup.shards(), setup.replication());
     }
-    workload.clocks().onFounded();
+    cluster.machines().forEach(workload.clocks()::mend);
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();
     Seat founder = workload.newVisitor();

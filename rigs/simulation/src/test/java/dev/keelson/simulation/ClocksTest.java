@@ -116,15 +116,18 @@ class ClocksTest {
   }
 
   @Test
-  void nodesThatAreAddedAndNotYetStartedLeaveNoCommitUndated() {
+  void aNodeThatIsAddedCountsAmongTheClocksBeforeItStarts() {
     Scene small = new Scene(cluster -> cluster.found(1, 2, 1));
     User writer = small.connectAnywhere();
-    for (int node = 2; node <= 3; node++) {
-      Machine unstarted = small.cluster.addMachine();
-      small.order(small.leader(), new Request.Admin.AddNode(node, unstarted.address(), ""));
-      small.world.run(5 * SECONDS);
-      assertDatesRightly(small, writer, 0);
-    }
+    Machine added = small.cluster.addMachine();
+    small.order(small.leader(), new Request.Admin.AddNode(2, added.address(), ""));
+    small.world.run(5 * SECONDS);
+    long number = writer.call(db -> db.write(tx -> tx.create(new byte[1])));
+    assertThat(writer.<Commit>call(db -> db.history().commit(number)).isDated()).isFalse();
+
+    added.start();
+    small.world.run(5 * SECONDS);
+    assertDatesRightly(small, writer, 0);
   }
 
   @Test

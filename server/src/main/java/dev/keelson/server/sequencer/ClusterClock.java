@@ -13,11 +13,9 @@ import dev.keelson.server.wire.PeerMessage.AskTime;
 import dev.keelson.server.wire.PeerMessage.TellTime;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /**
  * The time of day for one leader's commits. There is one only while most of all the nodes' clocks,
@@ -59,12 +57,6 @@ public final class ClusterClock {
 
   private List<Integer> voters = List.of();
 
-  /**
-   * Those of {@link #nodes} that this leader has added and not heard yet. An operator adds a node
-   * before starting it, and it has no clock until then.
-   */
-  private final Set<Integer> unstarted = new HashSet<>();
-
   /** Whether {@link #nodes} held those that earlier leaders added, at the last tick. */
   private boolean knewAllNodes;
 
@@ -104,14 +96,11 @@ public final class ClusterClock {
   public void tick(List<Integer> nodes, List<Integer> voters, boolean areAllNodes) {
     this.voters = voters;
     if (!nodes.equals(this.nodes)) {
-      if (knewAllNodes) {
-        nodes.stream().filter(node -> !this.nodes.contains(node)).forEach(unstarted::add);
-      } else {
+      if (!knewAllNodes) {
         beginWait();
       }
       this.nodes = nodes;
       readings.keySet().retainAll(nodes);
-      unstarted.retainAll(nodes);
       askAll();
     }
     knewAllNodes = areAllNodes;
@@ -188,12 +177,11 @@ public final class ClusterClock {
       Reading reading = readings.get(node);
       if (node == context.node() || (reading != null && reading.counts(nowMicros))) {
         heard.add(reading == null ? ClockOffset.NONE : reading.offset);
-        unstarted.remove(node);
         heardVoters += voters.contains(node) ? 1 : 0;
       }
     }
     boolean wasAgreed = agreedOffsetMillis.isPresent();
-    int clocks = nodes.size() - unstarted.size();
+    int clocks = nodes.size();
     agreedOffsetMillis = ClockOffset.agreedBy(clocks / 2 + 1, heard);
     countedMicros = nowMicros;
     if (agreedOffsetMillis.isPresent() || heard.size() == clocks) {
