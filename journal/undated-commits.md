@@ -29,7 +29,7 @@ A minority of wrong clocks allows 500 ms and a round trip, whoever is down. An u
 
 The first version failed 5 of 400 seeds, all with needlessly undated commits.
 
-- Four grew from one node. A node is added before it is started, so one clock of two was heard. Now a node that this leader added counts from its first answer.
+- Four grew from one node. A node is added before it is started, so one clock of two was heard. See [added nodes](#added-nodes).
 - In one, a new leader had three clocks of five, and then applied an entry that added a sixth node. Now it waits again.
 
 One more in 2,000 had a single voter beside two learners, whose monotonic clock leapt. It waited only if it had lost most *voters*. Now it waits if it has lost most clocks.
