@@ -38,7 +38,7 @@ Nor were nested reads, power cuts, backup and restore, access, limits, slow link
 
 ## A second reading
 
-The same tester read changes that only their authors had read. Only the change to `HeatTest` was tried by running it.
+The same tester read the changes that had had no independent review. Only the change to `HeatTest` was tried by running it.
 
 | change | finding |
 |---|---|

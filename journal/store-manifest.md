@@ -102,7 +102,7 @@ This work was not expected to lower that, and the target of 20 is missed. The ru
 - A start applies every entry and tallies every extent that has several runs. Its time at 700,000 runs was not measured.
 - As before, one merge takes a whole tier, and an extent of large objects can have 8 GiB. Other merges wait meanwhile.
 
-## For whoever redesigns the history or full disks
+## Notes for a redesign of the history or full disks
 
 - Snapshots are now nearly free to take and to hold. Each still adds a tier, which costs up to 12 runs an extent, and a cold read a look at each.
 - `combine`, and with it a snapshot's exceptions, exists only because spans outlive shards. One horizon for the node would delete it.

@@ -1,0 +1,579 @@
+# The journal
+
+What is left to do is in [open-work.md](open-work.md).
+
+The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurements](#checks-and-measurements). An entry tells how things stood when it was written, so a bug that it calls open may since have been fixed.
+[The design](../docs/design.md) and [the known issues](../docs/known-issues.md) describe today's product.
+
+## Decisions
+
+### Commit path
+
+- [Shards without Raft, and a Raft of our own for the sequencer](shards-without-raft.md). Only the sequencer runs Raft, our own. Shards are replicated without it.
+- [Detection, avoidance, or both](concurrency-schemes.md). A hybrid of validation and reservations, over either alone.
+- [Reservations and their rounds](reservations.md). An update that has lost reserves its objects, and contenders take turns in rounds.
+- [Updates that read a hot object](hot-objects.md). First attempts on a hot object reserve too.
+- [Deferred numbers](deferred-numbers.md). Writers of a hot object get their commit numbers later, and wait for no round.
+- [Versions that nobody has seen](unseen-versions.md). Keeps a deferred number or an unseen version from being taken for one that was read.
+- [One definition of heat](one-heat.md). One definition of a hot object, in place of four.
+- [Round trips: starting on the cache, and overlapping the two durable rounds](round-trips.md). A read starts on the cache, and an update's two durable rounds overlap.
+- [Writes in the sequencer's log](writes-in-the-log.md). Small writes ride in the sequencer's log, which saves a durable round.
+- [Which round trips need a quorum](refreshes.md). A gateway answers a refresh at once. Only a sync that proves something waits for a quorum.
+- [Relaying the feed](feed-relay.md). Nodes relay the log, so that the leader does not send every copy.
+- [Sending the ledger's snapshot in pieces](snapshot-transfer.md). The ledger's snapshot travels in pieces.
+
+### Load and threads
+
+- [Overload that fed on itself](overload.md). The first limits on reads and updates, since replaced by the next two entries.
+- [One flow control](flow-control.md). Credits, given before bytes move, in place of nine throttles.
+- [Admission: why overload fed itself, and the two limits that stop it](admission.md). Two limits on admission keep overload from feeding itself.
+- [Agents and threads](agents.md). A node's parts are agents that exchange messages, so they can run on several threads.
+- [Slow machines](slow-machines.md). Nodes find the slow among them, and move work away from those.
+
+### Cache and client
+
+- [The client's cache](client-cache.md). A page is one array plus patches, and a read set is checked by its version numbers.
+- [Objects where pages do not pay](pages-and-objects.md). Single objects are fetched and cached where whole pages do not pay.
+- [What a change costs](differences.md). A change reaches its holders as a difference.
+- [Reading ahead](read-ahead.md). The client guesses what a tool will read next, and fetches it ahead.
+- [Decoded values in a full cache, and a large cache file](decoded-values.md). Decoded values get room in a full cache only as far as they are read again.
+- [One bound on a client's memory](one-bound.md). One bound covers what a client keeps in memory.
+- [The cache offline, its file, and watches](offline-and-watches.md). Unverified pages are checked in the background, and a watch has a thread only while it has work.
+- [What the cache file may destroy, and what it must report](cache-file-rules.md). Only a file that is empty or has our header is ever replaced, and `close` reports a failed save.
+- [Threads that share a view, and calls inside a body](shared-views.md). A view has a lock, so threads may share it, at about 8 ns a read.
+- [Sockets that move between threads](sockets-that-move.md). Each agent has an event loop that follows it, so that one thread at a time uses a socket.
+
+### Typed objects
+
+- [A tool changes only objects that it reads whole](typed-rule.md). A write is refused unless the tool reads the whole object. Nothing is merged or invented.
+- [Records straight from bytes](record-codec.md). Records are read and written straight from bytes, with no tree between.
+- [Field names in each value, or stored once](shapes.md). Field names stay in each value. Storing them once was built and taken out.
+- [A reference leads to its own object or nowhere](references.md). An id never comes to name another object.
+- [Typed objects, indexes, import and export](developer-features.md). Records are bound to CBOR, an index holds only references, and an import checks everything before it writes.
+- [Lists and sets in an export](export-format-3.md). An export says whether an array is a list, a set or neither.
+
+*The merging of typed writes was replaced after 0.4.0 by [the typed rule](typed-rule.md):*
+
+- [Writes by a tool that sees only part of an object](older-tools.md). An older tool's write was merged with the stored object, element by element.
+- [What is written is what is read](faithful-writes.md). The merge allowed for records whose code changes their values.
+
+### Editing sessions, locks and claims
+
+- [Claims and editing sessions](claims-and-editing.md). Claims outlast a connection, and a session keeps its edits until they are saved.
+- [Sessions and undo go by entry](clashes-by-entry.md). Sessions and undo compare an index's entries, and not its nodes.
+- [A doubt ends when the program asks](a-doubt-ends-when-asked.md). After a save in doubt, a session waits for `resolve()`, and never guesses whether a call is a repeat.
+- [Keeping locks and snapshots](locks-and-snapshots.md). The ledger never forgets a lock's holder, and a snapshot that only silent replicas may have is out of reach, not too old.
+- [A lock's lease runs from the leader's stamp](leases-run-from-a-stamp.md). A lease runs from a stamp that the client repeats, and not from a heartbeat's arrival.
+
+### Store
+
+- [The store](compaction.md). A small log-structured merge store of our own, in place of RocksDB.
+- [A store within fixed bounds](store-bounds.md). The store's heap and open files have fixed bounds.
+- [Merges that cost what they change](store-manifest.md). A manifest lists the runs, so that a merge costs what it changes.
+- [What a miss reads](index-summaries.md). A miss reads a summary and a part of an index, and not all of it.
+- [How the log reaches the disk](log-writes.md). Reused segments, written with `O_DIRECT` and then synced.
+
+### History
+
+- [Where old versions live](versions.md). Old versions began as generations on the heap.
+- [History on disk](history.md). Old versions move to disk after a few seconds.
+- [History that survives disks, moves and clocks](history-that-survives.md). The history follows its shard to a new disk or node.
+
+### Full disks
+
+- [Unequal disks](unequal-disks.md). Each node keeps to its own limit, and replicas move to nodes with room.
+
+### Clocks
+
+- [Commits are dated by agreement, or not at all](undated-commits.md). A commit is dated only if most clocks agree. Otherwise it is undated.
+
+### Membership and upgrades
+
+- [Founding a database exactly once](founding.md). A database is founded once, and never just because its disks are empty.
+- [A node is the process that answers at its address](copied-nodes.md). A node is the process at its address, so a copy of its folder is refused.
+- [Rolling upgrades](rolling-upgrades.md). Clients and nodes agree on versions, so that they can be upgraded one at a time.
+- [Nodes under systemd and in containers](supervised-nodes.md). A node that halts on purpose has an exit code of its own, so that it is not restarted.
+
+### Backup and promotion
+
+- [Backup, restore and salvage](backup.md). One logical format serves backup, restore and salvage.
+- [A restored database serves nobody until it is promoted](promotion.md). A restored database is a rehearsal until an operator promotes it.
+- [A promotion retires the original](retiring-the-original.md). Every node of the original is retired or declared gone. Silence is not consent.
+
+### Security
+
+- [TLS and connections](connections.md). BoringSSL, or the JDK's TLS where that does not load, with handshakes on threads of their own.
+- [Bounding clients' totals, and revoking nodes](bounds-and-revocation.md). Clients' totals are bounded, and a node's certificate can be revoked.
+
+## Bugs
+
+### Commit path
+
+**Lost or wrong commits**
+
+- [A commit was acknowledged on one of two replicas while a voter was added (K37)](acknowledged-by-one-of-two.md)
+- [A commit that was deferred while its shard moved could be lost (K34)](deferred-commit-lost-in-a-move.md)
+- [A commit outlived the disks that it was staged on (K35)](waiting-commit-lost-in-refills.md)
+- [A commit that was sent again erased a colleague's roots](resent-commit-erased-roots.md)
+- [An update committed on a replaced value from a nested read](nested-read-not-validated.md)
+- [A nested read saw a later state than the run around it](nested-read-saw-another-state.md)
+- [A transaction read past the commit number that it had given](update-outran-its-number.md)
+- [An overwrite was dropped, or committed into a restored database (K42)](overwrites-dropped-or-restored.md)
+- [A message that raced a commit of overwrites was dropped](message-dropped-beside-overwrites.md)
+- [A stack overflow on stale data reached an update's caller](stale-overflow-escaped.md)
+
+**Waiting and contention**
+
+- [Commits that had waited together became one entry that no node would take](parked-commits-in-one-entry.md)
+- [An update that read 800,000 objects caused dozens of elections (K68)](large-update-deposes-leader.md)
+- [Writers of a large hot object starved (K20)](large-hot-object.md)
+- [Parked commits kept any amount of read sets](parked-read-sets.md)
+- [Waiting commits could fill a follower with a smaller heap](waiting-commits-and-a-smaller-heap.md)
+- [Commits that waited for a reservation used up a small node's room](waiting-saves-fill-a-small-heap.md)
+- [An update that waited for its own inner write could run on for ten seconds more](self-blocked-update-ran-again.md)
+- [A body that has another thread write](writes-from-another-thread.md)
+- [Two waits outside a body took a timeout of their own](fresh-deadlines.md)
+- [A flood of `begin` outlasted its timeout (K29)](flood-of-begins.md)
+
+**Large commits, credit and slow links**
+
+- [A full link or disk let nothing through (K16, K26)](a-full-link-let-nothing-through.md)
+- [One replica that kept restarting starved long uploads](a-restarting-replica-starved-uploads.md)
+- [One slow disk held up large commits for 5 s at a time](a-slow-disk-withheld-its-credit.md)
+- [Commits to a dead shard held up large commits to sound ones](dead-shard-held-credit.md)
+- [Large commits to a dead shard filled a replica's credit](doomed-commits-filled-the-credit.md)
+- [A gateway's crash held up a bulk commit's retry for 20 s (K21)](gateway-crash-blocks-bulk-retry.md)
+- [Fsyncs of 2 s stopped staged commits](slow-disks-stop-staged-commits.md)
+- [One gateway's slow upload held up large commits everywhere](slow-gateway-held-credit.md)
+- [One slow replica made a large commit expire (K74)](slow-replica-held-large-commits.md)
+- [Transfers were repeated and given up while their bytes arrived (K71)](transfers-that-were-repeated.md)
+- [Round trips of 600 ms closed every session](long-round-trips-closed-sessions.md)
+
+**A node's memory**
+
+- [Differences for idle workstations filled the heap (K65)](differences-for-idle-holders.md)
+- [A fetch's credit was given to every shard that it named](fetch-from-many-shards.md)
+- [Large values piled up for a slow gateway](mail-for-a-slow-gateway.md)
+- [A node could not read its own checkpoint (K46)](ledger-beyond-its-decoder.md)
+
+### Cache and client
+
+**Views, errors and connections**
+
+- [A view gave another object after a caught stack overflow](caught-error-in-a-view.md)
+- [A full stack or heap left the client wrong or frozen (K45)](error-in-the-client.md)
+- [`getMany` and `prefetch` spun for ever](batch-spun-for-ever.md)
+- [One dead shard stopped a client's creations everywhere](creating-beside-a-dead-shard.md)
+- [A process's ninth connection could be frozen (K19)](ninth-connection-froze.md)
+- [Outdated addresses were asked in turn](outdated-addresses-were-asked-in-turn.md)
+- [A stranger at one address stopped a client from starting offline](strangers-at-an-address.md)
+
+**The cache file and offline reads**
+
+- [A cache file stayed locked after a failed `connect` (K30)](cache-file-left-locked.md)
+- [After a crash the cache file could not be read in one view (K93)](offline-after-a-crash.md)
+- [An idle laptop was not kept current (K95)](idle-laptop-fell-behind.md)
+- [What a workstation created could not be read offline (K92)](own-work-unreadable-offline.md)
+- [Objects that were read or prefetched were missing offline (K94)](read-but-missing-offline.md)
+- [An offline view went behind the workstation's own commit](offline-view-behind-own-commit.md)
+- [A cut before a colleague's change has arrived](cut-off-before-changes-arrive.md)
+- [Abandoned offline views kept commits from waiting for the picture](abandoned-views-ended-the-wait.md)
+- [Abandoned offline views pushed out the picture](abandoned-views-pushed-out-picture.md)
+- [A snapshot or an open transaction left the cache without a whole view](long-views-left-no-offline-picture.md)
+- [Versions that nobody needed pushed out an offline view's (K96)](offline-picture-pushed-out.md)
+- [A watch took objects from offline views](watch-broke-offline-views.md)
+- [`prefetchReachable` followed nothing for a misspelt field (K97)](prefetch-of-a-misspelt-field.md)
+
+**Indexes offline**
+
+- [A colleague's split made an index unreadable offline](index-split-unreadable-offline.md)
+- [Index entries that an older snapshot had read were missing offline](index-read-in-an-old-snapshot.md)
+- [A short queue used up the room for following index splits](queue-used-up-index-share.md)
+- [A restart forgot that an index's new nodes were still to come](split-forgotten-at-restart.md)
+
+### Typed objects
+
+**Reading and encoding**
+
+- [One full heap broke every typed read in the process](a-full-heap-broke-typed-reads.md)
+- [The first read of types that nest one another never returned (K77)](many-nested-types.md)
+- [A `char[]` with a whole surrogate pair was refused (K63)](emoji-in-a-char-array.md)
+- [A value that could never be read was committed (K40)](unreadable-after-warm-up.md)
+- [A `BigInteger` could not read a whole `BigDecimal`](whole-decimal-as-big-integer.md)
+- [A commit's changes leave out the kinds that read as a fallback](changes-left-out-new-kinds.md)
+
+**The merging of typed writes**
+
+*Replaced after 0.4.0 by [the typed rule](typed-rule.md).*
+
+- [Elements were paired by a guess (K7)](guessed-pairs.md)
+- [A copy rounded its numbers, or took its target's fields (K58)](copies-lost-exact-values.md)
+- [A record that was cut and rebuilt lost its unknown fields (K8)](cut-and-rebuilt.md)
+- [A record was rebuilt while its holder was deleted unread](deleted-unread-and-rebuilt.md)
+- [An edit lost unknown fields if the old instance was kept too (K60)](edit-hidden-by-a-kept-instance.md)
+- [A map entry that equalled the stored one was refused (K63)](equal-map-entry-refused.md)
+- [A typed write dropped another program's CBOR tags](foreign-tags-dropped.md)
+- [Rebuilt elements filled in a field that nobody had set](rebuilt-elements-filled-absent-fields.md)
+- [Rebuilt elements lost a decimal's scale](rebuilt-elements-lost-their-scale.md)
+- [A renamed field read as empty, and an empty value as 0 (K6)](renamed-field-read-as-empty.md)
+- [An unknown constant was taken for a renamed field](fallback-taken-for-a-rename.md)
+- [The paste of a record with an unknown constant was refused](paste-of-an-unknown-constant-refused.md)
+- [Each cut made a session's later edits slower](session-cuts-slowed-down.md)
+- [A sorted set hid an element, and the next edit deleted it (K57)](set-hides-elements.md)
+- [Two lookalikes in a set cost all its elements their unknown fields (K59)](twins-in-a-set.md)
+- [A tool with a set reordered another's list](sets-reordered-lists.md)
+- [A constructor's copy shuffled a stored list](constructors-copy-shuffled-a-list.md)
+- [A write's new order was dropped](wrapped-reorder-was-dropped.md)
+- [An accessor's copy shuffles another tool's list](accessors-copy-shuffles-a-list.md)
+- [An older tool's small values pinned large objects](small-values-pinned-large-objects.md)
+- [A record that copies its map could not be written back](copying-record-could-not-be-written-back.md)
+- [A typed transaction kept every large value that it replaced](shrunk-values-filled-the-heap.md)
+
+**Indexes**
+
+- [An index answered through a transaction that had ended](index-answered-after-its-transaction.md)
+- [An index stream missed its transaction's change (K9)](index-stream-missed-own-change.md)
+
+**Import and export**
+
+- [Export replaced a file that appeared while it ran](export-replaced-a-new-file.md)
+- [An import went on in a restored database](import-across-a-restore.md)
+- [Import changed damaged UTF-16, and refused padded gzip (K62)](import-guessed-the-encoding.md)
+- [An export with over 64 MiB of roots cannot be imported](import-of-many-roots.md)
+- [Import weighed an object by its spelling](import-weighed-the-spelling.md)
+
+### Editing sessions
+
+**Edits, displays and clashes**
+
+- [A shared display read one object as another](display-read-another-object.md)
+- [A display mixed its edits with their own save](display-mixed-with-own-save.md)
+- [A display waited for a save that was stuck](display-waited-for-a-stuck-save.md)
+- [An offline display showed an edit beside older objects](offline-display-mixed-ages.md)
+- [A session's own save hid a colleague's change](own-save-hid-a-colleagues-change.md)
+- [`clashes()` missed the deletion of a blindly overwritten object](clashes-missed-a-deletion.md)
+- [An edit was given roots that lacked a colleague's](edit-saw-wrong-roots.md)
+- [A nested read was stale in an edit](nested-read-was-stale-in-an-edit.md)
+- [A saved root led to a discarded object](root-to-discarded-object.md)
+- [A split hid a colleague's index entry from a session](split-hid-a-colleagues-entry.md)
+- [A session's calls queued past their timeout](session-calls-queued-past-their-timeout.md)
+- [A session was stuck in a doubt that the cluster had forgotten](session-stuck-in-a-forgotten-doubt.md)
+
+**Repeated saves**
+
+*Replaced after 0.4.0 by [an explicit `resolve()`](a-doubt-ends-when-asked.md).*
+
+- [The body of a save ran twice, or not at all, after a doubt](last-body-after-doubt.md)
+- [A repeated save was taken for new work](repeated-save-ran-twice.md)
+- [An autosave on the same thread let a repeated save run twice](autosave-ended-a-doubt.md)
+- [Another thread's edit let a repeated save run twice](edit-let-a-repeated-save-run-twice.md)
+- [A save borrowed the doubt of another](second-save-borrowed-a-doubt.md)
+- [A repeated save said that it was not saved](queued-repeat-denied-its-save.md)
+
+### Locks and claims
+
+- [A leader without a majority let locks expire](a-patient-leader-let-locks-expire.md)
+- [Running clients lost their locks after an outage (K78)](locks-lost-while-looking-for-a-gateway.md)
+- [Round trips of 4 s between nodes ended locks](long-round-trips-ended-locks.md)
+- [Closing left many locks standing](close-left-many-locks.md)
+- [An interrupted `close` kept its locks](interrupted-close-kept-locks.md)
+- [A commit without writes passed an expired lock](commit-without-writes-after-expiry.md)
+- [A commit passed a broken claim, and a failed claim took effect](claims-without-an-outcome.md)
+- [Two ways in which claims made a distant client wait](claims-that-waited.md)
+- [Commits without writes waited for the turns of claim listings](commits-without-writes-waited-for-turns.md)
+- [Many reads of a large claim filled the nodes' heaps](reads-of-a-large-claim.md)
+
+**A gateway's watch for its own pauses**
+
+*Replaced after 0.4.0 by [leases that run from a stamp](leases-run-from-a-stamp.md).*
+
+- [A paused gateway renewed a dead client's lock](a-paused-gateway-renewed-a-dead-clients-lock.md)
+
+### Store and log
+
+- [A damaged last batch was dropped in silence (K12)](last-batch-damaged.md)
+- [A log that was cut short was accepted (K47)](log-loses-its-end.md)
+- [The commit log ran out of ids](commit-log-ids.md)
+- [An older release opened a newer data folder (K86)](older-release-opens-newer-folder.md)
+- [A blocked log, and errors in another language](a-node-and-its-machine.md)
+- [A node with 96 descriptors stopped listening](too-few-descriptors.md)
+
+### History
+
+**History that was lost**
+
+- [A shard's copy pushed out the history (K48)](a-copy-pushed-out-the-history.md)
+- [A drain beside a dead node erased the history](a-drain-beside-a-dead-node-erased-history.md)
+- [A pause of a node that was being drained erased the history](a-paused-leaver-took-the-history.md)
+- [A revoked node took a moving shard's history with it](a-revoked-leaver-took-the-history.md)
+- [A shard that had left was charged to the history (K49)](a-shard-that-left-was-charged-to-the-history.md)
+- [Repairing a page erased the history (K50)](a-repair-erased-the-history.md)
+- [A drain, a crash and one lost disk together cost the history](history-lost-in-a-drain-and-a-wipe.md)
+- [The floor passed history that only one replica had saved (K3)](the-floor-passed-unsaved-history.md)
+- [A silent workstation's snapshot took history with it when it gave way](a-silent-snapshot-took-the-history-with-it.md)
+- [An added node kept less history than the cluster](an-added-node-kept-less-history.md)
+
+**Snapshots**
+
+- [A transaction called its snapshot gone while a silent node had it](a-begin-called-a-silent-nodes-snapshot-gone.md)
+- [A closed connection ended a running workstation's snapshots](a-closed-connection-ended-a-snapshot.md)
+- [A running workstation lost its snapshots after a one-way cut](a-one-way-cut-ended-a-snapshot.md)
+- [A full share dropped a read's snapshot before its pin arrived](a-full-share-outran-a-reads-pin.md)
+- [Restarting a node ended a suspended workstation's snapshot (K53)](a-restart-ended-a-sleepers-snapshot.md)
+- [A snapshot ended after five minutes of silence (K27)](a-snapshot-ended-after-five-silent-minutes.md)
+- [A young snapshot went with a replaced disk (K4)](a-young-snapshot-went-with-a-disk.md)
+- [An outage ended the snapshots of running clients (K52)](an-outage-ended-snapshots.md)
+- [Each snapshot cost a new disk a whole copy (K54)](each-snapshot-cost-a-new-disk-a-copy.md)
+- [A client's snapshots past the 1,024th were not kept (K55)](snapshots-past-the-1024th-were-not-kept.md)
+- [A closed snapshot is pinned again (open)](closed-snapshot-pinned-again.md)
+- [Asking again for history restarted the wait for pins (K17)](a-recheck-restarted-the-wait-for-pins.md)
+
+**Reading the past**
+
+- [A scan of the past never got past newer objects](an-old-scan-never-passed-new-objects.md)
+- [A read of the past kept a large neighbour from every file (K66)](old-reads-kept-large-neighbours.md)
+- [Reading the past filled a client's heap](past-reads-filled-the-heap.md)
+- [The changes of a large deletion filled a client's heap](changes-of-a-large-deletion.md)
+- [Searches of the history kept out reads of the log](searches-of-the-history-kept-out-the-log.md)
+- [What only a dead node had was called too old (K5)](too-old-while-a-node-was-dead.md)
+
+**Undo**
+
+- [An undo took four times its size in the client](an-undo-took-four-times-its-size.md)
+- [A large deletion cannot be undone (K76)](undo-of-a-large-deletion.md)
+
+**Undo by an index's nodes**
+
+*Replaced after 0.4.0 by [undo by entry](clashes-by-entry.md).*
+
+- [An undo put keys into a leaf that no longer covered them](undo-broke-an-index.md)
+- [An undo believed an application's message](an-undo-believed-a-message.md)
+
+### Full disks
+
+**What a full disk accepts**
+
+- [A full disk asked the client what makes room (K89, and part of K15)](a-full-disk-asked-the-client.md)
+- [Two overwrites counted the same bytes on a full disk](two-overwrites-counted-the-same-bytes.md)
+- [An overwrite starved on a full disk](an-overwrite-starved-on-a-full-disk.md)
+- [A full disk's commit raced for objects on nodes that had room](overwrites-raced-on-nodes-with-room.md)
+- [Commits that delete elsewhere take a full node past its limit](data-moves-onto-a-full-disk.md)
+
+**Getting room back**
+
+- [An empty database was out of disk space (K87)](an-empty-database-was-full.md)
+- [Writes did not resume once another program had taken the reserve (K22)](another-program-took-the-reserve.md)
+- [Deleting four fifths of the data freed little room (K88)](deleted-beside-small-objects.md)
+- [The last deletions on a full disk were not cleared](last-deletions-were-not-cleared.md)
+- [A cleared disk kept spare files (K88)](a-cleared-disk-kept-spare-files.md)
+- [An upgraded node did not start on a disk that another program had filled](an-upgrade-did-not-start-on-a-crammed-disk.md)
+
+**Replicas on full nodes**
+
+- [A node that had been full did not finish copying](a-refill-stalled-after-a-full-disk.md)
+- [A repair that asked for nothing halted the peer](a-repair-asked-for-nothing.md)
+- [A starved replica withheld a deletion](a-starved-replica-withheld-a-deletion.md)
+- [An empty database stayed full after a peer had died](starved-and-then-a-peer-died.md)
+- [A move never ended if one of its replicas was starved (K64)](move-stuck-behind-a-starved-replica.md)
+- [A move never ended beside a starved and a dead replica](a-move-beside-a-starved-and-a-dead-replica.md)
+- [Nearly full nodes refused a shard's commits, and kept its replicas](nearly-full-nodes-kept-their-replicas.md)
+- [A save that fitted nowhere stopped a dead node's replacement](a-refused-save-stopped-a-rebuild.md)
+- [Balancing sent a replica back to a node that declines large commits](balancing-undid-a-relief.md)
+- [A full node's replicas crowded a zone](relief-crowded-a-zone.md)
+- [Nothing said that a copy fits on no node](a-copy-with-nowhere-to-go.md)
+
+**History and snapshots on a full disk**
+
+- [A disk that was full for a moment forgot the history (K51)](a-full-disk-forgot-the-history.md)
+- [A snapshot that was opened on a full disk ended at a restart](a-snapshot-on-a-full-disk-ended-at-a-restart.md)
+- [A restart ended a view of a commit that full disks had declined to save](a-declined-commit-was-pinned-too-late.md)
+- [A start on a nearly full disk ended a snapshot](a-start-on-a-nearly-full-disk-ended-a-snapshot.md)
+
+### Clocks
+
+**From a time to a commit**
+
+- [A time's commit changed (K1)](a-times-commit-changed.md)
+- [True times were refused (K56, K2)](true-times-refused.md)
+- [A time led to a commit that was made after it](a-time-led-to-a-later-commit.md)
+- [A time that was kept was called too old](a-kept-time-was-too-old.md)
+- [A time that had been answered was refused once the history was cut](a-cut-history-refused-an-answered-time.md)
+- [The present was doubted for too long](the-present-was-doubted-too-long.md)
+
+**Medians, ties and carried clock times**
+
+*Replaced after 0.4.0 by [dating by agreement](undated-commits.md).*
+
+- [The leader's wrong clock won every tie](a-wrong-clock-won-a-tie.md)
+- [One wrong clock dated commits after a stall](a-wrong-clock-won-after-a-stall.md)
+- [A restarted node adopted two wrong clocks of five](a-restart-adopted-two-wrong-clocks.md)
+- [An outage forgot what was known of the time](an-outage-forgot-the-time.md)
+- [A clock that went wrong beside a dead node was never noted](a-wrong-clock-was-never-noted.md)
+- [A clock that was set during a pause dated commits](a-clock-set-in-a-pause-dated-commits.md)
+- [A clock that was set beside two dead nodes won](a-clock-set-beside-two-dead-nodes-won.md)
+- [Three wrong clocks outvoted four right ones](three-wrong-clocks-outvoted-four.md)
+- [A wrong clock dated commits on slow links](wrong-clock-on-slow-links.md)
+
+### Membership
+
+**Elections**
+
+- [No leader across a long round trip (K69)](elections-that-never-end.md)
+- [With fsyncs of 2 s an election took up to a minute](elections-on-slow-disks.md)
+- [Several brief terms made the next election wait half a minute](quick-terms-made-a-long-wait.md)
+- [A drained leader was elected again for ever](a-drained-leader-won-again-for-ever.md)
+- [A leader that had to give up its vote was elected again for ever](surplus-leader-elected-for-ever.md)
+- [Many locks or claims left no leader (K67)](many-locks-no-leader.md)
+- [Long steps cost the leader](long-steps.md)
+
+**Voters, and old disks**
+
+- [Old voters re-formed beside the present ones (K38)](old-voters-reform.md)
+- [Disks from before a growth under 0.3.0 still re-formed](old-voters-after-an-upgrade.md)
+- [A voter that had missed two changes could never count again](two-changes-behind.md)
+- [A node that was away for 10,000 terms halted](away-for-many-terms.md)
+- [A node stalled while its note of the voters could not be written](a-hung-note-stalled-the-node.md)
+- [One of three zones could hold a majority of the voters (K70)](zone-holds-most-voters.md)
+- [Ids can repeat after all disks roll back](ids-after-a-rollback.md)
+- [`vouch` did not say what to do if the survivor was still catching up](vouch-for-a-node-that-was-catching-up.md)
+
+**Drains, moves and copies**
+
+- [A cluster that grew from one or two nodes kept that many copies (K36)](grown-from-few-nodes.md)
+- [A grown cluster could open a shard with one copy](a-new-shard-with-one-copy.md)
+- [A drain never ended beside a revoked or dead node](a-drain-beside-a-lost-node.md)
+- [A drain counted on a revoked node](a-drain-counted-on-a-revoked-node.md)
+- [A drain that was called off came back](a-drain-that-was-called-off-came-back.md)
+- [Two drains never ended if one of the nodes was dead](two-drains-with-one-node-dead.md)
+- [A shard with two copies stopped if one died during a move](two-copies-and-a-death-in-a-move.md)
+- [A move to a node with a hung disk never ended](a-hung-disk-held-a-move.md)
+- [A move that waited for a dead node kept that node from being replaced](a-move-held-up-a-third-copy.md)
+- [Each new leader waited five more minutes for a dead node](each-leader-waited-anew.md)
+- [When all disks hung, every node counted as dead](hung-disks-made-every-node-dead.md)
+- [Changes of the nodes hung, or were made twice](changes-of-nodes-that-hung.md)
+- [A half-made node's folder stopped every later `add-node`](half-made-node-folder.md)
+- [`drain-node` said that a node had left a cluster which never had it](a-node-left-a-cluster-that-never-had-it.md)
+
+**Status**
+
+- [`status` said "serves" with no majority, and "healthy" when one stop would end all commits (K83)](status-only-listed-complaints.md)
+- [`status` said "serves" while disks hung](status-served-from-hung-disks.md)
+- [`status` said "no leader" of a leader whose voters' disks hung](status-missed-a-leader-that-was-there.md)
+- [`status` said that a degraded rehearsal serves](degraded-rehearsal-said-to-serve.md)
+
+### Backup
+
+**Backup and restore**
+
+- [An interrupted backup could not be run again while a node was down](a-backup-waited-for-a-dead-node.md)
+- [A resumed backup could fail in two ways](resumed-backup.md)
+- [A root's name stopped every backup](a-root-stopped-backups.md)
+- [A backup with many roots could not be restored (K85)](restore-of-many-roots.md)
+- [A restore succeeded with nothing loaded](restore-succeeded-with-nothing-loaded.md)
+- [`restore` read the folder's revoked names last](restore-read-the-folder-last.md)
+
+**Node numbers after a restore**
+
+- [A restore repeated a node's number, and hid from its admin](restore-repeated-a-node-number.md)
+- [A restore named a first node that `init` refused](restore-named-a-taken-number.md)
+- [A promoted cluster gave out a node's number again](promoted-cluster-repeated-a-number.md)
+- [A standby and its live cluster gave out the same number](standby-and-live-shared-a-number.md)
+- [Revoked node numbers stood in the operator's way](revoked-numbers-stood-in-the-way.md)
+
+**Salvage**
+
+- [Salvage gave nothing from disks that held the database (K84)](salvage-gave-nothing.md)
+- [Salvage ignored a sound copy of another age](salvage-ignored-copies-of-other-ages.md)
+- [Salvage crawled where a store file and a history file were both damaged](salvage-crawled-through-damage.md)
+- [One flipped byte in a deletion archive cost salvage the whole folder](salvage-of-a-damaged-archive.md)
+- [Salvage gave nothing from a full disk](salvage-of-a-full-disk.md)
+- [Salvage took a half-copied shard for a whole one](salvage-of-a-half-copied-shard.md)
+- [Salvage could take an outdated value from a newer copy](salvage-took-a-skipped-version-for-none.md)
+
+**The guessing at promotion**
+
+*Replaced after 0.4.0 by [retiring the original](retiring-the-original.md).*
+
+- [Two databases took commits](two-databases.md)
+- [A restore was promoted beside a live relative](promoted-beside-a-relative.md)
+- [A restore was promoted beside an original on 0.3.0](promoted-beside-an-older-original.md)
+- [A later folder missed the restores made before it](a-later-folder-missed-earlier-restores.md)
+
+### Security
+
+**Revoked names**
+
+- [A revoked name's requests were still carried out](revoked-on-the-way.md)
+- [The cluster's folder forgot a revocation, or noted the wrong cluster's](folder-forgot-a-revocation.md)
+- [A revocation missed the restored cluster's folder](revocation-missed-the-restored-folder.md)
+- [A name that was revoked before a promotion got in](revoked-before-a-promotion.md)
+
+**Revoked nodes**
+
+- [A client forgot that a node was revoked](client-forgot-a-revoked-node.md)
+- [Revoked nodes can turn a new client against the good ones](revoked-nodes-speak-first.md)
+- [One authority's revoked nodes shut out another's good ones](old-revocations-under-a-new-authority.md)
+- [A revocation beside a dead node stopped the cluster for good](revoked-beside-a-dead-node.md)
+- [New credentials did not name a drained node](credentials-lacked-a-drained-node.md)
+- [A promotion revoked its own node](a-promotion-revoked-its-own-node.md)
+
+**Other**
+
+- [A commit in another's name was staged](commit-in-anothers-name.md)
+- [A root's name steered the operator's terminal](names-steered-the-terminal.md)
+
+## Checks and measurements
+
+### Checks
+
+**Simulation and models**
+
+- [The simulation](simulation.md)
+- [Every way of writing, in the simulation](every-way-of-writing.md)
+- [A model of rejoining](rejoining-model.md)
+- [Breaking each invariant on purpose](broken-invariants.md)
+- [The simulation and the torture run excused too much](checks-that-excused-too-much.md)
+- [An old disk brought history back, and the simulation objected](an-old-disk-brought-history-back.md)
+
+**Torture runs**
+
+- [The torture run: what it found](torture.md)
+- [The torture run: every way of writing, the history, clocks and unequal disks](torture-ways-of-writing.md)
+
+**Independent checks**
+
+- [Audit](audit.md)
+- [The record check](record-check.md)
+- [The record check of 0.5.0](record-check-of-0.5.0.md)
+- [Trying to break the new store](store-review.md)
+- [What was checked after the last fixes](checks-of-the-last-fixes.md)
+- [Suspected stops that did not show (K18, K24)](not-reproduced.md)
+
+**The tests themselves**
+
+- [Mutating the server's guards](mutation.md)
+- [The client's guards, by mutation](mutation-client.md)
+- [Tests that failed by chance](flaky-tests.md)
+- [Why a test of deferral got a conflict in work that was never released](conflict-in-a-deferral-test.md)
+
+### Measurements
+
+**Figures**
+
+- [The baseline](baseline.md)
+- [The figures of 0.1.0](release-figures.md)
+- [Making the peers strong](peers.md)
+- [Separate machines](separate-machines.md)
+- [Carrying the peak on six servers](carrying-the-peak.md)
+
+**Where the time goes**
+
+- [Where the server's time goes](server-cpu.md)
+- [Stalls](stalls.md)
+- [A chart of latencies](latency.svg)
+
+**Workloads**
+
+- [Traffic that misses](realistic-traffic.md)
+- [A swarm, needed bytes, distant engineers and a large ship](swarm-and-distance.md)
+- [The collapse of the commit path, in the simulation](simulated-collapse.md)
