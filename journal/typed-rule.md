@@ -148,6 +148,18 @@ Its keys now count as an old set, and the same mark frees a one-version program.
 Instances that were read in part from a watch, `changes`, `versions`, `asOf`, the cache, the offline view, a session and the transaction's own write were all refused in another connection. So were an `overwrite` and a `redo` after a field had arrived.
 The review did not fuzz recursive records, references or indexes, and used no data that releases before 0.4.0 wrote.
 
+## A second independent model review
+
+It read the first review's fixes and the guard for maps, and found one fault. A list of pairs that was read as a `SortedMap` could be passed on in a new record, which stored it sorted, as a set.
+The original was safe. Such a map is now refused wherever it is stored, as a set already was.
+
+Before that fix, the first fuzzer ran 150 new families, with 35,000 writes and no finding. A new one had four versions of a recursive record rebuild and shuffle 4,000 trees, with sets of references, maps with reference keys,
+maps in sets and sorted maps. Three in four trees had unstated arrays. None of the 12,000 writes that were accepted changed anything but the edited field. Undo gave back the exact bytes after an older tool's write and after `forcePut`,
+and refused after a later change. An index could not be changed or deleted under another key type. Old maps within four bytes of the size limit stayed writable and guarded.
+
+The guard for maps has a cost for programs with one version and no `@Unordered`. Of 300 `Map<Integer, Integer>` that 0.4.0 encoded, adding a key through a `HashMap` was refused for 35 to 45, and an unchanged write
+by a record with `Map.copyOf` for 255. Sorted maps and `LinkedHashMap` copies never were. Recursive records that the jars of 0.4.0 wrote were not tried, nor data of earlier releases.
+
 ## Left to do
 
 - A write decodes the stored object again, although `modify` has just read it. The cache could say that it was whole.

@@ -264,4 +264,21 @@ class ListsAndSetsTest extends SharedObjects {
     modify(table.as(Pairs.class), same -> same);
     assertRefused(tx -> tx.modify(table, same -> same), "Table.rows is a list");
   }
+
+  @Test
+  void aListThatIsReadAsAMapIsNotPassedOn() {
+    record Curve(List<List<String>> points) {}
+    @StoredAs("Curve")
+    record ByName(SortedMap<String, String> points) {}
+    Ref<ByName> named =
+        store(new Curve(List.of(List.of("b", "x"), List.of("a", "y")))).as(ByName.class);
+    assertRefused(tx -> tx.create(new ByName(tx.get(named).points())), "Curve.points is a list");
+    store(new ByName(new TreeMap<>(read(named, ByName.class).points())));
+
+    record Line(int[][] points) {}
+    @StoredAs("Line")
+    record ByX(SortedMap<Integer, Integer> points) {}
+    Ref<ByX> line = store(new Line(new int[][] {{2, 0}, {1, 5}})).as(ByX.class);
+    assertRefused(tx -> tx.create(new ByX(tx.get(line).points())), "Line.points is a list");
+  }
 }
