@@ -71,3 +71,6 @@ The only node's clock was wrong, a second had been added, and for 0.1 s of that 
 |---|---|
 | Let the checker leave such a node out too (`cb705634`) | Reverted. It loosened a fault test to fit an exception to the rule |
 | Count every node | Chosen. The seed passes at that commit with the checker unchanged, and the exception's code goes. A cluster that doubles has undated commits until a new node runs |
+
+Seed 27 then left a commit undated 0.24 s after two added nodes had made three clocks of six too few. The leader's monotonic clock had jumped, which used up its wait of a second.
+The time across a leap now counts for nothing in that wait.

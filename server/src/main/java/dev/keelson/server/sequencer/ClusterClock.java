@@ -149,9 +149,14 @@ public final class ClusterClock {
   /** Readings are relative to this node's time of day, so they are void once that is set. */
   private void readOwnClocks() {
     long differenceMillis = wallMillis - nowMicros / 1000;
+    long lastMicros = nowMicros;
     nowMicros = context.now();
     wallMillis = context.host().wallMillis();
     if (Math.abs(wallMillis - nowMicros / 1000 - differenceMillis) > LEAP_MILLIS) {
+      if (waitUntilMicros > lastMicros) {
+        // Either clock may have leapt, so the time since the last reading is not taken as waited.
+        waitUntilMicros += nowMicros - lastMicros;
+      }
       round = context.randomId();
       readings.clear();
       count();
