@@ -1,0 +1,26 @@
+# Open work
+
+What 0.5.0 still lacks, and what the next change should know. Each entry linked here has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
+
+| area | done | not begun |
+|---|---|---|
+| Wrong answers | [The typed rule](typed-rule.md), [doubts and redo](a-doubt-ends-when-asked.md), [dates](undated-commits.md), [leases](leases-run-from-a-stamp.md), [the cache file](cache-file-rules.md), [TLS](sockets-that-move.md), [promotion](retiring-the-original.md) | Separating the API of `objects` from its codec |
+| The peak | [The collapse as a test](simulated-collapse.md), Valkey as a peer, overload and recovery in the benchmark | The whole redesign of the commit path. Dialling several nodes at once, backing off when refused, and herds |
+| Changes and hot objects | [`swarm` and needed bytes](swarm-and-distance.md) | Pulled pages, steady deferral, the gateway's table, the three cliffs |
+| Size | [The stall](store-manifest.md), [indexes read in parts](index-summaries.md), [commit ids](commit-log-ids.md), homes spread over a large ship | The history, full disks, rebuilds, parallel import, backup in parts, followers, idle shards, an hour's run, and both trials |
+| Distant offices | `--far-share` and `--far-round-trip-ms` | All of the product's side, and site nodes |
+| Tools | [Clashes by entry, sums and sets](clashes-by-entry.md) | Sessions in files, alternatives, maintained indexes, baselines, copying, and the `tool` workload |
+| Fleet | [Rolling upgrades](rolling-upgrades.md), [supervised nodes](supervised-nodes.md) | `keelson sessions`, contention and browsing on the status page, listing pins, new addresses, other languages |
+| Manual | One topic a page, and this journal's index | The rewrite and the page of concepts. The pages on performance and design still quote old commits |
+
+## Leads
+
+- **The simulation's seeds shift with every change to a client or node.** Three of the first five sets of 4,000 had one failing seed each, and each led to a fix
+  ([addresses](outdated-addresses-were-asked-in-turn.md), [added nodes](undated-commits.md#added-nodes)). Run all 4,000 well before a commit has to pass, and diagnose a seed at the commit where it failed.
+- On `swarm`, Valkey does three times Keelson's work per server core, and from 600 workstations up their own cores fill first. A typed transaction of `drift` still costs a workstation 3 ms.
+- Large saves and displays of indexes take about twice as long as in 0.4.0, in single runs. One hot `Sum` takes 200 to 320 commits a second.
+- A lock holder now dials other nodes once a heartbeat has waited 0.75 s, where it took 2.5 s. Under overload that may bring a burst of handshakes. It was not measured.
+- Three calls timed out in one torture run on shared cores, while the leader's disk was rolled back ([the review](store-review.md)). A run of that seed on free cores was clean, which does not clear it.
+- [The record check](record-check-of-0.5.0.md) does not cover sums, sets, sessions on indexes, upgrades or promotion. The simulation runs one build, never retires a node, and has sums and sets only in one script.
+- A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
+- Nobody but their author has read `IdentityProbe` or the removal of the exception for added nodes.
