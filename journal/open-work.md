@@ -15,7 +15,7 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 
 ## Leads
 
-- **The simulation's seeds shift with every change to a client or node.** Three of the first five sets of 4,000 had one failing seed each, and each led to a fix
+- **The simulation's seeds shift with every change to a client or node.** Three of seven sets of 4,000 had one failing seed each, and each led to a fix
   ([addresses](outdated-addresses-were-asked-in-turn.md), [added nodes](undated-commits.md#added-nodes)). Run all 4,000 well before a commit has to pass, and diagnose a seed at the commit where it failed.
 - On `swarm`, Valkey does three times Keelson's work per server core, and from 600 workstations up their own cores fill first. A typed transaction of `drift` still costs a workstation 3 ms.
 - Large saves and displays of indexes take about twice as long as in 0.4.0, in single runs. One hot `Sum` takes 200 to 320 commits a second.
@@ -23,4 +23,4 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 - Three calls timed out in one torture run on shared cores, while the leader's disk was rolled back ([the review](store-review.md)). A run of that seed on free cores was clean, which does not clear it.
 - [The record check](record-check-of-0.5.0.md) does not cover sums, sets, sessions on indexes, upgrades or promotion. The simulation runs one build, never retires a node, and has sums and sets only in one script.
 - A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
-- Nobody but their author has read `IdentityProbe` or the removal of the exception for added nodes.
+- Nobody but their author has read `IdentityProbe` or the last two changes to `ClusterClock`.
