@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.transfer.Exporter;
 import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.cli.transfer.Selection;
 import dev.keelson.client.Database;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -15,12 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "export", description = "Write one snapshot of the database as JSON Lines.")
+@Command(name = "export", description = "Write one snapshot of the database as JSON Lines or CSV.")
 final class ExportCommand extends Subcommand {
   @Parameters(
       paramLabel = "FILE",
@@ -31,11 +33,28 @@ final class ExportCommand extends Subcommand {
   @Option(names = "--force", description = "Replace the file if it exists.")
   private boolean force;
 
+  @Option(
+      names = "--root",
+      paramLabel = "NAME",
+      description = "Only this root and what it leads to.")
+  private @Nullable String root;
+
+  @Option(names = "--type", paramLabel = "NAME", description = "Only the objects of this type.")
+  private @Nullable String type;
+
+  @Option(
+      names = "--csv",
+      description = "Write CSV for a spreadsheet, a row an object. Needs --type.")
+  private boolean csv;
+
   @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
+    if (csv && type == null) {
+      throw new CommandException("A CSV file holds the objects of one type. Add --type NAME.");
+    }
     Exporter.Result result;
     try (var job = new InterruptibleJob(progress())) {
       // Unlike System.out, this stream reports a full disk or a closed pipe.
@@ -54,6 +73,12 @@ final class ExportCommand extends Subcommand {
           .printf(
               "%,d of them are plain bytes. An import gives objects new ids, and cannot update ids inside those.%n",
               result.plainObjects());
+    }
+    if (result.leftOut() > 0) {
+      err()
+          .printf(
+              "They refer to objects of other types (%,d), so import will refuse this file by itself.%n",
+              result.leftOut());
     }
     return 0;
   }
@@ -94,7 +119,10 @@ final class ExportCommand extends Subcommand {
 
   private Exporter.Result export(OutputStream output, Reporter reporter) throws IOException {
     try (Database database = connection.connect()) {
-      return Exporter.run(database, output, transfer.scratch, reporter);
+      var selection = new Selection(root, type);
+      return csv
+          ? Exporter.csv(database, selection, output, transfer.scratch, reporter)
+          : Exporter.run(database, selection, output, transfer.scratch, reporter);
     }
   }
 }

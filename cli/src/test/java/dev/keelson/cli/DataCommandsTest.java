@@ -62,6 +62,112 @@ class DataCommandsTest {
     assertThat(folder.toFile().list()).containsExactlyInAnyOrder("deck.jsonl", "export.jsonl");
   }
 
+  private void load(String lines) throws IOException {
+    run(0, "import", Files.writeString(folder.resolve("in.jsonl"), lines).toString());
+  }
+
+  private static final String TWO_DECKS =
+      """
+      {"root":"a","id":"a"}
+      {"root":"b","id":"b"}
+      {"id":"a","type":"Deck","value":{"pipes":{"$set":[{"$ref":"p"},{"$ref":"gone"}]},"raw":{"$ref":"raw"}}}
+      {"id":"b","type":"Deck","value":{"pipes":[{"$ref":"r"}]}}
+      {"id":"p","type":"Pipe","value":{"name":"first","feeds":{"$ref":"q"}}}
+      {"id":"q","type":"Pipe","value":{"name":"second","feeds":{"$ref":"p"}}}
+      {"id":"r","type":"Pipe","value":{"name":"third","feeds":{"$ref":"gone"}}}
+      {"id":"raw","bytes":"AQID"}
+      {"id":"gone","deleted":true}
+      """;
+
+  @Test
+  void oneRootIsExportedWithAllThatItLeadsTo() throws IOException {
+    load(TWO_DECKS);
+    Path file = folder.resolve("a.jsonl");
+    assertThat(run(1, "export", "--root=c", file.toString())).contains("no root \"c\"");
+    assertThat(run(0, "export", "--root=a", file.toString())).contains("4 objects and 1 root");
+    assertThat(Files.readString(file))
+        .contains("first", "second", "AQID", "deleted")
+        .doesNotContain("third");
+    assertThat(run(0, "import", "--replace-roots", file.toString())).contains("and 1 root");
+    assertThat(run(0, "export", "--force", "--root=a", file.toString())).contains("4 objects");
+  }
+
+  @Test
+  void aLargeRootIsExportedAsTheWholeDatabaseIs() throws IOException {
+    var lines = new StringBuilder("{\"root\":\"a\",\"id\":0}\n");
+    for (int i = 0; i < 3001; i++) {
+      lines.append(
+          "{\"id\":%d,\"type\":\"T\",\"value\":{\"to\":[{\"$ref\":%d},{\"$ref\":%d}]}}\n"
+              .formatted(i, i * 37 % 3001, (i + 1) % 3001));
+    }
+    load(lines.toString());
+    Path all = folder.resolve("all.jsonl");
+    Path root = folder.resolve("root.jsonl");
+    run(0, "export", all.toString());
+    run(0, "export", "--root=a", root.toString());
+    assertThat(Files.readAllLines(root).stream().skip(1).toList())
+        .isEqualTo(Files.readAllLines(all).stream().skip(1).toList());
+  }
+
+  @Test
+  void anExportOfOneTypeNeverCallsOtherObjectsDeleted() throws IOException {
+    load(TWO_DECKS);
+    String file = folder.resolve("out.jsonl").toString();
+    assertThat(run(1, "export", "--type=pipe", file)).contains("type \"pipe\"", "Deck, Pipe");
+    assertThat(run(1, "export", "--csv", file)).contains("--type");
+    assertThat(run(0, "export", "--type=Deck", file)).contains("2 objects", "other types (3)");
+    run(1, "import", file);
+    assertThat(run(0, "export", "--force", "--type=Pipe", "--root=a", file)).contains("2 objects");
+    assertThat(run(0, "export", "--force", "--type=Pipe", file))
+        .contains("3 objects")
+        .doesNotContain("refuse");
+    run(0, "import", file);
+  }
+
+  @Test
+  void csvHasEveryFieldWithExactNumbersAndTextThatStaysText() throws IOException {
+    load(
+        """
+        {"id":1,"type":"T","value":{"id":"Ø \\"x\\",\\ny","n":-12345678901234567890.10,"=h":true}}
+        {"id":2,"type":"T","arrays":"lists","value":{"n":null,"$$id":[1,{"a":"=b"}],"id":""}}
+        {"id":3,"type":"Other","value":{"other":1}}
+        """);
+    assertThat(csvOf("T"))
+        .isEqualTo(
+            """
+            "$id","id","n","'=h","$$id"\r
+            ID,"Ø ""x"",
+            y",-12345678901234567890.10,true,\r
+            ID,"",,,"[1,{""a"":""=b""}]"\r
+            """);
+
+    List<String> marked =
+        List.of(
+            "=1+1", "+a", "-a", "@a", " =a", "＝a", "'a", "#N/A", "007", "1E5", "1/2", "TRUE",
+            "MAR1", "3 pm");
+    List<String> plain = List.of("fuel-1", "2 inch", "a=b", "May", "E5", "true north");
+    var lines = new StringBuilder();
+    var expected = new StringBuilder("\"$id\",\"s\"\r\n");
+    for (List<String> texts : List.of(marked, plain)) {
+      for (String text : texts) {
+        lines.append(
+            "{\"id\":\"%1$s\",\"type\":\"S\",\"value\":{\"s\":\"%1$s\"}}\n".formatted(text));
+        expected.append("ID,\"%s%s\"\r\n".formatted(marked.contains(text) ? "'" : "", text));
+      }
+    }
+    load(lines.toString());
+    assertThat(csvOf("S")).isEqualTo(expected.toString());
+  }
+
+  /** What follows the byte order mark, with ID for each row's id. */
+  private String csvOf(String type) throws IOException {
+    Path file = folder.resolve(type + ".csv");
+    run(0, "export", "--csv", "--type=" + type, file.toString());
+    String csv = Files.readString(file);
+    assertThat(csv.codePointAt(0)).isEqualTo(0xFEFF);
+    return csv.substring(1).replaceAll("(?m)^\\d+,", "ID,");
+  }
+
   @Test
   @Timeout(120)
   void aFileThatAppearsDuringAnExportStays() throws Exception {

@@ -4,75 +4,117 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** Writes everything in one snapshot, reachable or not, as a file that import reads. */
+/** Writes one snapshot, or a selection from it, as the lines that import reads or as CSV. */
 public final class Exporter {
   /**
    * What was exported.
    *
    * @param plainObjects those written as bytes, in which import cannot find and change ids
+   * @param leftOut the objects that are referred to and exist, but are of another type
    */
-  public record Result(long objects, long plainObjects, int roots, long commitNumber) {}
+  public record Result(
+      long objects, long plainObjects, long leftOut, int roots, long commitNumber) {}
 
   private final Snapshot snapshot;
+  private final Scratch scratch;
   private final Reporter reporter;
+  private final SelectedObjects selected;
   private long plainObjects;
+  private long leftOut;
 
-  private Exporter(Snapshot snapshot, Reporter reporter) {
+  private Exporter(Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
+      throws IOException {
     this.snapshot = snapshot;
+    this.scratch = scratch;
     this.reporter = reporter;
+    selected = new SelectedObjects(snapshot, selection, scratch, reporter);
   }
 
-  /** Exports the present, keeping lists of ids in the scratch folder. */
+  /** Exports all of the present, keeping lists of ids in the scratch folder. */
   public static Result run(
       Database database, OutputStream output, Path scratchFolder, Reporter reporter)
       throws IOException {
+    return run(database, Selection.ALL, output, scratchFolder, reporter);
+  }
+
+  /** Exports a selection as JSON Lines. */
+  public static Result run(
+      Database database,
+      Selection selection,
+      OutputStream output,
+      Path scratchFolder,
+      Reporter reporter)
+      throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = database.snapshot()) {
-      return new Exporter(snapshot, reporter).write(output, scratch);
+      return new Exporter(snapshot, selection, scratch, reporter).writeLines(output);
     }
   }
 
-  private Result write(OutputStream output, Scratch scratch) throws IOException {
-    DiskLongs live = scratch.longs();
+  /** Exports a selection that names a type as CSV. */
+  public static Result csv(
+      Database database,
+      Selection selection,
+      OutputStream output,
+      Path scratchFolder,
+      Reporter reporter)
+      throws IOException {
+    try (Scratch scratch = new Scratch(scratchFolder);
+        Snapshot snapshot = database.snapshot()) {
+      long rows =
+          CsvTable.write(new SelectedObjects(snapshot, selection, scratch, reporter), output);
+      return new Result(rows, 0, 0, 0, snapshot.commitNumber());
+    }
+  }
+
+  private Result writeLines(OutputStream output) throws IOException {
+    DiskLongs written = scratch.longs();
+    DiskLongs otherTypes = scratch.longs();
     DiskLongs referenced = scratch.longs();
-    Map<String, Long> roots = snapshot.roots();
+    Map<String, Long> roots = selected.roots();
     try (LineWriter writer = new LineWriter(output, referenced::add)) {
-      writer.header(snapshot.commitNumber());
-      writeObjects(writer, live);
+      // The header waits for the first object, so that an unknown type writes nothing.
+      selected.forEach(
+          "Exported",
+          (id, bytes) -> {
+            if (written.size() == 0) {
+              writer.header(snapshot.commitNumber());
+            }
+            plainObjects += writer.object(id, bytes) ? 0 : 1;
+            written.add(id);
+          },
+          otherTypes::add);
+      if (written.size() == 0) {
+        writer.header(snapshot.commitNumber());
+      }
       for (Map.Entry<String, Long> root : roots.entrySet()) {
         writer.root(root.getKey(), root.getValue());
       }
-      writeDeleted(writer, live, referenced, new Names(scratch));
+      writeDeleted(writer, written, otherTypes, referenced);
       writer.end();
     }
-    return new Result(live.size(), plainObjects, roots.size(), snapshot.commitNumber());
+    return new Result(written.size(), plainObjects, leftOut, roots.size(), snapshot.commitNumber());
   }
 
-  private void writeObjects(LineWriter writer, DiskLongs live) {
-    snapshot.scan(
-        (id, bytes) -> {
-          try {
-            plainObjects += writer.object(id, bytes) ? 0 : 1;
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-          live.add(id);
-          reporter.report(() -> "Exported %,d objects".formatted(live.size()));
-        });
-  }
-
-  /** Declares each missing target once, so that import can tell it from a mistyped id. */
-  private void writeDeleted(LineWriter writer, DiskLongs live, DiskLongs referenced, Names written)
+  /**
+   * Declares each deleted target once, so that import can tell it from a mistyped id. One that was
+   * only left out is not declared, or an import would break the references to it without a word.
+   */
+  private void writeDeleted(
+      LineWriter writer, DiskLongs written, DiskLongs otherTypes, DiskLongs referenced)
       throws IOException {
+    Names missing = new Names(scratch);
     for (long i = 0; i < referenced.size(); i++) {
       long id = referenced.get(i);
-      long known = written.count();
-      if (!live.sortedContains(id) && written.number(Long.toString(id)) == known) {
-        writer.deleted(id);
+      if (!written.sortedContains(id) && missing.add(Long.toString(id))) {
+        if (otherTypes.sortedContains(id)) {
+          leftOut++;
+        } else {
+          writer.deleted(id);
+        }
       }
       reporter.report(() -> "Checking references");
     }

@@ -19,6 +19,7 @@ import dev.keelson.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -69,6 +70,21 @@ public final class LineWriter implements Closeable {
                       .withRootSeparator("")
                       .withObjectFieldValueSpacing(Separators.Spacing.AFTER)));
     }
+  }
+
+  /** One value as JSON, with its lists as plain arrays. */
+  static String json(JsonNode value) throws IOException {
+    var text = new StringWriter();
+    try (LineWriter writer = new LineWriter(text, false)) {
+      writer.arraysAreLists = true;
+      writer.write(value);
+    }
+    return text.toString();
+  }
+
+  /** A key as it is written, where one that begins with a single $ is the format's own. */
+  static String escaped(String key) {
+    return key.startsWith("$") ? "$" + key : key;
   }
 
   void header(long snapshot) throws IOException {
@@ -160,8 +176,7 @@ public final class LineWriter implements Closeable {
       case OBJECT -> {
         out.writeStartObject();
         for (Map.Entry<String, JsonNode> field : node.properties()) {
-          out.writeFieldName(
-              field.getKey().startsWith("$") ? "$" + field.getKey() : field.getKey());
+          out.writeFieldName(escaped(field.getKey()));
           write(field.getValue());
         }
         out.writeEndObject();

@@ -35,6 +35,12 @@ final class Names {
     return count;
   }
 
+  /** Numbers a name, and says whether it is new. */
+  boolean add(String name) {
+    long known = count;
+    return number(name) == known;
+  }
+
   long number(String name) {
     long[] words = wordsOf(name);
     long hash = seed + name.length();

@@ -1,0 +1,119 @@
+package dev.keelson.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.keelson.cli.CommandException;
+import dev.keelson.objects.Document;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Writes the objects of one type as CSV that is safe to open in a spreadsheet. */
+final class CsvTable {
+  /** Excel's limit. It also bounds the memory that the names take. */
+  private static final int MAX_COLUMNS = 16_384;
+
+  /** Without it, Excel does not take the file for UTF-8. */
+  private static final int BYTE_ORDER_MARK = 0xFEFF;
+
+  private static final CsvFactory CSV =
+      CsvFactory.builder()
+          .enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .build();
+
+  /** Matches the start of text that a spreadsheet would take for something else. */
+  private static final Pattern NEEDS_APOSTROPHE =
+      Pattern.compile(
+          String.join(
+              "|",
+              // An apostrophe too, so that a first one is always ours.
+              "['\\t\\r\\n]",
+              // A formula or an error, also after blanks or in full-width signs.
+              "[\\p{Z}\\p{C}]*+[-=+@#\\uFF1D\\uFF0B\\uFF0D\\uFF20]",
+              "\\s*+(?:true|false)\\s*+\\z",
+              // A number, date or time: digits, with at most an exponent, a month or AM and PM.
+              "(?=\\D*+\\d)\\P{L}++(?:e|[ap]m)?\\P{L}*+\\z",
+              "(?=\\D*+\\d)\\P{L}*+(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
+                  + "(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?\\P{L}*+\\z"),
+          Pattern.CASE_INSENSITIVE);
+
+  private CsvTable() {}
+
+  /** Reads the objects twice, first for the columns. Returns the number of rows. */
+  static long write(SelectedObjects objects, OutputStream output) throws IOException {
+    Set<String> fields = fieldsOf(objects);
+    Writer text = new OutputStreamWriter(output, UTF_8);
+    text.write(BYTE_ORDER_MARK);
+    try (JsonGenerator out = CSV.createGenerator(text)) {
+      out.setSchema(CsvSchema.emptySchema().withLineSeparator("\r\n"));
+      out.writeStartArray();
+      out.writeString("$id");
+      for (String field : fields) {
+        out.writeString(asText(LineWriter.escaped(field)));
+      }
+      out.writeEndArray();
+      objects.forEach(
+          "Exported",
+          (id, bytes) -> {
+            JsonNode values = Document.decode(bytes).fields();
+            out.writeStartArray();
+            out.writeNumber(id);
+            for (String field : fields) {
+              writeCell(out, values.path(field));
+            }
+            out.writeEndArray();
+          },
+          _ -> {});
+    }
+    text.flush();
+    return objects.count();
+  }
+
+  private static Set<String> fieldsOf(SelectedObjects objects) {
+    Set<String> fields = new LinkedHashSet<>();
+    objects.forEach(
+        "Read the fields of",
+        (_, bytes) -> {
+          Document.decode(bytes).fields().fieldNames().forEachRemaining(fields::add);
+          if (fields.size() >= MAX_COLUMNS) {
+            throw new CommandException(
+                "These objects need more than the %,d columns of a spreadsheet. Leave out --csv."
+                    .formatted(MAX_COLUMNS));
+          }
+        },
+        _ -> {});
+    return fields;
+  }
+
+  private static void writeCell(JsonGenerator out, JsonNode value) throws IOException {
+    if (value.isNull() || value.isMissingNode()) {
+      out.writeRawValue("");
+    } else if (value.isTextual()) {
+      out.writeString(asText(value.textValue()));
+    } else if (value.isBoolean()) {
+      out.writeBoolean(value.booleanValue());
+    } else if (Document.isReference(value)) {
+      out.writeNumber(Document.target(value));
+    } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
+      out.writeRawValue(value.numberValue().toString());
+    } else {
+      out.writeString(LineWriter.json(value));
+    }
+  }
+
+  private static String asText(String text) {
+    return NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keelson.cli.transfer;
+
+import dev.keelson.cli.CommandException;
+import dev.keelson.client.Snapshot;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a selection picks from a snapshot. It can be gone through more than once. */
+final class SelectedObjects {
+  interface Visitor {
+    void visit(long id, byte[] bytes) throws IOException;
+  }
+
+  private static final int TYPES_TO_SUGGEST = 20;
+
+  private final Selection selection;
+  private final Reporter reporter;
+  private final Consumer<Snapshot.Visitor> candidates;
+  private final Map<String, Long> roots;
+  private final TreeSet<String> otherTypes = new TreeSet<>();
+  private long visited;
+
+  SelectedObjects(Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
+      throws IOException {
+    this.selection = selection;
+    this.reporter = reporter;
+    String root = selection.root();
+    if (root == null) {
+      roots = snapshot.roots();
+      candidates = snapshot::scan;
+    } else {
+      OptionalLong id = snapshot.root(root);
+      if (id.isEmpty()) {
+        throw new CommandException(
+            "There is no root \"" + root + "\". `keelson roots` lists the roots.");
+      }
+      roots = Map.of(root, id.getAsLong());
+      candidates = new Reachable(snapshot, id.getAsLong(), scratch, reporter)::scan;
+    }
+  }
+
+  /** The roots that belong in the export. That of one type has none. */
+  Map<String, Long> roots() {
+    return selection.type() == null ? roots : Map.of();
+  }
+
+  /**
+   * Visits the objects in id order, and fails if a type was asked for that none has.
+   *
+   * @param verb what the reports say was done to them
+   * @param passedOver is told of the ids of other types, in order
+   */
+  void forEach(String verb, Visitor visitor, LongConsumer passedOver) {
+    visited = 0;
+    candidates.accept(
+        (id, bytes) -> {
+          if (hasWantedType(bytes)) {
+            try {
+              visitor.visit(id, bytes);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            visited++;
+          } else {
+            passedOver.accept(id);
+          }
+          reporter.report(() -> "%s %,d objects".formatted(verb, visited));
+        });
+    if (visited == 0 && selection.type() != null) {
+      throw new CommandException(
+          "No object%s has the type \"%s\".%s"
+              .formatted(
+                  selection.root() == null ? "" : " that \"" + selection.root() + "\" leads to",
+                  selection.type(),
+                  otherTypes.isEmpty()
+                      ? ""
+                      : " The types include " + String.join(", ", otherTypes) + "."));
+    }
+  }
+
+  /** How many objects the last pass visited. */
+  long count() {
+    return visited;
+  }
+
+  private boolean hasWantedType(byte[] bytes) {
+    if (selection.type() == null) {
+      return true;
+    }
+    Document document = documentIn(bytes);
+    if (document == null) {
+      return false;
+    }
+    boolean wanted = document.type().equals(selection.type());
+    if (!wanted && otherTypes.size() < TYPES_TO_SUGGEST) {
+      otherTypes.add(document.type());
+    }
+    return wanted;
+  }
+
+  /** The typed object in these bytes, or null if they are plain. */
+  static @Nullable Document documentIn(byte[] bytes) {
+    try {
+      return Document.isDocument(bytes) ? Document.decode(bytes) : null;
+    } catch (WrongTypeException e) {
+      return null;
+    }
+  }
+}
