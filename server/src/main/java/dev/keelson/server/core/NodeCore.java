@@ -3,6 +3,7 @@ package dev.keelson.server.core;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.ToGateway;
+import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.Recovered;
@@ -306,11 +307,11 @@ public final class NodeCore implements NodeLogic {
     }
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
-    gauges.add(new NodeStatus.Measure("restoring", ledger.isRestoring() ? 1 : 0));
-    gauges.add(new NodeStatus.Measure("rehearsal", ledger.isRehearsal() ? 1 : 0));
-    gauges.add(new NodeStatus.Measure("unsettled_batches", feed.unsettledBatches()));
-    gauges.add(new NodeStatus.Measure("core_lag_micros", context.ticker.lagMicros()));
-    gauges.add(new NodeStatus.Measure("disk_hung", outliers.isDiskHung() ? 1 : 0));
+    gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
+    gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
+    gauges.add(Gauge.UNSETTLED_BATCHES.of(feed.unsettledBatches()));
+    gauges.add(Gauge.CORE_LAG_MICROS.of(context.ticker.lagMicros()));
+    gauges.add(Gauge.DISK_HUNG.of(outliers.isDiskHung() ? 1 : 0));
     gauges.addAll(context.host().gauges());
     List<AgentContext> agents = new ArrayList<>(gateways.contexts());
     agents.add(context);

@@ -13,6 +13,7 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.host.Gauge;
 import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
@@ -250,12 +251,11 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
 
   private List<NodeStatus.Measure> gauges() {
     return List.of(
-        new NodeStatus.Measure(
-            "sessions", sessions.all().stream().filter(session -> session.open).count()),
-        new NodeStatus.Measure("interest_bytes", sessions.interest().bytes()),
-        new NodeStatus.Measure("value_cache_bytes", values.bytes() + remotePages.bytes()),
-        new NodeStatus.Measure("commits_in_flight", commits.inFlight()),
-        new NodeStatus.Measure("update_limit", admission.limit()));
+        Gauge.SESSIONS.of(sessions.all().stream().filter(session -> session.open).count()),
+        Gauge.INTEREST_BYTES.of(sessions.interest().bytes()),
+        Gauge.VALUE_CACHE_BYTES.of(values.bytes() + remotePages.bytes()),
+        Gauge.COMMITS_IN_FLIGHT.of(commits.inFlight()),
+        Gauge.UPDATE_LIMIT.of(admission.limit()));
   }
 
   private void dispatch(Session session, long call, Request request) {

@@ -2,6 +2,8 @@ package dev.keelson.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.Gauge;
+import dev.keelson.server.host.HostCounter;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -31,20 +33,18 @@ final class Jvm {
 
   List<Measure> counters() {
     return List.of(
-        new Measure("process_cpu_micros", system.getProcessCpuTime() / 1000),
-        new Measure(
-            "jvm_collections",
+        HostCounter.PROCESS_CPU_MICROS.of(system.getProcessCpuTime() / 1000),
+        HostCounter.JVM_COLLECTIONS.of(
             collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum()),
-        new Measure(
-            "jvm_collection_millis",
+        HostCounter.JVM_COLLECTION_MILLIS.of(
             collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum()));
   }
 
   List<Measure> gauges() {
     Runtime runtime = Runtime.getRuntime();
     return List.of(
-        new Measure("jvm_heap_used_bytes", runtime.totalMemory() - runtime.freeMemory()),
-        new Measure("jvm_heap_max_bytes", runtime.maxMemory()),
-        new Measure("jvm_uptime_millis", ManagementFactory.getRuntimeMXBean().getUptime()));
+        Gauge.JVM_HEAP_USED_BYTES.of(runtime.totalMemory() - runtime.freeMemory()),
+        Gauge.JVM_HEAP_MAX_BYTES.of(runtime.maxMemory()),
+        Gauge.JVM_UPTIME_MILLIS.of(ManagementFactory.getRuntimeMXBean().getUptime()));
   }
 }

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -154,7 +153,7 @@ public abstract class AgentContext {
         .map(
             counter ->
                 new NodeStatus.Measure(
-                    counter.name().toLowerCase(Locale.ROOT),
+                    counter.key(),
                     agents.stream().mapToLong(agent -> agent.counts[counter.ordinal()]).sum()))
         .toList();
   }

@@ -3,7 +3,6 @@ package dev.keelson.server.support;
 import dev.keelson.protocol.NodeStatus.Histogram;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** One agent's latencies. Only it writes them. Any may read them, a moment out of date. */
 @SuppressWarnings("EnumOrdinal") // Rows are indexed by it, and never stored or sent.
@@ -33,7 +32,6 @@ final class Histograms {
       Arrays.setAll(total, bucket -> total[bucket] + agent.counts[latency.ordinal()][bucket]);
       sum += agent.sums[latency.ordinal()];
     }
-    return new Histogram(
-        latency.name().toLowerCase(Locale.ROOT), Arrays.stream(total).boxed().toList(), sum);
+    return new Histogram(latency.key(), Arrays.stream(total).boxed().toList(), sum);
   }
 }

@@ -86,7 +86,7 @@ public record NextRelease(String classPath) {
         "case Command.Beat _ -> releases ="
             + " new Releases(releases.folderFormat(), releases.oldestClient(), releases.beats() + 1);");
     sources.insertBefore(
-        "gauges.add\\(new NodeStatus.Measure\\(\"restoring\"",
+        "gauges.add\\(Gauge.RESTORING",
         "gauges.add(new NodeStatus.Measure(\"%s\", ledger.releases().beats()));".formatted(BEATS));
   }
 }

@@ -5,7 +5,9 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
@@ -237,25 +239,25 @@ public final class Disk implements Closeable {
     WriteAheadLog.Totals totals = log.totals();
     List<Measure> own =
         List.of(
-            new Measure("wal_syncs", totals.syncs()),
-            new Measure("wal_slow_syncs", totals.slowSyncs()),
-            new Measure("wal_bytes", totals.bytes()),
-            new Measure("wal_sync_micros", totals.nanos() / 1000),
-            new Measure("store_checkpoints", checkpoints.get()),
-            new Measure("store_checkpoint_micros", checkpointNanos.get() / 1000));
+            HostCounter.WAL_SYNCS.of(totals.syncs()),
+            HostCounter.WAL_SLOW_SYNCS.of(totals.slowSyncs()),
+            HostCounter.WAL_BYTES.of(totals.bytes()),
+            HostCounter.WAL_SYNC_MICROS.of(totals.nanos() / 1000),
+            HostCounter.STORE_CHECKPOINTS.of(checkpoints.get()),
+            HostCounter.STORE_CHECKPOINT_MICROS.of(checkpointNanos.get() / 1000));
     return Stream.concat(own.stream(), store.counters().stream()).toList();
   }
 
   public List<Measure> gauges() {
     List<Measure> gauges = new ArrayList<>(storeGauges);
-    gauges.add(new Measure("history_days", settings.history().days()));
-    gauges.add(new Measure("history_disk_percent", settings.history().diskPercent()));
-    gauges.add(new Measure("wal_backlog_bytes", log.backlogBytes()));
-    gauges.add(new Measure("disk_used_bytes", space.usedBytes()));
-    gauges.add(new Measure("disk_free_bytes", space.freeBytes()));
-    gauges.add(new Measure("disk_spare_bytes", space().spareBytes()));
-    gauges.add(new Measure("disk_writes_refused", FullDisk.waitingWrites()));
-    gauges.add(new Measure("disk_full", space().isFull() ? 1 : 0));
+    gauges.add(Gauge.HISTORY_DAYS.of(settings.history().days()));
+    gauges.add(Gauge.HISTORY_DISK_PERCENT.of(settings.history().diskPercent()));
+    gauges.add(Gauge.WAL_BACKLOG_BYTES.of(log.backlogBytes()));
+    gauges.add(Gauge.DISK_USED_BYTES.of(space.usedBytes()));
+    gauges.add(Gauge.DISK_FREE_BYTES.of(space.freeBytes()));
+    gauges.add(Gauge.DISK_SPARE_BYTES.of(space().spareBytes()));
+    gauges.add(Gauge.DISK_WRITES_REFUSED.of(FullDisk.waitingWrites()));
+    gauges.add(Gauge.DISK_FULL.of(space().isFull() ? 1 : 0));
     return gauges;
   }
 

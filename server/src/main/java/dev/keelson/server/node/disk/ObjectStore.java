@@ -3,6 +3,8 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.Gauge;
+import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.StoredObjects;
 import java.io.Closeable;
 import java.io.IOException;
@@ -286,24 +288,24 @@ final class ObjectStore implements Closeable {
 
   List<Measure> counters() {
     return List.of(
-        new Measure("store_checkpointed_bytes", checkpointedBytes.get()),
-        new Measure("store_damaged_blocks", damagedBlocks.get()),
-        new Measure("store_damaged_indexes", damagedIndexes.get()),
-        new Measure("store_manifest_bytes", log.writtenBytes()),
-        new Measure("store_merge_wait_micros", mergeWaitNanos.get() / 1000),
-        new Measure("store_merged_bytes", merger.mergedBytes()));
+        HostCounter.STORE_CHECKPOINTED_BYTES.of(checkpointedBytes.get()),
+        HostCounter.STORE_DAMAGED_BLOCKS.of(damagedBlocks.get()),
+        HostCounter.STORE_DAMAGED_INDEXES.of(damagedIndexes.get()),
+        HostCounter.STORE_MANIFEST_BYTES.of(log.writtenBytes()),
+        HostCounter.STORE_MERGE_WAIT_MICROS.of(mergeWaitNanos.get() / 1000),
+        HostCounter.STORE_MERGED_BYTES.of(merger.mergedBytes()));
   }
 
   List<Measure> gauges() {
     return List.of(
-        new Measure("store_bytes", bytes()),
-        new Measure("store_tables", tables.all().size()),
-        new Measure("store_open_tables", tables.openFiles()),
-        new Measure("store_runs", manifest.size()),
-        new Measure("store_index_bytes", indexes.whole().weight()),
-        new Measure("store_index_summary_bytes", indexes.summaries().weight()),
-        new Measure("store_merge_lag", merger.lag()),
-        new Measure("store_merges_behind", merger.lag() > TOLERATED_LAG ? 1 : 0));
+        Gauge.STORE_BYTES.of(bytes()),
+        Gauge.STORE_TABLES.of(tables.all().size()),
+        Gauge.STORE_OPEN_TABLES.of(tables.openFiles()),
+        Gauge.STORE_RUNS.of(manifest.size()),
+        Gauge.STORE_INDEX_BYTES.of(indexes.whole().weight()),
+        Gauge.STORE_INDEX_SUMMARY_BYTES.of(indexes.summaries().weight()),
+        Gauge.STORE_MERGE_LAG.of(merger.lag()),
+        Gauge.STORE_MERGES_BEHIND.of(merger.lag() > TOLERATED_LAG ? 1 : 0));
   }
 
   /** No read, checkpoint or merge may be running. */

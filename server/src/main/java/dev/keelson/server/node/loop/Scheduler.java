@@ -3,6 +3,8 @@ package dev.keelson.server.node.loop;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Batching;
+import dev.keelson.server.host.Gauge;
+import dev.keelson.server.host.HostCounter;
 import io.netty.channel.IoHandlerFactory;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -153,14 +155,14 @@ public final class Scheduler {
       slow += seat.own.loop.slowIterations;
     }
     return List.of(
-        new Measure("core_thread_cpu_micros", main.cpuNanos / 1000),
-        new Measure("loop_turns", iterations),
-        new Measure("loop_slow_turns", slow),
-        new Measure("gateway_moves", moves));
+        HostCounter.CORE_THREAD_CPU_MICROS.of(main.cpuNanos / 1000),
+        HostCounter.LOOP_TURNS.of(iterations),
+        HostCounter.LOOP_SLOW_TURNS.of(slow),
+        HostCounter.GATEWAY_MOVES.of(moves));
   }
 
   public List<Measure> gauges() {
-    return List.of(new Measure("agent_threads", 1 + seats.stream().filter(this::isApart).count()));
+    return List.of(Gauge.AGENT_THREADS.of(1 + seats.stream().filter(this::isApart).count()));
   }
 
   private void addSeat(String name) {

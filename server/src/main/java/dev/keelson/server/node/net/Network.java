@@ -5,6 +5,8 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.GatewayLogic;
+import dev.keelson.server.host.Gauge;
+import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.node.loop.AgentRunner;
 import dev.keelson.server.wire.PeerMessage;
@@ -142,20 +144,20 @@ public final class Network implements AutoCloseable {
   /** Bytes are those of frames, before TLS. */
   public List<Measure> counters() {
     return List.of(
-        new Measure("bytes_sent", total(each -> each.bytesSent)),
-        new Measure("bytes_received", total(each -> each.bytesReceived)),
-        new Measure("socket_writes", total(each -> each.sends)),
-        new Measure("connections_dropped", traffic.complaints.count()),
-        new Measure("peer_messages_dropped", peers.droppedMessages()));
+        HostCounter.BYTES_SENT.of(total(each -> each.bytesSent)),
+        HostCounter.BYTES_RECEIVED.of(total(each -> each.bytesReceived)),
+        HostCounter.SOCKET_WRITES.of(total(each -> each.sends)),
+        HostCounter.CONNECTIONS_DROPPED.of(traffic.complaints.count()),
+        HostCounter.PEER_MESSAGES_DROPPED.of(peers.droppedMessages()));
   }
 
   public List<Measure> gauges() {
     return List.of(
-        new Measure("client_connections", ofClients(Clients::count)),
-        new Measure("client_backlog_bytes", ofClients(Clients::backlogBytes)),
-        new Measure("client_call_bytes", ofClients(each -> each.calls().usedBytes())),
-        new Measure("client_calls_waiting", ofClients(each -> each.calls().waitingClaims())),
-        new Measure("peer_backlog_bytes", peers.backlogBytes()));
+        Gauge.CLIENT_CONNECTIONS.of(ofClients(Clients::count)),
+        Gauge.CLIENT_BACKLOG_BYTES.of(ofClients(Clients::backlogBytes)),
+        Gauge.CLIENT_CALL_BYTES.of(ofClients(each -> each.calls().usedBytes())),
+        Gauge.CLIENT_CALLS_WAITING.of(ofClients(each -> each.calls().waitingClaims())),
+        Gauge.PEER_BACKLOG_BYTES.of(peers.backlogBytes()));
   }
 
   /** Closes the port. The connections end with the scheduler, which must stop after this. */

@@ -5,9 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Histogram;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.core.MetricHelp;
+import dev.keelson.server.host.Gauge;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's status as JSON, and in Prometheus's text format. */
 final class StatusFormats {
@@ -26,18 +29,16 @@ final class StatusFormats {
 
   static String prometheus(NodeStatus status) {
     StringBuilder text = new StringBuilder();
-    append(text, "ready", "gauge", status.waiting().isEmpty() ? 1 : 0);
-    append(text, "slow_nodes", "gauge", status.slow().size());
-    append(text, "leader", "gauge", status.leader());
-    append(text, "term", "gauge", status.term());
-    append(text, "commit_number", "gauge", status.commitNumber());
-    append(text, "nodes", "gauge", status.members().size());
-    append(text, "shards", "gauge", status.shards().size());
-    status.gauges().forEach(gauge -> append(text, gauge.name(), "gauge", gauge.value()));
-    status
-        .counters()
-        .forEach(total -> append(text, total.name() + "_total", "counter", total.value()));
-    text.append("# TYPE keelson_slow_node gauge\n");
+    appendGauge(text, Gauge.READY.of(status.waiting().isEmpty() ? 1 : 0));
+    appendGauge(text, Gauge.SLOW_NODES.of(status.slow().size()));
+    appendGauge(text, Gauge.LEADER.of(status.leader()));
+    appendGauge(text, Gauge.TERM.of(status.term()));
+    appendGauge(text, Gauge.COMMIT_NUMBER.of(status.commitNumber()));
+    appendGauge(text, Gauge.NODES.of(status.members().size()));
+    appendGauge(text, Gauge.SHARDS.of(status.shards().size()));
+    status.gauges().forEach(gauge -> appendGauge(text, gauge));
+    status.counters().forEach(total -> appendCounter(text, total));
+    describe(text, "keelson_slow_node", "gauge", Gauge.SLOW_NODE.help());
     for (NodeStatus.Slow slow : status.slow()) {
       text.append(
           "keelson_slow_node{node=\"" + slow.node() + "\",reason=\"" + slow.reason() + "\"} 1\n");
@@ -48,7 +49,7 @@ final class StatusFormats {
 
   private static void append(StringBuilder text, Histogram histogram) {
     String name = "keelson_" + histogram.name() + "_seconds";
-    text.append("# TYPE " + name + " histogram\n");
+    describe(text, name, "histogram", MetricHelp.LATENCIES.get(histogram.name()));
     List<Long> bounds = Histogram.BOUNDS_MICROS;
     long count = 0;
     for (int bucket = 0; bucket <= bounds.size(); bucket++) {
@@ -68,7 +69,23 @@ final class StatusFormats {
     measures.forEach(measure -> object.put(measure.name(), measure.value()));
   }
 
-  private static void append(StringBuilder text, String name, String type, long value) {
-    text.append("# TYPE keelson_" + name + " " + type + "\nkeelson_" + name + " " + value + "\n");
+  private static void appendGauge(StringBuilder text, Measure gauge) {
+    String name = "keelson_" + gauge.name();
+    describe(text, name, "gauge", MetricHelp.GAUGES.get(gauge.name()));
+    text.append(name + " " + gauge.value() + "\n");
+  }
+
+  private static void appendCounter(StringBuilder text, Measure counter) {
+    String name = "keelson_" + counter.name() + "_total";
+    describe(text, name, "counter", MetricHelp.COUNTERS.get(counter.name()));
+    text.append(name + " " + counter.value() + "\n");
+  }
+
+  private static void describe(
+      StringBuilder text, String name, String type, @Nullable String help) {
+    if (help != null) {
+      text.append("# HELP " + name + " " + help + "\n");
+    }
+    text.append("# TYPE " + name + " " + type + "\n");
   }
 }

@@ -1,0 +1,81 @@
+package dev.keelson.server.host;
+
+import dev.keelson.protocol.NodeStatus.Measure;
+
+/** The figures of a node that go up and down. */
+public enum Gauge implements Metric {
+  READY("1 if this node counts in every group, and 0 while it waits for something."),
+  SLOW_NODES("Nodes that the cluster is working around, as far as this node knows."),
+  SLOW_NODE("1 for each node that the cluster is working around, with the reason."),
+  LEADER("The number of the node that leads the sequencer, or 0 if this node knows of none."),
+  TERM("The number of the sequencer's election term at this node."),
+  COMMIT_NUMBER("The number of the latest commit that this node knows of."),
+  NODES("Nodes that are members of the cluster."),
+  SHARDS("Shards in the database."),
+  SESSIONS("Open sessions of clients at this node."),
+  INTEREST_BYTES("Bytes of memory that record which objects the sessions have cached."),
+  VALUE_CACHE_BYTES("Bytes of recent values and other nodes' pages that the gateways cache."),
+  COMMITS_IN_FLIGHT("Commits that this node's gateways have begun and not yet answered."),
+  UPDATE_LIMIT("Updates that this node's gateways let run at once before more must wait."),
+  STAGED_BYTES("Bytes of writes that this node's replicas hold until their commits are decided."),
+  WRITES_THROTTLED_PERCENT(
+      "Percent of the last ten seconds for which this node slowed writers down."),
+  HISTORY_BYTES("Bytes of memory that history takes."),
+  HISTORY_DISK_BYTES("Bytes of disk that history takes, with the snapshots that it keeps."),
+  HISTORY_SECONDS("Seconds since about the start of the oldest history that this node keeps."),
+  HISTORY_VERSIONS_FETCHED("Versions of history fetched from other nodes since this node started."),
+  HISTORY_FETCHING(
+      "Shards whose history this node may still lack, or has fetched and not yet saved."),
+  REPLICATION("Copies of each shard that the cluster is set to keep."),
+  DAMAGED_PAGES("Damaged pages that wait for repair from another replica."),
+  PINNED_SNAPSHOTS("Snapshots that are pinned at this node, so that their versions are kept."),
+  UNAPPLIED_DECISIONS(
+      "Decided commits that this node's replicas have yet to apply, summed over replicas."),
+  RESTORING("1 while a restore into this database is unfinished, and otherwise 0."),
+  REHEARSAL("1 if this is a restored database that has not been promoted, and otherwise 0."),
+  UNSETTLED_BATCHES(
+      "Batches of the sequencer's decisions that this node holds and that are not yet "
+          + "settled."),
+  CORE_LAG_MICROS("Microseconds that events wait for the node's main thread, as a recent median."),
+  DISK_HUNG("1 while an fsync of the log has taken over 3 seconds, and otherwise 0."),
+  AGENT_THREADS("Threads that run the node's logic now."),
+  CLIENT_CONNECTIONS("Open connections of clients."),
+  CLIENT_BACKLOG_BYTES("Bytes that wait to be sent to clients."),
+  CLIENT_CALL_BYTES("Bytes of memory set aside for clients' calls that are arriving or under way."),
+  CLIENT_CALLS_WAITING("Calls of clients that wait for memory before they are read."),
+  PEER_BACKLOG_BYTES("Bytes that wait to be sent to other nodes."),
+  STORE_BYTES("Bytes of disk that the store's tables take, but for those being written."),
+  STORE_TABLES("Table files in the store."),
+  STORE_OPEN_TABLES("Table files that the store has open."),
+  STORE_RUNS("Sorted runs in the store."),
+  STORE_INDEX_BYTES("Bytes of memory that cached indexes of the store take."),
+  STORE_INDEX_SUMMARY_BYTES("Bytes of memory that cached summaries of the store's indexes take."),
+  STORE_MERGE_LAG("Runs too many in the store's deepest tier, which wait to be merged."),
+  STORE_MERGES_BEHIND("1 while merges lag by more runs than is normal, and otherwise 0."),
+  HISTORY_DAYS("Days of history that this node is set to keep."),
+  HISTORY_DISK_PERCENT("Percent of the disk that history is allowed to take."),
+  WAL_BACKLOG_BYTES("Bytes that wait to be written to the write-ahead log."),
+  DISK_USED_BYTES("Bytes of disk that this node's data takes."),
+  DISK_FREE_BYTES("Bytes of disk that are free for this node."),
+  DISK_SPARE_BYTES("Bytes of further data that would fit before the disk counts as full."),
+  DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
+  DISK_FULL("1 while the disk counts as full, and otherwise 0."),
+  JVM_HEAP_USED_BYTES("Bytes of the Java heap in use, including garbage."),
+  JVM_HEAP_MAX_BYTES("Bytes to which the Java heap may grow."),
+  JVM_UPTIME_MILLIS("Milliseconds since the Java process started.");
+
+  private final String help;
+
+  Gauge(String help) {
+    this.help = help;
+  }
+
+  @Override
+  public String help() {
+    return help;
+  }
+
+  public Measure of(long value) {
+    return new Measure(key(), value);
+  }
+}
