@@ -1,15 +1,21 @@
 package dev.keelson.cli;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.node.health.Expiry;
 import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.Releases;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +44,9 @@ final class StatusCommand extends Subcommand {
   @Override
   public Integer call() {
     ClientOptions cluster = connection.clientOptions();
+    warnOf(expiriesIn(cluster.credentials()));
     Health health = progress().await(cluster, wait, Health::settled);
+    warnOf(Expiry.ofNodes(health, Instant.now()));
     if (json) {
       out().println(health.toJson());
     } else {
@@ -50,6 +58,24 @@ final class StatusCommand extends Subcommand {
       }
     }
     return exitCode(health);
+  }
+
+  private void warnOf(List<Expiry> expiries) {
+    expiries.stream()
+        .flatMap(expiry -> expiry.warning(Instant.now()).stream())
+        .forEach(warning -> err().println("Warning: " + Printable.printable(warning)));
+  }
+
+  private static List<Expiry> expiriesIn(@Nullable Path folder) {
+    if (folder == null) {
+      return List.of();
+    }
+    try {
+      Credentials credentials = Credentials.load(folder);
+      return List.of(Expiry.ofHolder(credentials), Expiry.ofAuthority(credentials));
+    } catch (IOException unusable) {
+      return List.of(); // Connecting says what is wrong with them.
+    }
   }
 
   static int exitCode(Health health) {

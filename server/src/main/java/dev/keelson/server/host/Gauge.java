@@ -60,6 +60,9 @@ public enum Gauge implements Metric {
   DISK_SPARE_BYTES("Bytes of further data that would fit before the disk counts as full."),
   DISK_WRITES_REFUSED("Writes that wait because the disk has no bytes, inodes or quota left."),
   DISK_FULL("1 while the disk counts as full, and otherwise 0."),
+  CERTIFICATE_EXPIRY_SECONDS("Seconds until this node's certificate expires, and negative after."),
+  AUTHORITY_EXPIRY_SECONDS(
+      "Seconds until the authority's certificate expires, and negative after."),
   JVM_HEAP_USED_BYTES("Bytes of the Java heap in use, including garbage."),
   JVM_HEAP_MAX_BYTES("Bytes to which the Java heap may grow."),
   JVM_UPTIME_MILLIS("Milliseconds since the Java process started.");

@@ -32,8 +32,10 @@ import io.netty.channel.Channel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,6 +63,7 @@ final class RealHost implements Host, Closeable {
   private final long configuredDatabase;
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
+  private final Optional<CertificateWatch> certificates;
   private final Disk disk;
   private final @Nullable VoterNoteFile noteFile;
   private final Network network;
@@ -86,6 +89,14 @@ final class RealHost implements Host, Closeable {
     advertised = port.advertise();
     configuredDatabase = folder.database();
     health = new ClusterHealth(port);
+    certificates =
+        Optional.ofNullable(port.tls())
+            .map(
+                tls ->
+                    new CertificateWatch(
+                        tls::credentials,
+                        InstantSource.system(),
+                        LoggerFactory.getLogger(CertificateWatch.class)::warn));
     disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
     network = new Network(port, core, scheduler.peerReader(), this::logic);
     readers =
@@ -109,6 +120,7 @@ final class RealHost implements Host, Closeable {
     }
     refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
     network.listen(this::serveWeb);
+    certificates.ifPresent(CertificateWatch::start);
   }
 
   /** With no other voter to ignore it, a copy would serve whenever its original did not answer. */
@@ -276,7 +288,12 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public List<Measure> gauges() {
-    return Stream.of(scheduler.gauges(), network.gauges(), disk.gauges(), jvm.gauges())
+    return Stream.of(
+            scheduler.gauges(),
+            network.gauges(),
+            disk.gauges(),
+            jvm.gauges(),
+            certificates.map(CertificateWatch::gauges).orElse(List.of()))
         .flatMap(List::stream)
         .toList();
   }
@@ -286,6 +303,7 @@ final class RealHost implements Host, Closeable {
   public void close() throws IOException {
     try (disk;
         readers) {
+      certificates.ifPresent(CertificateWatch::stop);
       network.close();
       scheduler.stop();
       readers.shutdownNow();

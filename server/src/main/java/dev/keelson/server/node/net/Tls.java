@@ -75,7 +75,8 @@ public final class Tls {
         build(SslContextBuilder.forClient().keyManager(key, credentials.chain()), credentials));
   }
 
-  Credentials credentials() {
+  /** The newest usable ones. This reads their files. */
+  public Credentials credentials() {
     return contexts.get().credentials();
   }
 
