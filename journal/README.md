@@ -51,6 +51,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A reference leads to its own object or nowhere](references.md). An id never comes to name another object.
 - [Typed objects, indexes, import and export](developer-features.md). Records are bound to CBOR, an index holds only references, and an import checks everything before it writes.
 - [Lists and sets in an export](export-format-3.md). An export says whether an array is a list, a set or neither.
+- [Exporting one root or one type, and larger mappings](export-selections-and-mappings.md). A selection keeps its references, CSV guards text with an apostrophe, and scratch mappings double in size.
 
 *The merging of typed writes was replaced after 0.4.0 by [the typed rule](typed-rule.md):*
 

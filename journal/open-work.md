@@ -10,7 +10,7 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 | Size | [The stall](store-manifest.md), [indexes read in parts](index-summaries.md), [commit ids](commit-log-ids.md), homes spread over a large ship | The history, full disks, rebuilds, parallel import, backup in parts, followers, idle shards, an hour's run, and both trials |
 | Distant offices | `--far-share` and `--far-round-trip-ms` | All of the product's side, and site nodes |
 | Tools | [Clashes by entry, sums and sets](clashes-by-entry.md) | Sessions in files, alternatives, maintained indexes, baselines, copying, and the `tool` workload |
-| Fleet | [Rolling upgrades](rolling-upgrades.md), [supervised nodes](supervised-nodes.md) | `keelson sessions`, contention and browsing on the status page, listing pins, new addresses, other languages |
+| Fleet | [Rolling upgrades](rolling-upgrades.md), [supervised nodes](supervised-nodes.md), [export of a root or a type, and CSV](export-selections-and-mappings.md), help texts of metrics, warnings before a certificate expires | `keelson sessions`, contention and browsing on the status page, listing pins, new addresses, other languages, export of a baseline |
 | Manual | One topic a page, and this journal's index | The rewrite and the page of concepts. The pages on performance and design still quote old commits |
 
 ## Leads
@@ -23,4 +23,10 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 - Three calls timed out in one torture run on shared cores, while the leader's disk was rolled back ([the review](store-review.md)). A run of that seed on free cores was clean, which does not clear it.
 - [The record check](record-check-of-0.5.0.md) does not cover sums, sets, sessions on indexes, upgrades or promotion. The simulation runs one build, never retires a node, and has sums and sets only in one script.
 - A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
-- Nobody but their author has read `IdentityProbe` or the last two changes to `ClusterClock`.
+- `IdentityProbe`, the last two changes to `ClusterClock`, the export of selections, the help texts and the certificate warnings have had no independent review.
+- No command renews a node's certificate or the authority in place.
+
+## The last checks
+
+At `498b1456`, `./keelson torture --faults all --nodes 5 --seconds 300` acknowledged 363,380 transactions under 34 faults, with no violation, no lost commit and a longest pause of 658 ms.
+The power cuts are in [the store's review](store-review.md), and the independent record check in [its own entry](record-check-of-0.5.0.md). Both ran before the last changes to the clocks.
