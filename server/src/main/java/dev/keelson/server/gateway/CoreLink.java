@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.gateway.commit.LogView;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Waiters;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** What a gateway has heard of the log from its node's core, and what it waits to hear. */
-final class CoreLink {
+final class CoreLink implements LogView {
   private final AgentContext context;
   private final Mailbox<ToCore> core;
   private final Waiters awaitingIndex = new Waiters();
@@ -24,12 +25,13 @@ final class CoreLink {
     this.core = core;
   }
 
-  long term() {
+  @Override
+  public long term() {
     return log.term();
   }
 
-  /** The leader as far as this node knows, or 0. */
-  int leader() {
+  @Override
+  public int leader() {
     return log.leader();
   }
 
@@ -37,8 +39,8 @@ final class CoreLink {
     return log.cutOff();
   }
 
-  /** Runs the task in a later step, once the gateway's feed has reached this index of the log. */
-  void whenApplied(long index, Runnable task) {
+  @Override
+  public void whenApplied(long index, Runnable task) {
     awaitingIndex.add(index, task);
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.gateway.commit.Affinity;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -19,6 +20,7 @@ final class Evacuation {
   private final CoreLink core;
   private final LedgerView feed;
   private final Sessions sessions;
+  private final Writers writers;
   private final IntSet told = new IntOpenHashSet();
 
   /** How far apart workstations are told, or 0 while they may stay. */
@@ -29,7 +31,9 @@ final class Evacuation {
 
   private int turn;
 
-  Evacuation(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
+  Evacuation(
+      AgentContext context, CoreLink core, LedgerView feed, Sessions sessions, Writers writers) {
+    this.writers = writers;
     this.context = context;
     this.core = core;
     this.feed = feed;
@@ -78,7 +82,9 @@ final class Evacuation {
             .filter(node -> node.id() != core.leader() || !Affinity.sparesLeader(topology))
             .toList();
     List<Topology.Node> near =
-        sound.stream().filter(node -> topology.places(session.homeShard, node.id())).toList();
+        sound.stream()
+            .filter(node -> topology.places(writers.of(session).homeShard(), node.id()))
+            .toList();
     return near.isEmpty() ? sound : near;
   }
 }

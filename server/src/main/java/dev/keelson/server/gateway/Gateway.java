@@ -11,6 +11,10 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.commit.Admission;
+import dev.keelson.server.gateway.commit.Affinity;
+import dev.keelson.server.gateway.commit.CommitRoute;
+import dev.keelson.server.gateway.commit.Commits;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Gauge;
@@ -54,6 +58,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final LogReads logReads;
+  private final Writers writers;
   private final Affinity affinity;
   private final Evacuation evacuation;
   private final Admission admission;
@@ -87,21 +92,19 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.logReads = new LogReads(feed, sessions, reader);
-    this.affinity = new Affinity(context, core, feed, sessions);
-    this.evacuation = new Evacuation(context, core, feed, sessions);
-    this.admission = new Admission(context, sessions, this::inFlight);
+    this.writers = new Writers(sessions, forwarder, readerPools);
+    this.affinity = new Affinity(context, core, feed, writers::all);
+    this.evacuation = new Evacuation(context, core, feed, sessions, writers);
+    this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
             context,
             core,
             feed,
             reader,
-            sessions,
-            forwarder,
-            readerPools,
             admission,
             affinity,
-            new CommitRoute(context, feed, hot));
+            new CommitRoute(context, feed, hot::isHot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
@@ -180,7 +183,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           .filter(write -> write.kind() != Write.Kind.DELETE)
           .forEach(write -> values.offer(write.id(), decision.number(), write.value()));
     }
-    sessions.onDecision(decision, writes, commits.writerOf(decision.commit()));
+    sessions.onDecision(decision, writes, Writers.sessionOf(commits.writerOf(decision.commit())));
   }
 
   @Override
@@ -239,6 +242,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
     readIndex.tick(now, admission.isBusy());
     if (housekeeping.isDue(now)) {
       sessions.expireSilent();
+      writers.forgetClosed();
       revocations.endSessions();
       releases.endOutdatedSessions();
       heartbeats.renewPins();
@@ -320,9 +324,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
       case Request.Sync sync when session.open ->
-          admission.admit(session, call, Admission.Kind.READ, () -> sync(session, call, sync));
+          admission.admitRead(writers.of(session), call, () -> sync(session, call, sync));
       case Request.Refresh refresh when session.open && refresh.startsUpdate() ->
-          admission.admit(session, call, session.updateKind, () -> refresh(session, call, refresh));
+          admission.admitUpdate(writers.of(session), call, () -> refresh(session, call, refresh));
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
@@ -346,7 +350,9 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           sessions.answer(session, call, refusal);
         };
     Runnable proceed =
-        () -> deltaWrites.expand(request, whole -> commits.commit(session, call, whole), refuse);
+        () ->
+            deltaWrites.expand(
+                request, whole -> commits.commit(writers.of(session), call, whole), refuse);
     long client = request.id().client();
     if (client == session.ownClient) {
       proceed.run();
@@ -374,7 +380,7 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else {
       if (request instanceof Request.Resolve resolve) {
-        commits.onResolving(session, resolve.id());
+        commits.onResolving(writers.of(session), resolve.id());
       }
       long arrivedMicros = context.now();
       Consumer<Reply> then =

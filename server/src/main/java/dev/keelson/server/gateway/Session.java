@@ -50,12 +50,6 @@ final class Session {
   /** Its place in the news of {@link Trends}. */
   long trendsHeard;
 
-  /** Where its updates wait under overload, judged by its last commit. */
-  Admission.Kind updateKind = Admission.Kind.UPDATE;
-
-  /** When it may next be told that the gateway is crowded. */
-  long remindMicros = Long.MIN_VALUE;
-
   /** Its own list of the changes that it has yet to be told of, and the size of their values. */
   Change[] pending = NO_CHANGES;
 
@@ -67,21 +61,6 @@ final class Session {
 
   /** Bit {@code shard % 64} is set if it has lately had to ask for a changed value there. */
   long missedShards;
-
-  /**
-   * The shard that it seems to work in or -1, how strongly so, and whether it has been referred.
-   */
-  int homeShard = -1;
-
-  int homeEvidence;
-
-  /** How strongly it seems to be one that keeps changing hot objects. */
-  int hotEvidence;
-
-  /** Counts down from its last such change, in commits. Until 0 it stays where it is. */
-  int hotWriterCommits;
-
-  boolean referred;
 
   ObjectSet watched = ObjectSet.EMPTY;
 

@@ -1,4 +1,4 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.limits.GatewayLimits;
@@ -25,7 +25,7 @@ import java.util.function.IntSupplier;
  * {@linkplain dev.keelson.server.support.Ticker lags} badly. From then until nobody waits, it aims
  * at a short lag. A slow network, a slow disk or a dead shard cause no lag, so they lower nothing.
  */
-final class Admission {
+public final class Admission {
   private static final long ADAPT_MICROS = 50_000;
   private static final int ASK_FIRST_MILLIS = 2000;
 
@@ -43,12 +43,21 @@ final class Admission {
     HOT_UPDATE
   }
 
+  /** What admission keeps of one session. */
+  static final class Standing {
+    /** Where its updates wait under overload, judged by its last commit. */
+    Kind updateKind = Kind.UPDATE;
+
+    /** When it may next be told that the gateway is crowded. */
+    private long remindMicros = Long.MIN_VALUE;
+  }
+
   private record Waiter(long call, long arrivedMicros, Runnable start) {}
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   private final AgentContext context;
-  private final Sessions sessions;
+
   private final int least;
 
   /** Counts the read indexes and commits in flight. */
@@ -57,7 +66,7 @@ final class Admission {
   private final Period adapting = new Period(ADAPT_MICROS);
 
   /** Within a kind, the sessions take turns. */
-  private final Map<Kind, SequencedMap<Session, ArrayDeque<Waiter>>> queues =
+  private final Map<Kind, SequencedMap<Writer, ArrayDeque<Waiter>>> queues =
       new EnumMap<>(Kind.class);
 
   private int waiting;
@@ -73,29 +82,37 @@ final class Admission {
   private int fewestInFlight;
   private boolean wasCrowded;
 
-  Admission(AgentContext context, Sessions sessions, IntSupplier inFlight) {
+  public Admission(AgentContext context, IntSupplier inFlight) {
     this.inFlight = inFlight;
     this.context = context;
-    this.sessions = sessions;
+
     least = context.tuning().leastAdmitted();
     limit = BURST * least;
   }
 
-  int limit() {
+  public int limit() {
     return (int) limit;
   }
 
   /** Whether so much is under way that the limit may matter. */
-  boolean isBusy() {
+  public boolean isBusy() {
     return waiting > 0 || inFlight.getAsInt() >= least;
   }
 
+  public void admitRead(Writer writer, long call, Runnable start) {
+    admit(writer, call, Kind.READ, start);
+  }
+
+  public void admitUpdate(Writer writer, long call, Runnable start) {
+    admit(writer, call, writer.admission.updateKind, start);
+  }
+
   /** Starts a call, now or when its turn comes, or refuses it if that takes too long. */
-  void admit(Session session, long call, Kind kind, Runnable start) {
+  void admit(Writer writer, long call, Kind kind, Runnable start) {
     if (isCrowded()) {
       context.count(Counter.UPDATES_DEFERRED);
       queue(kind)
-          .computeIfAbsent(session, _ -> new ArrayDeque<>(2))
+          .computeIfAbsent(writer, _ -> new ArrayDeque<>(2))
           .add(new Waiter(call, context.now(), start));
       waiting++;
     } else {
@@ -104,16 +121,16 @@ final class Admission {
   }
 
   /** A commit has arrived, whether or not its update was admitted. */
-  void onCommit(Session session) {
+  void onCommit(Writer writer) {
     expected = Math.max(0, expected - 1);
-    if (isCrowded() && context.now() >= session.remindMicros) {
-      session.remindMicros = context.now() + ASK_FIRST_MILLIS * 1000 / 2;
-      sessions.tell(session, new Reply.Crowded(ASK_FIRST_MILLIS));
+    if (isCrowded() && context.now() >= writer.admission.remindMicros) {
+      writer.admission.remindMicros = context.now() + ASK_FIRST_MILLIS * 1000 / 2;
+      writer.tell(new Reply.Crowded(ASK_FIRST_MILLIS));
     }
   }
 
   /** Adapts the limit to the latest lag. While no news of that comes, the limit stands. */
-  void onLag(long lagMicros) {
+  public void onLag(long lagMicros) {
     if (!adapting.isDue(context.now())) {
       return;
     }
@@ -131,7 +148,7 @@ final class Admission {
     wasCrowded = false;
   }
 
-  void step() {
+  public void step() {
     while (waiting > 0 && hasRoom()) {
       turn = (turn + 1) % KINDS.size();
       startNext(KINDS.get(turn));
@@ -141,7 +158,7 @@ final class Admission {
     wasCrowded |= isCrowded();
   }
 
-  void tick() {
+  public void tick() {
     expected *= FADE;
     for (Kind kind : KINDS) {
       queue(kind).forEach(this::refuseOverdue);
@@ -149,25 +166,26 @@ final class Admission {
     }
   }
 
-  private void refuseOverdue(Session session, ArrayDeque<Waiter> waiters) {
+  private void refuseOverdue(Writer writer, ArrayDeque<Waiter> waiters) {
     long overdueMicros = context.now() - GatewayLimits.MAX_ADMISSION_WAIT_MICROS;
     while (waiters.peek() instanceof Waiter first && first.arrivedMicros < overdueMicros) {
       waiters.remove();
       waiting--;
-      sessions.refuse(
-          session, first.call, Reply.Reason.OVERLOADED, "Too many transactions are waiting");
+      writer.answer(
+          first.call,
+          new Reply.Refused(Reply.Reason.OVERLOADED, "Too many transactions are waiting"));
     }
   }
 
   private void startNext(Kind kind) {
-    Map.Entry<Session, ArrayDeque<Waiter>> first = queue(kind).pollFirstEntry();
+    Map.Entry<Writer, ArrayDeque<Waiter>> first = queue(kind).pollFirstEntry();
     if (first != null) {
       Waiter next = first.getValue().remove();
       waiting--;
       if (!first.getValue().isEmpty()) {
         queue(kind).put(first.getKey(), first.getValue());
       }
-      if (!first.getKey().closed) {
+      if (!first.getKey().isClosed()) {
         start(kind, next.start);
       }
     }
@@ -178,7 +196,7 @@ final class Admission {
     start.run();
   }
 
-  private SequencedMap<Session, ArrayDeque<Waiter>> queue(Kind kind) {
+  private SequencedMap<Writer, ArrayDeque<Waiter>> queue(Kind kind) {
     return queues.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
   }
 

@@ -1,4 +1,4 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import static dev.keelson.server.support.AgentContext.check;
 

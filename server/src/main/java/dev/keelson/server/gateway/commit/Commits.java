@@ -1,4 +1,4 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import static dev.keelson.server.support.AgentContext.check;
 
@@ -13,8 +13,8 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
-import dev.keelson.server.gateway.BulkStager.Outage;
-import dev.keelson.server.gateway.Stager.Part;
+import dev.keelson.server.gateway.commit.BulkStager.Outage;
+import dev.keelson.server.gateway.commit.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.shard.ShardReader;
@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The sequencer is asked for a decision once at most, or again once it has refused. So a commit
  * that ends before that, or is refused, can never commit, and its staged writes are dropped.
  */
-final class Commits {
+public final class Commits {
   private static final long RESEND_MICROS = 50_000;
 
   /** A step looks no further down the queue once this many commits have had to stay. */
@@ -85,12 +85,10 @@ final class Commits {
   }
 
   private final AgentContext context;
-  private final CoreLink core;
+  private final LogView log;
   private final LedgerView feed;
   private final ShardReader reader;
-  private final Sessions sessions;
-  private final Forwarder forwarder;
-  private final ReaderPools readerPools;
+
   private final Admission admission;
   private final StagePatience patience;
   private final Stager stager;
@@ -113,32 +111,27 @@ final class Commits {
   /**
    * By stage key, the sessions whose commits have a commit result that the feed has yet to bring.
    */
-  private final Long2ObjectOpenHashMap<Session> decided = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Writer> decided = new Long2ObjectOpenHashMap<>();
 
   private final LongArrayList conflicts = new LongArrayList();
   private boolean lostLink;
   private long tickedTerm;
   private int tickedLeader;
 
-  Commits(
+  public Commits(
       AgentContext context,
-      CoreLink core,
+      LogView log,
       LedgerView feed,
       ShardReader reader,
-      Sessions sessions,
-      Forwarder forwarder,
-      ReaderPools readerPools,
       Admission admission,
       Affinity affinity,
       CommitRoute route) {
     this.admission = admission;
     this.context = context;
-    this.core = core;
+    this.log = log;
     this.feed = feed;
     this.reader = reader;
-    this.sessions = sessions;
-    this.forwarder = forwarder;
-    this.readerPools = readerPools;
+
     this.patience = new StagePatience(context);
     this.stager = new Stager(context);
     this.bulkStager = new BulkStager(context, feed, patience);
@@ -147,16 +140,16 @@ final class Commits {
   }
 
   /** The size of the values of the commits in flight. It takes a pass over them. */
-  long bytesInFlight() {
+  public long bytesInFlight() {
     return inFlight.values().stream().mapToLong(one -> one.bytes).sum();
   }
 
-  int inFlight() {
+  public int inFlight() {
     return inFlight.size();
   }
 
   /** Whether a majority of some shard's replicas cannot take writes as fast as they come. */
-  boolean areHeldBack() {
+  public boolean areHeldBack() {
     for (Commit commit : waiting.values()) {
       if (commit.outage() == null) {
         return context.now() - commit.arrivedMicros > RESEND_MICROS;
@@ -166,33 +159,33 @@ final class Commits {
   }
 
   /** The objects that commits have lost on since the last call. */
-  long[] takeConflicts() {
+  public long[] takeConflicts() {
     long[] ids = conflicts.toLongArray();
     conflicts.clear();
     return ids;
   }
 
   /** The session that made the commit, if it is one of this gateway's. */
-  @Nullable Session writerOf(Command.Commit commit) {
+  public @Nullable Writer writerOf(Command.Commit commit) {
     return inFlight.get(commit.stageKey()) instanceof Commit own
-        ? own.session
+        ? own.writer
         : decided.get(commit.stageKey());
   }
 
-  void commit(Session session, long call, Request.Commit request) {
+  public void commit(Writer writer, long call, Request.Commit request) {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
-      admission.onCommit(session);
+      admission.onCommit(writer);
       ObjectSet busy = busyObjects.at(context.now());
-      new Commit(session, call, request, bytes, null, busy, Set.of()).begin();
+      new Commit(writer, call, request, bytes, null, busy, Set.of()).begin();
     } else {
-      readerPools.release(session, request.reservation());
-      answer(session, call, objection);
+      writer.release(request.reservation());
+      answer(writer, call, objection);
     }
   }
 
-  void onStaged(int from, StageResult result) {
+  public void onStaged(int from, StageResult result) {
     stager.onResult(from, result);
     if (inFlight.get(result.call()) instanceof Commit commit) {
       commit.onStaged(from, result);
@@ -200,14 +193,14 @@ final class Commits {
   }
 
   /** The client is having this commit fenced, so to go on with it would waste links and disks. */
-  void onResolving(Session session, TxId id) {
-    if (waiting.get(id) instanceof Commit commit && commit.session.name.equals(session.name)) {
+  public void onResolving(Writer writer, TxId id) {
+    if (waiting.get(id) instanceof Commit commit && commit.writer.name().equals(writer.name())) {
       commit.onAbandoned();
     }
   }
 
   /** Gives the replicas' room to the waiting commits. */
-  void step() {
+  public void step() {
     int stayed = 0;
     Iterator<Commit> each =
         (order.isNewestFirst(context.now()) ? queued.reversed() : queued).iterator();
@@ -220,11 +213,11 @@ final class Commits {
     }
   }
 
-  void onHeard(int node) {
+  public void onHeard(int node) {
     patience.onHeard(node);
   }
 
-  void onLinkDown(int node) {
+  public void onLinkDown(int node) {
     lostLink = true;
     stager.onLinkDown(node);
     bulkStager.onLinkDown(node);
@@ -232,16 +225,16 @@ final class Commits {
     inFlight.values().forEach(commit -> commit.onLinkDown(node));
   }
 
-  void tick() {
+  public void tick() {
     long now = context.now();
     stager.tick();
     bulkStager.tick();
 
     // Only an upset can give a young commit anything to do.
-    boolean upset = lostLink || core.term() != tickedTerm || core.leader() != tickedLeader;
+    boolean upset = lostLink || log.term() != tickedTerm || log.leader() != tickedLeader;
     lostLink = false;
-    tickedTerm = core.term();
-    tickedLeader = core.leader();
+    tickedTerm = log.term();
+    tickedLeader = log.leader();
     List<Commit> due = new ArrayList<>();
     for (Commit commit : inFlight.values()) {
       if (!upset && now < commit.arrivedMicros + RESEND_MICROS) {
@@ -263,21 +256,16 @@ final class Commits {
         : null;
   }
 
-  private void answer(Session session, long call, Reply reply) {
+  private void answer(Writer writer, long call, Reply reply) {
     if (reply instanceof Reply.Conflict conflict) {
       context.count(Counter.CONFLICTS);
       if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
         conflict.newer().forEach(newer -> conflicts.add(newer.id()));
       }
-      sessions.answer(
-          session,
-          call,
-          reply,
-          id -> conflict.newer().stream().anyMatch(newer -> newer.id() == id));
     } else {
       context.count(Counter.CONFLICTS, reply instanceof Reply.MustReserve ? 1 : 0);
-      sessions.answer(session, call, reply);
     }
+    writer.answer(call, reply);
   }
 
   private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
@@ -291,7 +279,7 @@ final class Commits {
   }
 
   private final class Commit {
-    private final Session session;
+    private final Writer writer;
     private final long call;
     private final Request.Commit request;
     private final ObjectSet blind;
@@ -331,7 +319,7 @@ final class Commits {
     private int askedNode;
 
     Commit(
-        Session session,
+        Writer writer,
         long call,
         Request.Commit request,
         long bytes,
@@ -344,7 +332,7 @@ final class Commits {
       this.roomyShards = roomyShards;
       this.counted = proof == null ? ObjectSet.EMPTY : proof.counted().without(request.reads());
       this.weighedAt = proof == null || counted.pageCount() == 0 ? Long.MAX_VALUE : proof.number();
-      this.session = session;
+      this.writer = writer;
       this.call = call;
       this.request = request;
       this.bytes = bytes;
@@ -355,7 +343,7 @@ final class Commits {
 
     void begin() {
       inFlight.put(key, this);
-      session.updateKind = queuedAsHot ? Admission.Kind.HOT_UPDATE : Admission.Kind.UPDATE;
+      writer.admission.updateKind = queuedAsHot ? Admission.Kind.HOT_UPDATE : Admission.Kind.UPDATE;
       proceed();
     }
 
@@ -427,12 +415,12 @@ final class Commits {
       if (phase == Phase.ASKED) {
         boolean isBulk = request.reads().pageCount() > PeerMessage.BULK_PAGES;
         if ((isBulk ? context.linkNow(askedNode) : now) >= deadlineMicros
-            || (core.leader() != 0 && core.term() != askedTerm)) {
+            || (log.leader() != 0 && log.term() != askedTerm)) {
           resolve();
         }
       } else if (phase == Phase.QUEUED) {
         if (now >= deadlineMicros
-            || session.closed
+            || writer.isClosed()
             || (outage() instanceof Outage outage
                 && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS
                 && !areMajoritiesThere())) {
@@ -468,7 +456,7 @@ final class Commits {
     /** A new key keeps the refusals that are still on their way from counting. */
     private void beginAgain(Savings.@Nullable Proof proof, ObjectSet nowBusy) {
       parts.forEach(part -> part.unstage(upload != null));
-      new Commit(session, call, request, bytes, proof, nowBusy, shardsWithRoom()).begin();
+      new Commit(writer, call, request, bytes, proof, nowBusy, shardsWithRoom()).begin();
     }
 
     private Set<Integer> shardsWithRoom() {
@@ -592,7 +580,7 @@ final class Commits {
         onCommitResult(commitResult);
       } else if (result instanceof PeerMessage.Waiting wait) {
         deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : wait.micros();
-        session.link.releaseCredit(call); // The one that it waits for may need it.
+        writer.releaseCredit(call); // The one that it waits for may need it.
       } else if (phase == Phase.ASKED && parts.isEmpty()) {
         route.onNoRoom();
         route.onLeftLog(key, false);
@@ -611,8 +599,8 @@ final class Commits {
       end();
       context.time(
           queuedAsHot ? Latency.HOT_DECISION : Latency.DECISION, context.now() - askedMicros);
-      decided.put(key, session);
-      core.whenApplied(
+      decided.put(key, writer);
+      log.whenApplied(
           commitResult.index(),
           () -> {
             decided.remove(key);
@@ -644,7 +632,7 @@ final class Commits {
     }
 
     private void ask() {
-      if (core.leader() == 0) {
+      if (log.leader() == 0) {
         return;
       }
       check(phase == Phase.STAGED, "a decision is asked for once (I7)");
@@ -654,8 +642,8 @@ final class Commits {
       if (!parts.isEmpty()) {
         context.time(Latency.STAGING, askedMicros - arrivedMicros);
       }
-      askedTerm = core.term();
-      askedNode = core.leader();
+      askedTerm = log.term();
+      askedNode = log.leader();
       deadlineMicros =
           context.now() + GatewayLimits.COMMIT_RESULT_MICROS + request.reads().pageCount();
       long placements = 0;
@@ -674,7 +662,7 @@ final class Commits {
           askedNode,
           new PeerMessage.Decide(
               key,
-              session.name,
+              writer.name(),
               commit,
               Math.min(checkedThrough, weighedAt),
               counted.pageCount() == 0 ? request.reads() : request.reads().with(counted),
@@ -687,7 +675,7 @@ final class Commits {
               request.message(),
               parts.isEmpty() ? request.writes() : List.of(),
               deferral()));
-      readerPools.onAsked(session, request.reservation());
+      writer.onAsked(request.reservation());
     }
 
     private PeerMessage.@Nullable Deferral deferral() {
@@ -702,13 +690,12 @@ final class Commits {
     private void resolve() {
       end();
       context.count(Counter.COMMITS_RESOLVED);
-      readerPools.release(session, request.reservation());
+      writer.release(request.reservation());
       // Even if the client has left, staged writes that were fenced would be in its retry's way.
       long expiredMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
-      forwarder.forward(
-          session.link.principal(),
-          new Request.Resolve(request.id()),
-          () -> session.closed && (upload == null || context.now() > expiredMicros),
+      writer.resolve(
+          request.id(),
+          () -> writer.isClosed() && (upload == null || context.now() > expiredMicros),
           reply -> conclude(reply instanceof Refused ? new Reply.Unknown() : reply));
     }
 
@@ -718,7 +705,7 @@ final class Commits {
 
     private void giveUp(Reply objection) {
       end();
-      readerPools.release(session, request.reservation());
+      writer.release(request.reservation());
       conclude(objection);
     }
 
@@ -730,7 +717,7 @@ final class Commits {
         check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 
         affinity.onCommitted(
-            session,
+            writer,
             parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts,
             queuedAsHot);
         context.count(Counter.COMMITS);
@@ -742,7 +729,7 @@ final class Commits {
         parts.forEach(part -> part.unstage(upload != null));
       }
       answer(
-          session,
+          writer,
           call,
           reply instanceof Reply.Fenced
               ? new Refused(Reason.UNAVAILABLE, "The sequencer did not decide in time")

@@ -1,14 +1,12 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
-import static dev.keelson.server.gateway.Admission.Kind.HOT_UPDATE;
-import static dev.keelson.server.gateway.Admission.Kind.READ;
-import static dev.keelson.server.gateway.Admission.Kind.UPDATE;
+import static dev.keelson.server.gateway.commit.Admission.Kind.HOT_UPDATE;
+import static dev.keelson.server.gateway.commit.Admission.Kind.READ;
+import static dev.keelson.server.gateway.commit.Admission.Kind.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Tuning;
-import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
@@ -22,16 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
   private final ManualHost host = new ManualHost();
   private final CoreContext context = host.context(Tuning.forHeap(1 << 26));
-  private final LedgerView feed = new LedgerView(16);
-  private final Values values =
-      new Values(context, feed, new HotObjects(feed), new ShardReader(context, feed));
-  private final Sessions sessions = new Sessions(context, feed, values);
   private final List<Reply> replies = new ArrayList<>();
   private final List<String> started = new ArrayList<>();
   private int inFlight;
-  private final Admission admission = new Admission(context, sessions, () -> inFlight);
-  private final Session ann = connect();
-  private final Session bob = connect();
+  private final Admission admission = new Admission(context, () -> inFlight);
+  private final Writer ann = connect();
+  private final Writer bob = connect();
 
   @Test
   void findsTheLimitAtWhichThreadsKeepUp() {
@@ -132,7 +126,7 @@ class AdmissionTest {
     }
   }
 
-  private void ask(Session session, Admission.Kind kind, String name) {
+  private void ask(Writer session, Admission.Kind kind, String name) {
     admission.admit(session, 1, kind, () -> started.add(name));
   }
 
@@ -142,7 +136,7 @@ class AdmissionTest {
     admission.step();
   }
 
-  private Session connect() {
-    return sessions.connect(TestSessions.linkTo(answer -> replies.add(answer.reply())));
+  private Writer connect() {
+    return new RecordingWriter(replies);
   }
 }

@@ -1,7 +1,7 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.gateway.Stager.Part;
+import dev.keelson.server.gateway.commit.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
@@ -10,6 +10,7 @@ import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Refers a workstation that keeps writing to a shard elsewhere to one of its replicas. There its
@@ -23,7 +24,7 @@ import java.util.List;
  * <p>A workstation that mostly changes hot objects is referred to the leader instead. Such changes
  * go one after another, and there each takes four hops instead of six.
  */
-final class Affinity {
+public final class Affinity {
   /**
    * The score at which a session is redirected. A commit to its home shard adds one, and any other
    * subtracts {@link #AGAINST}.
@@ -44,20 +45,37 @@ final class Affinity {
   private static final long HOT_WRITERS_PERIOD_MICROS = 60_000_000;
   private static final int NODES_TO_SPARE_LEADER = 6;
 
+  /** What one session's commits have shown. */
+  static final class Evidence {
+    /** The shard that it seems to work in or -1, and how strongly so. */
+    int homeShard = -1;
+
+    private int homeEvidence;
+
+    /** How strongly it seems to be one that keeps changing hot objects. */
+    private int hotEvidence;
+
+    /** Counts down from its last such change, in commits. Until 0 it stays where it is. */
+    private int hotWriterCommits;
+
+    private boolean referred;
+  }
+
   private final AgentContext context;
-  private final CoreLink core;
+  private final LogView log;
   private final LedgerView feed;
-  private final Sessions sessions;
+  private final Supplier<List<Writer>> writers;
   private final Int2IntOpenHashMap referredTo = new Int2IntOpenHashMap();
   private final Period hotWritersPeriod = new Period(HOT_WRITERS_PERIOD_MICROS);
   private int referred;
   private int referredToLeader;
 
-  Affinity(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
+  public Affinity(
+      AgentContext context, LogView log, LedgerView feed, Supplier<List<Writer>> writers) {
     this.context = context;
-    this.core = core;
+    this.log = log;
     this.feed = feed;
-    this.sessions = sessions;
+    this.writers = writers;
   }
 
   /**
@@ -65,76 +83,77 @@ final class Affinity {
    *
    * @param hot whether it queued to change a hot object
    */
-  void onCommitted(Session session, List<Part> parts, boolean hot) {
-    session.hotEvidence =
-        Math.clamp(session.hotEvidence + (hot ? HOT_WRITE : -HOT_WRITE), 0, CONVINCING);
-    session.hotWriterCommits = hot ? HOT_WRITER_COMMITS : Math.max(0, session.hotWriterCommits - 1);
-    if (session.referred || parts.isEmpty()) {
+  void onCommitted(Writer writer, List<Part> parts, boolean hot) {
+    writer.affinity.hotEvidence =
+        Math.clamp(writer.affinity.hotEvidence + (hot ? HOT_WRITE : -HOT_WRITE), 0, CONVINCING);
+    writer.affinity.hotWriterCommits =
+        hot ? HOT_WRITER_COMMITS : Math.max(0, writer.affinity.hotWriterCommits - 1);
+    if (writer.affinity.referred || parts.isEmpty()) {
       return;
-    } else if (session.hotEvidence == CONVINCING) {
-      referToLeader(session);
+    } else if (writer.affinity.hotEvidence == CONVINCING) {
+      referToLeader(writer);
       return;
-    } else if (staysAtLeader(session)) {
+    } else if (staysAtLeader(writer)) {
       return;
     }
-    if (session.homeEvidence == 0) {
-      session.homeShard = parts.getFirst().shard();
+    if (writer.affinity.homeEvidence == 0) {
+      writer.affinity.homeShard = parts.getFirst().shard();
     }
     Part home = null;
     for (Part part : parts) {
       if (part.isOn(context.node()) && !sendsWritersAway()) {
         home = null;
         break;
-      } else if (part.shard() == session.homeShard) {
+      } else if (part.shard() == writer.affinity.homeShard) {
         home = part;
       }
     }
-    session.homeEvidence =
-        Math.clamp(session.homeEvidence + (home == null ? -AGAINST : 1), 0, CONVINCING);
-    if (home != null && session.homeEvidence == CONVINCING) {
-      refer(session, home);
+    writer.affinity.homeEvidence =
+        Math.clamp(writer.affinity.homeEvidence + (home == null ? -AGAINST : 1), 0, CONVINCING);
+    if (home != null && writer.affinity.homeEvidence == CONVINCING) {
+      refer(writer, home);
     }
   }
 
   /** Refers workstations to a node that has too few, unless that takes them from their shard. */
-  void shed(int toNode, int count) {
+  public void shed(int toNode, int count) {
     Topology topology = feed.ledger().topology();
     topology
         .node(toNode)
         .ifPresent(
             node ->
-                sessions.all().stream()
+                writers.get().stream()
                     .filter(
-                        session ->
-                            session.open && !session.referred && session.hotWriterCommits == 0)
+                        writer ->
+                            !writer.affinity.referred && writer.affinity.hotWriterCommits == 0)
                     .filter(
-                        session ->
-                            !topology.hasShard(session.homeShard)
-                                || topology.shards().get(session.homeShard).isOn(toNode))
+                        writer ->
+                            !topology.hasShard(writer.affinity.homeShard)
+                                || topology.shards().get(writer.affinity.homeShard).isOn(toNode))
                     .limit(count)
                     .toList()
-                    .forEach(session -> referTo(node, session)));
+                    .forEach(writer -> referTo(node, writer)));
   }
 
   /** Whether the leader sends its writers away. In a small cluster that would overload the rest. */
-  static boolean sparesLeader(Topology topology) {
+  public static boolean sparesLeader(Topology topology) {
     return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
   }
 
-  private boolean staysAtLeader(Session session) {
-    return session.hotWriterCommits > 0 && core.leader() == context.node();
+  private boolean staysAtLeader(Writer writer) {
+    return writer.affinity.hotWriterCommits > 0 && log.leader() == context.node();
   }
 
   private boolean sendsWritersAway() {
-    return core.leader() == context.node() && sparesLeader(feed.ledger().topology());
+    return log.leader() == context.node() && sparesLeader(feed.ledger().topology());
   }
 
   /** Only to a replica that answers, and not to the leader, which has enough to do. */
-  private void refer(Session session, Part home) {
+  private void refer(Writer writer, Part home) {
     Topology topology = feed.ledger().topology();
-    int share = 1 + (sessions.all().size() + referred) / topology.nodes().size();
+    int share = 1 + (writers.get().size() + referred) / topology.nodes().size();
     home.answering()
-        .filter(node -> node != core.leader() && !context.avoids(node))
+        .filter(node -> node != log.leader() && !context.avoids(node))
         .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
         .boxed()
         .flatMap(node -> topology.node(node).stream())
@@ -144,33 +163,33 @@ final class Affinity {
             node -> {
               referred++;
               referredTo.addTo(node.id(), 1);
-              referTo(node, session);
+              referTo(node, writer);
             });
   }
 
-  private void referToLeader(Session session) {
+  private void referToLeader(Writer writer) {
     Topology topology = feed.ledger().topology();
     if (hotWritersPeriod.isDue(context.now())) {
       referredToLeader = 0;
     }
     int share = MAX_HOT_WRITERS / (topology.nodes().size() * context.tuning().gateways()) + 1;
-    if (core.leader() != context.node()
-        && !context.avoids(core.leader())
+    if (log.leader() != context.node()
+        && !context.avoids(log.leader())
         && referredToLeader < share) {
       topology
-          .node(core.leader())
+          .node(log.leader())
           .filter(node -> !node.draining())
           .ifPresent(
               node -> {
                 referredToLeader++;
-                referTo(node, session);
+                referTo(node, writer);
               });
     }
   }
 
-  private void referTo(Topology.Node node, Session session) {
-    session.referred = true;
+  private void referTo(Topology.Node node, Writer writer) {
+    writer.affinity.referred = true;
     context.count(Counter.SESSIONS_REFERRED);
-    sessions.tell(session, new Reply.Redirect(node.address()));
+    writer.tell(new Reply.Redirect(node.address()));
   }
 }

@@ -1,4 +1,4 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;

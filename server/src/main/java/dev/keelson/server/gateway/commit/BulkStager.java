@@ -1,7 +1,7 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import dev.keelson.protocol.TxId;
-import dev.keelson.server.gateway.Stager.Part;
+import dev.keelson.server.gateway.commit.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;

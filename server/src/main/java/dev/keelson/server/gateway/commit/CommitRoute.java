@@ -1,10 +1,11 @@
-package dev.keelson.server.gateway;
+package dev.keelson.server.gateway.commit;
 
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Chooses whether a commit's writes are staged, or go in the sequencer's log and save a durable
@@ -12,7 +13,7 @@ import java.util.List;
  * replica anyway, and is worth it for a hot object, whose next writer is waiting. While the log is
  * full, commits are staged, which they can wait for.
  */
-final class CommitRoute {
+public final class CommitRoute {
   /** How long after the sequencer had no room everything is staged. */
   private static final long BACK_OFF_MICROS = 100_000;
 
@@ -21,14 +22,14 @@ final class CommitRoute {
 
   private final AgentContext context;
   private final LedgerView feed;
-  private final HotObjects hot;
+  private final LongPredicate isHot;
   private final WritesUnderWay logged = new WritesUnderWay();
   private long stageUntilMicros = Long.MIN_VALUE;
 
-  CommitRoute(AgentContext context, LedgerView feed, HotObjects hot) {
+  public CommitRoute(AgentContext context, LedgerView feed, LongPredicate isHot) {
     this.context = context;
     this.feed = feed;
-    this.hot = hot;
+    this.isHot = isHot;
   }
 
   /** The log takes a commit that others wait for even while it is full. */
@@ -53,7 +54,7 @@ final class CommitRoute {
 
   boolean changesHotObject(List<Write> writes) {
     for (int i = 0; i < writes.size() && writes.size() <= MAX_HOT_WRITES; i++) {
-      if (hot.isHot(writes.get(i).id())) {
+      if (isHot.test(writes.get(i).id())) {
         return true;
       }
     }

@@ -1,0 +1,99 @@
+package dev.keelson.server.gateway;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.server.gateway.commit.Writer;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the commit path to the sessions, their reservations and the forwarder. */
+final class Writers {
+  private final Sessions sessions;
+  private final Forwarder forwarder;
+  private final ReaderPools readerPools;
+  private final IdentityHashMap<Session, Writer> bySession = new IdentityHashMap<>();
+
+  Writers(Sessions sessions, Forwarder forwarder, ReaderPools readerPools) {
+    this.sessions = sessions;
+    this.forwarder = forwarder;
+    this.readerPools = readerPools;
+  }
+
+  Writer of(Session session) {
+    return bySession.computeIfAbsent(session, OfSession::new);
+  }
+
+  /** Those of all open sessions. */
+  List<Writer> all() {
+    return sessions.all().stream().filter(session -> session.open).map(this::of).toList();
+  }
+
+  static @Nullable Session sessionOf(@Nullable Writer writer) {
+    return writer instanceof OfSession own ? own.session : null;
+  }
+
+  void forgetClosed() {
+    bySession.keySet().removeIf(session -> session.closed);
+  }
+
+  private final class OfSession extends Writer {
+    private final Session session;
+
+    OfSession(Session session) {
+      this.session = session;
+    }
+
+    @Override
+    protected String name() {
+      return session.name;
+    }
+
+    @Override
+    protected boolean isClosed() {
+      return session.closed;
+    }
+
+    /** The rerun will read what it lost on, so those values come along. */
+    @Override
+    protected void answer(long call, Reply reply) {
+      if (reply instanceof Reply.Conflict conflict) {
+        sessions.answer(
+            session,
+            call,
+            reply,
+            id -> conflict.newer().stream().anyMatch(newer -> newer.id() == id));
+      } else {
+        sessions.answer(session, call, reply);
+      }
+    }
+
+    @Override
+    protected void tell(Reply news) {
+      sessions.tell(session, news);
+    }
+
+    @Override
+    protected void releaseCredit(long call) {
+      session.link.releaseCredit(call);
+    }
+
+    @Override
+    protected void onAsked(long reservation) {
+      readerPools.onAsked(session, reservation);
+    }
+
+    @Override
+    protected void release(long reservation) {
+      readerPools.release(session, reservation);
+    }
+
+    @Override
+    protected void resolve(TxId id, BooleanSupplier isAbandoned, Consumer<Reply> then) {
+      forwarder.forward(session.link.principal(), new Request.Resolve(id), isAbandoned, then);
+    }
+  }
+}
