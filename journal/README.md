@@ -579,3 +579,4 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Traffic that misses](realistic-traffic.md)
 - [A swarm, needed bytes, distant engineers and a large ship](swarm-and-distance.md)
 - [The collapse of the commit path, in the simulation](simulated-collapse.md)
+- [The floor started by the clock](floor-start.md)

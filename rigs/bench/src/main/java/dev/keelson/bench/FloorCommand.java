@@ -29,7 +29,6 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 final class FloorCommand implements Callable<Integer> {
   private static final int LOCAL_PROCESSES = 8;
-  private static final long LOCAL_START_MILLIS = 10_000;
 
   @Option(
       names = "--nodes",
@@ -47,9 +46,8 @@ final class FloorCommand implements Callable<Integer> {
 
   @Option(
       names = "--start-at",
-      required = true,
       paramLabel = "UNIX_SECONDS",
-      description = "When the warm-up begins. Leave 10 s.")
+      description = "Wait until then. The warm-up begins once all the machines are connected.")
   long startAt;
 
   @Mixin SliceOption machine = new SliceOption();
@@ -70,14 +68,7 @@ final class FloorCommand implements Callable<Integer> {
       List<String> listen = Stream.generate(LoopbackPorts::reserve).limit(options.nodes).toList();
       List<String> nodes = listen.stream().map(options.wiring(cleanup)).toList();
       int processes = Math.min(LOCAL_PROCESSES, Runtime.getRuntime().availableProcessors());
-      Plan plan =
-          plan(
-              nodes,
-              size,
-              traffic,
-              processes,
-              options.tls,
-              System.currentTimeMillis() + LOCAL_START_MILLIS);
+      Plan plan = plan(nodes, size, traffic, processes, options.tls);
       Path folder = Files.createTempDirectory(options.folder, "keelson-floor");
       cleanup.delete(folder);
       List<Process> started = new ArrayList<>();
@@ -100,7 +91,8 @@ final class FloorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Plan plan = plan(nodes, size, traffic, machine.slice.count(), true, 1000 * startAt);
+    Plan plan = plan(nodes, size, traffic, machine.slice.count(), true);
+    Thread.sleep(Math.max(0, 1000 * startAt - System.currentTimeMillis()));
     if (server == null) {
       return Floor.startWorkstations(plan, machine.slice.index()).waitFor();
     }
@@ -118,12 +110,7 @@ final class FloorCommand implements Callable<Integer> {
   }
 
   private static Plan plan(
-      List<String> nodes,
-      FleetSize size,
-      TrafficOptions traffic,
-      int processes,
-      boolean tls,
-      long startMillis) {
+      List<String> nodes, FleetSize size, TrafficOptions traffic, int processes, boolean tls) {
     var store = new KeelsonStore();
     double rate = traffic.load(traffic.traffic(size), store).rate();
     Require.that(
@@ -139,7 +126,6 @@ final class FloorCommand implements Callable<Integer> {
         size.workstations(),
         processes,
         tls,
-        startMillis,
         traffic.warmUpSeconds(store),
         traffic.seconds());
   }

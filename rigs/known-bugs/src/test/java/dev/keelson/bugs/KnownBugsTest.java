@@ -60,6 +60,12 @@ class KnownBugsTest {
     process.descendants().forEach(ProcessHandle::destroyForcibly);
     process.destroyForcibly().waitFor();
     Cluster.killAllIn(folder);
+    // JUnit logs a warning for every link that it deletes itself.
+    try (Stream<Path> links = Files.list(folder.resolve("lib/current"))) {
+      for (Path link : links.toList()) {
+        Files.delete(link);
+      }
+    }
 
     String said = Files.readString(output);
     System.out.println(name + ":\n" + said);

@@ -5,6 +5,9 @@ import java.util.List;
 /** The kinds of frame. Each is its length, its kind, a call and a number, and then a payload. */
 enum Frame {
   HELLO,
+  WELCOME,
+  READY,
+  START,
   REPORT,
   SYNC,
   REFRESH,

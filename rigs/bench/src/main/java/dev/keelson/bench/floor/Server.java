@@ -11,8 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** A node on one thread: gateway and replica, and on node 0 the sequencer. */
 final class Server {
@@ -51,6 +54,11 @@ final class Server {
   private final ByteBuf scratch = Wire.BUFFERS.directBuffer(1 << 20).writeZero(1 << 20);
   private final ArrayDeque<OnDisk> onDisk = new ArrayDeque<>();
   private volatile boolean asleep;
+
+  /** On the first server, a link to each process that has all its connections. */
+  private final List<Wire.Link> ready = new ArrayList<>();
+
+  private boolean hasStarted;
 
   // Stand-ins for the table of recent changes, the store's index and the values.
   private final long[] changed = new long[1 << 21];
@@ -91,24 +99,40 @@ final class Server {
   Outcome run(String listen) throws IOException {
     wire.listen(listen);
     peers[self] = wire.nowhere();
-    wire.pollUntil(plan.nanosAt(-Plan.CONNECT_SECONDS));
-    for (int node = 0; node < self; node++) {
-      peers[node] = wire.connect(nodes.get(node));
-      peers[node].node = node;
-      peers[node].send(Frame.HELLO, 0, self, 0);
-    }
-    int end = plan.warmUpSeconds() + plan.seconds();
-    serveUntil(plan.nanosAt(plan.warmUpSeconds()));
+    startTogether();
+    long from = System.nanoTime() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
+    long end = from + TimeUnit.SECONDS.toNanos(plan.seconds());
+    serveUntil(() -> System.nanoTime() >= from);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long cpuNanos = system.getProcessCpuTime();
-    serveUntil(plan.nanosAt(end));
+    serveUntil(() -> System.nanoTime() >= end);
     tell(0, Frame.REPORT, system.getProcessCpuTime() - cpuNanos, 0, empty());
-    serveUntil(plan.nanosAt(end + 2));
+    serveUntil(
+        self == 0
+            ? () -> tally.isComplete(plan) || !ready.stream().allMatch(Wire.Link::isOpen)
+            : () -> !peers[0].isOpen());
     return tally.outcome(plan);
   }
 
-  private void serveUntil(long end) {
-    for (long began = 0; System.nanoTime() < end; ) {
+  /** Returns once every process has all its connections, which the first server announces. */
+  private void startTogether() {
+    for (int node = 0; node < self; node++) {
+      peers[node] = wire.connect(nodes.get(node), self);
+      peers[node].node = node;
+    }
+    wire.await("the other servers", () -> Arrays.stream(peers).allMatch(Objects::nonNull));
+    tell(0, Frame.READY, 0, 0, empty());
+    if (self == 0) {
+      wire.await("the other processes", () -> ready.size() == nodes.size() + plan.processes());
+      ready.remove(peers[self]);
+      ready.forEach(process -> process.send(Frame.START, 0, 0, 0));
+    } else {
+      wire.await("the start", () -> hasStarted);
+    }
+  }
+
+  private void serveUntil(BooleanSupplier isOver) {
+    for (long began = 0; !isOver.getAsBoolean(); ) {
       long rest = began + PACE_NANOS - System.nanoTime();
       if (rest > 0) {
         LockSupport.parkNanos(rest);
@@ -168,9 +192,14 @@ final class Server {
   private void onFrame(Wire.Link from, Frame type, long id, int number, ByteBuf payload) {
     switch (type) {
       case HELLO -> {
-        peers[number] = from;
-        from.node = number;
+        if (number >= 0) {
+          peers[number] = from;
+          from.node = number;
+        }
+        from.send(Frame.WELCOME, 0, 0, 0);
       }
+      case READY -> ready.add(from);
+      case START -> hasStarted = true;
       case REPORT -> {
         if (number == 0) {
           tally.addServer(id);
@@ -205,7 +234,7 @@ final class Server {
       case APPEND -> onAppend(id, number, payload);
       case APPENDED -> held[number] = id;
       case COMMITTED -> apply(id);
-      case ANSWER -> throw new IllegalStateException();
+      case ANSWER, WELCOME -> throw new IllegalStateException();
     }
   }
 

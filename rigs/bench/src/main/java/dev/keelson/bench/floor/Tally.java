@@ -39,6 +39,10 @@ final class Tally {
     }
   }
 
+  boolean isComplete(Plan plan) {
+    return servers == plan.nodes().size() && processes == plan.processes();
+  }
+
   Outcome outcome(Plan plan) {
     long done = latencies.values().stream().mapToLong(Histogram::getTotalCount).sum();
     Map<String, Double> figures = new LinkedHashMap<>();
@@ -49,8 +53,6 @@ final class Tally {
           figures.put(kind + "_p50_ms", micros.getValueAtPercentile(50) / 1e3);
           figures.put(kind + "_p99_ms", micros.getValueAtPercentile(99) / 1e3);
         });
-    return new Outcome(
-        unanswered == 0 && servers == plan.nodes().size() && processes == plan.processes(),
-        figures);
+    return new Outcome(unanswered == 0 && isComplete(plan), figures);
   }
 }

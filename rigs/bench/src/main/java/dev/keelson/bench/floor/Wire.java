@@ -25,6 +25,7 @@ import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ final class Wire {
 
   static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
   private static final ByteBuf NOISE = noise();
+
+  /** How long one process waits for another. */
+  private static final long TIMEOUT_NANOS = 300_000_000_000L;
+
+  private static final long RETRY_NANOS = 50_000_000;
 
   private final boolean tls;
   private final Receiver receiver;
@@ -73,22 +79,42 @@ final class Wire {
     }
   }
 
-  Link connect(String address) {
-    List<Link> made = new ArrayList<>();
-    if (!succeeds(
-        new Bootstrap()
-            .group(loop)
-            .channel(EpollSocketChannel.class)
-            .handler(initializer(channel -> made.add(new Link(channel, clientTls))))
-            .connect(parse(address)))) {
-      throw new IllegalStateException("No server of the floor listens at " + address);
+  /**
+   * Connects to a server, and tries again until it answers. It may not be listening yet, and a
+   * proxy in front of it accepts all the same.
+   *
+   * @param self this server's index, or -1 for a workstation
+   */
+  Link connect(String address, int self) {
+    long began = System.nanoTime();
+    while (System.nanoTime() - began < TIMEOUT_NANOS) {
+      List<Link> made = new ArrayList<>();
+      if (succeeds(
+          new Bootstrap()
+              .group(loop)
+              .channel(EpollSocketChannel.class)
+              .handler(initializer(channel -> made.add(new Link(channel, clientTls))))
+              .connect(parse(address)))) {
+        Link link = made.getFirst();
+        link.send(Frame.HELLO, 0, self, 0);
+        await("an answer from " + address, () -> link.isAnswered || !link.isOpen());
+        if (link.isAnswered) {
+          return link;
+        }
+      }
+      poll(RETRY_NANOS);
     }
-    return made.getFirst();
+    throw new IllegalStateException("No server of the floor listens at " + address);
   }
 
-  void pollUntil(long nanos) {
-    while (System.nanoTime() - nanos < 0) {
-      poll(1_000_000);
+  /** Sends and receives until the condition holds. */
+  void await(String what, BooleanSupplier condition) {
+    long began = System.nanoTime();
+    for (flush(); !condition.getAsBoolean(); flush()) {
+      if (System.nanoTime() - began > TIMEOUT_NANOS) {
+        throw new IllegalStateException("The floor timed out waiting for " + what);
+      }
+      poll(RETRY_NANOS);
     }
   }
 
@@ -154,6 +180,7 @@ final class Wire {
     private final Channel channel;
     private @Nullable ByteBuf out;
     private @Nullable ByteBuf partial;
+    private boolean isAnswered;
 
     private Link(Channel channel, SslContext context) {
       this.channel = channel;
@@ -169,6 +196,10 @@ final class Wire {
       if (!(cause instanceof IOException)) {
         context.fireExceptionCaught(cause);
       }
+    }
+
+    boolean isOpen() {
+      return channel.isOpen();
     }
 
     /** Begins a frame. The caller writes its payload. */
@@ -191,6 +222,7 @@ final class Wire {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf arrived) {
+      isAnswered = true;
       ByteBuf in = partial == null ? arrived : partial.writeBytes(arrived);
       while (in.readableBytes() >= Frame.HEADER_BYTES
           && in.readableBytes() >= Frame.HEADER_BYTES + in.getInt(in.readerIndex())) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -26,31 +27,42 @@ final class Workstations {
   private final Histogram updates = Tally.histogram();
   private final Histogram plans = Tally.histogram();
   private final SplittableRandom random = new SplittableRandom();
-  private final long start;
-  private final long from;
-  private final long end;
+  private boolean hasStarted;
+
+  /** When the warm-up ends. */
+  private long from;
+
   private long ids;
 
   Workstations(Plan plan, int process) throws IOException {
     this.plan = plan;
     this.process = process;
-    wire = new Wire(plan.tls(), (_, _, id, _, _) -> proceed(running.remove(id)));
-    start = plan.nanosAt(0);
-    from = plan.nanosAt(plan.warmUpSeconds());
-    end = plan.nanosAt(plan.warmUpSeconds() + plan.seconds());
+    wire = new Wire(plan.tls(), (_, type, id, _, _) -> onFrame(type, id));
+  }
+
+  private void onFrame(Frame type, long id) {
+    if (type == Frame.START) {
+      hasStarted = true;
+    } else if (type == Frame.ANSWER) {
+      proceed(running.remove(id));
+    }
   }
 
   void run() {
     List<String> nodes = plan.nodes();
-    wire.pollUntil(plan.nanosAt(1 - Plan.CONNECT_SECONDS));
-    Wire.Link leader = wire.connect(nodes.getFirst());
+    Wire.Link leader = wire.connect(nodes.getFirst(), -1);
     List<Wire.Link> links = new ArrayList<>();
     for (int i = 0; i < Math.max(1, plan.workstations() / plan.processes()); i++) {
-      links.add(wire.connect(nodes.get((i + process) % nodes.size())));
+      links.add(wire.connect(nodes.get((i + process) % nodes.size()), -1));
     }
+    leader.send(Frame.READY, 0, 0, 0);
+    wire.await("the start", () -> hasStarted);
+    long start = System.nanoTime();
+    from = start + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
+    long end = from + TimeUnit.SECONDS.toNanos(plan.seconds());
     double rate = plan.rate() / plan.processes();
     double planRate = 50.0 / plan.processes();
-    long next = Math.max(start, System.nanoTime());
+    long next = start;
     long nextPlan = next + gap(planRate);
     for (long now; (now = System.nanoTime()) < end + 1_000_000_000L; ) {
       for (;
@@ -76,8 +88,7 @@ final class Workstations {
     ByteBuf report = Wire.BUFFERS.directBuffer().writeLong(running.size());
     List.of(reads, updates, plans).forEach(kind -> Tally.write(kind, report));
     leader.send(Frame.REPORT, 0, 1, report);
-    wire.flush();
-    wire.pollUntil(end + 2_200_000_000L);
+    wire.await("the end", () -> !leader.isOpen());
   }
 
   private void begin(Wire.Link link, long due) {
