@@ -31,7 +31,7 @@ class ArchitectureTest {
   private static final String[] LOGIC =
       packages(
           "server.",
-          "flow wire host support replication ledger sequencer shard gateway outliers core");
+          "flow wire host support replication ledger sequencer history shard gateway outliers core");
 
   @ParameterizedTest(name = "{0} uses only: {1}")
   @CsvSource({
@@ -54,10 +54,11 @@ class ArchitectureTest {
     "replication, wire host support",
     "ledger, wire host support replication",
     "sequencer, wire host support replication ledger",
-    "shard, flow wire host support ledger",
-    "gateway, flow wire host support replication ledger sequencer shard",
+    "history, wire host support ledger",
+    "shard, flow wire host support ledger history",
+    "gateway, flow wire host support replication ledger sequencer history shard",
     "outliers, wire host support replication ledger",
-    "core, flow wire host support replication ledger sequencer shard gateway outliers",
+    "core, flow wire host support replication ledger sequencer history shard gateway outliers",
     "node, flow wire host core",
   })
   void serverPackagesAreLayered(String part, String below) {

@@ -5,9 +5,9 @@ import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.StoredCodec;
-import dev.keelson.server.shard.HistoryImage;
-import dev.keelson.server.shard.ShardsImage;
+import dev.keelson.server.history.HistoryImage;
 import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.ShardsImage;
 import java.util.List;
 
 /** What a checkpoint holds beside the objects. The data folder's format version covers it. */

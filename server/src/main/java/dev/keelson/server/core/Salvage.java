@@ -1,13 +1,13 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.history.StoppedShards;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.Ranges;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.shard.StoppedShards;
-import dev.keelson.server.shard.past.HistoryFile;
-import dev.keelson.server.shard.past.Ranges;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.keelson.server.core;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.history.files.DamagedHistoryException;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
-import dev.keelson.server.shard.past.DamagedHistoryException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,18 +1,18 @@
 package dev.keelson.server.core;
 
+import dev.keelson.server.history.HistoryImage;
+import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.shard.HistoryImage;
-import dev.keelson.server.shard.ShardsImage;
-import dev.keelson.server.shard.StoppedShards;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.LogSnapshot;
+import dev.keelson.server.wire.ShardsImage;
 import dev.keelson.server.wire.SnapshotAssembler;
 import dev.keelson.server.wire.SnapshotPiece;
 import dev.keelson.server.wire.StageAssembler;

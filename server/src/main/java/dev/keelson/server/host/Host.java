@@ -61,6 +61,11 @@ public interface Host {
    */
   <T> void read(Supplier<T> work, Consumer<T> then);
 
+  /** Like {@link #read}, on threads of the history's own, so that misses never wait behind it. */
+  default <T> void readHistory(Supplier<T> work, Consumer<T> then) {
+    read(work, then);
+  }
+
   default HistoryStore history() {
     return HistoryStore.NONE;
   }

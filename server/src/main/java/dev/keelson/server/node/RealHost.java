@@ -68,6 +68,7 @@ final class RealHost implements Host, Closeable {
   private final @Nullable VoterNoteFile noteFile;
   private final Network network;
   private final ExecutorService readers;
+  private final ExecutorService historyReaders;
   private @Nullable NodeLogic logic;
   private boolean hasUnsubmitted;
   private boolean joined;
@@ -99,10 +100,14 @@ final class RealHost implements Host, Closeable {
                         LoggerFactory.getLogger(CertificateWatch.class)::warn));
     disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
     network = new Network(port, core, scheduler.peerReader(), this::logic);
-    readers =
-        Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
-            Thread.ofPlatform().name("keelson-read-", 1).daemon().factory());
+    readers = readingThreads("keelson-read-");
+    historyReaders = readingThreads("keelson-history-");
+  }
+
+  private static ExecutorService readingThreads(String name) {
+    return Executors.newFixedThreadPool(
+        Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
+        Thread.ofPlatform().name(name, 1).daemon().factory());
   }
 
   /** Has the logic recover from the disk, and then opens the port. */
@@ -233,7 +238,16 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public <T> void read(Supplier<T> work, Consumer<T> then) {
-    readers.execute(
+    runOn(readers, work, then);
+  }
+
+  @Override
+  public <T> void readHistory(Supplier<T> work, Consumer<T> then) {
+    runOn(historyReaders, work, then);
+  }
+
+  private <T> void runOn(ExecutorService threads, Supplier<T> work, Consumer<T> then) {
+    threads.execute(
         () -> {
           try {
             T result = work.get();
@@ -302,11 +316,13 @@ final class RealHost implements Host, Closeable {
   @Override
   public void close() throws IOException {
     try (disk;
-        readers) {
+        readers;
+        historyReaders) {
       certificates.ifPresent(CertificateWatch::stop);
       network.close();
       scheduler.stop();
       readers.shutdownNow();
+      historyReaders.shutdownNow();
     }
   }
 

@@ -3,6 +3,8 @@ package dev.keelson.server.shard;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.history.History;
+import dev.keelson.server.history.PageSource;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.history.History;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.CoreContext;

@@ -7,10 +7,13 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.flow.Credits;
+import dev.keelson.server.history.History;
+import dev.keelson.server.history.PageSource;
+import dev.keelson.server.history.RangeRead;
+import dev.keelson.server.history.files.DamagedHistoryException;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.ShardLimits;
-import dev.keelson.server.shard.past.DamagedHistoryException;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
@@ -297,6 +300,8 @@ final class Reads {
           if (context.now() > request.deadlineMicros + Staged.transferMicros(bytes)) {
             context.count(Counter.READS_DECLINED);
             finish.accept(new ReadResult(request.read.call(), Status.BUSY, List.of(), 0));
+          } else if (views.stream().anyMatch(History.ReadView::isPast)) {
+            context.host().readHistory(() -> unlessDamaged(request, work), finish);
           } else {
             context.host().read(() -> unlessDamaged(request, work), finish);
           }

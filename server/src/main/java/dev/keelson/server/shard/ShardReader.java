@@ -1,6 +1,8 @@
 package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Limits;
+import dev.keelson.server.history.CommitLog;
+import dev.keelson.server.history.HistorySources;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.ShardLimits;
@@ -28,7 +30,7 @@ import java.util.function.Consumer;
  * Gets a read answered by some replica of a shard: this node's first, then another whenever one
  * declines or takes a few times longer than reads usually do. The first good answer wins.
  */
-public final class ShardReader {
+public final class ShardReader implements HistorySources {
   /** As the {@code since} of a range, it asks for all objects that exist, and no deletions. */
   public static final long LIVE_OBJECTS = -1;
 
@@ -85,7 +87,9 @@ public final class ShardReader {
   }
 
   /** The same without some of them. */
-  void readFromOthersBut(List<Integer> left, int shard, Query query, Consumer<ReadResult> then) {
+  @Override
+  public void readFromOthersBut(
+      List<Integer> left, int shard, Query query, Consumer<ReadResult> then) {
     List<Integer> unasked = new ArrayList<>(left);
     unasked.add(context.node());
     start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
@@ -95,7 +99,8 @@ public final class ShardReader {
    * The peers whose word on the history no move should wait for. For the commit log those are the
    * dead. For a shard that waits only to let its leaver go, they are its replicas that are gone.
    */
-  List<Integer> unawaited(int shard) {
+  @Override
+  public List<Integer> unawaited(int shard) {
     Ledger ledger = feed.ledger();
     long deadMicros = context.tuning().deadNodeMicros();
     if (shard == CommitLog.SHARD) {

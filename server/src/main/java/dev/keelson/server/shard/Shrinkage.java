@@ -2,6 +2,8 @@ package dev.keelson.server.shard;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.history.History;
+import dev.keelson.server.history.PageSource;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
 import java.util.List;

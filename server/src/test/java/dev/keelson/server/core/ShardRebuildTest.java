@@ -3,12 +3,12 @@ package dev.keelson.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.HistoryFileWriter;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
-import dev.keelson.server.shard.past.HistoryFile;
-import dev.keelson.server.shard.past.HistoryFileWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,0 +1,522 @@
+package dev.keelson.server.history;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.history.HistoryImage.PatchImage;
+import dev.keelson.server.history.HistoryImage.ShardImage;
+import dev.keelson.server.history.HistoryImage.SpanImage;
+import dev.keelson.server.history.ShardHistory.Patch;
+import dev.keelson.server.history.files.CopiedObjects;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.PastObjects;
+import dev.keelson.server.history.files.RefCount;
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.support.CoreContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's versions. The store holds one version of each object, as of the last checkpoint. The
+ * rest are in a series of {@link Span}s, each a snapshot of the store and what was applied after
+ * it. A snapshot is read from one span, so old versions are collected by dropping whole spans,
+ * which {@link Retention} does. What the node missed, {@link Backfill} fetches as patches.
+ */
+public final class History {
+  /** What a snapshot is read from. It stays readable until it is closed. */
+  public static final class ReadView {
+    private final List<Generation> newestFirst;
+    private final StoredObjects stored;
+    private final List<RefCount> held;
+
+    private ReadView(List<Generation> newestFirst, StoredObjects stored, List<RefCount> held) {
+      this.newestFirst = newestFirst;
+      this.stored = stored;
+      this.held = held;
+      held.forEach(RefCount::retain);
+    }
+
+    public PageSource page(long page) {
+      List<Generation.Chain> chains = new ArrayList<>(newestFirst.size());
+      for (Generation generation : newestFirst) {
+        chains.add(generation.chain(page));
+      }
+      return new PageSource(page, chains, stored);
+    }
+
+    /** Whether reading it may take the history's files. */
+    public boolean isPast() {
+      return stored instanceof PastObjects;
+    }
+
+    public StoredObjects stored() {
+      return stored;
+    }
+
+    /** The first pages of a range that have versions in memory, in order. */
+    List<PageSource> recentPages(long fromPage, long toPage, int most) {
+      return newestFirst.stream()
+          .flatMapToLong(generation -> Arrays.stream(generation.pagesIn(fromPage, toPage, most)))
+          .sorted()
+          .distinct()
+          .limit(most)
+          .mapToObj(this::page)
+          .toList();
+    }
+
+    public void close() {
+      held.forEach(RefCount::release);
+    }
+  }
+
+  /** A generation that has ended, on its way through a checkpoint. */
+  public final class Cut {
+    public final Generation generation;
+
+    /** Its own file, and those that the disk declined before a pin needed them. */
+    private final List<SpanFile> files;
+
+    private final HistoryImage before;
+    private final List<HistoryFile> needless = List.copyOf(replaced);
+    private volatile @Nullable Generation made;
+
+    private Cut(Span closed) {
+      generation = Objects.requireNonNull(closed.generation);
+      files =
+          spans.stream()
+              .filter(span -> span.equals(closed) || isAwaitingFile(span))
+              .map(span -> new SpanFile(store, context.randomId(), span))
+              .toList();
+      before =
+          new HistoryImage(
+              current.first,
+              closed.closedMillis,
+              closed.through.get(CommitLog.SHARD),
+              spans.stream().filter(each -> each.saved).map(Span::image).toList(),
+              shards.values().stream().map(ShardHistory::image).toList(),
+              List.of());
+    }
+
+    /** Writes the files for which there is room, and returns what to record. Any thread. */
+    public HistoryImage save() {
+      HistoryImage image = skip();
+      for (SpanFile file : files) {
+        if (file.write() instanceof SpanImage saved) {
+          image = image.with(saved);
+        }
+      }
+      return image;
+    }
+
+    /** Instead of {@link #save}: the generation ends with its memory. Any thread. */
+    public HistoryImage skip() {
+      made = new Generation(generation.pages(), chunks);
+      return before;
+    }
+
+    /** The checkpoint is stored, and this is the store snapshot that it left. */
+    public void onStored(StoredObjects storeSnapshot) {
+      files.forEach(file -> file.onStored(spans));
+      setStoreSnapshot(storeSnapshot);
+      spare = made;
+      needless.forEach(file -> file.references().release());
+      replaced.removeAll(needless);
+    }
+  }
+
+  /** Oldest first. The last is {@link #current}. */
+  final List<Span> spans = new ArrayList<>();
+
+  /** Files that were merged into another. The last checkpoint may still list them. */
+  public final List<HistoryFile> replaced = new ArrayList<>();
+
+  private final CoreContext context;
+  private final HistoryStore store;
+  private final Map<Integer, ShardHistory> shards = new TreeMap<>();
+  private final Set<Integer> copying = new TreeSet<>();
+
+  /**
+   * For each shard that was copied in this generation, the number after which it applied writes.
+   */
+  private final Map<Integer, Long> copiesFollowAfter = new TreeMap<>();
+
+  private final ChunkSupply chunks;
+  private final long originMillis;
+  private Span current;
+  private boolean checkpointRequested;
+  private Generation generation;
+
+  /** The next generation. A checkpoint makes it, since its table is too large for this thread. */
+  private @Nullable Generation spare;
+
+  public History(CoreContext context, StoredObjects stored, HistoryImage image) {
+    this.context = context;
+    store = context.host().history();
+    chunks = new ChunkSupply(context.host());
+    long startMillis = image.cutMillis() == 0 ? context.host().wallMillis() : image.cutMillis();
+    originMillis = startMillis - context.steadyClock.millis();
+    recover(image, store, spans, shards);
+    generation = new Generation(0, chunks);
+    current = begin(image.generation(), startMillis, generation);
+    setStoreSnapshot(stored);
+  }
+
+  /**
+   * The time by which the history ages. It goes on from the last checkpoint at a steady pace, so a
+   * wrong clock erases nothing. It stands still while the node is down.
+   */
+  public long nowMillis() {
+    return originMillis + context.steadyClock.millis();
+  }
+
+  /** Whether a checkpoint holds a shard up to this number. If not, it asks for one. */
+  boolean requestOnDisk(int shard, long number) {
+    checkpointRequested |= indexOnDisk(shard, number) < 0 && number > current.from.get(shard);
+    return indexOnDisk(shard, number) >= 0;
+  }
+
+  public boolean needsCheckpoint() {
+    return checkpointRequested
+        || spans.stream().anyMatch(span -> isAwaitingFile(span) && !span.triedReserve);
+  }
+
+  private boolean isAwaitingFile(Span span) {
+    return span.favoured && !span.saved && !span.equals(current);
+  }
+
+  /** The size of what the next checkpoint would store. */
+  public long unsavedBytes() {
+    return generation.bytes();
+  }
+
+  public long memoryBytes() {
+    return spans.stream().mapToLong(Span::memoryBytes).sum();
+  }
+
+  public long fileBytes() {
+    return spans.stream().mapToLong(Span::fileBytes).sum()
+        + shards.values().stream()
+            .flatMap(shard -> shard.patchesAndCopies().stream())
+            .mapToLong(Patch::bytes)
+            .sum();
+  }
+
+  /** About when the oldest part begins. */
+  public long sinceMillis() {
+    return patches()
+        .mapToLong(patch -> patch.stretch().openedMillis())
+        .reduce(spans.getFirst().openedMillis, Math::min);
+  }
+
+  public void add(long id, long number, boolean deleted, byte[] value) {
+    generation.add(id, number, deleted, value);
+  }
+
+  public Generation generation() {
+    return generation;
+  }
+
+  /** Those still in memory, newest first. */
+  List<Generation> generations() {
+    return spans.reversed().stream().flatMap(span -> Stream.ofNullable(span.generation)).toList();
+  }
+
+  public Collection<ShardHistory> shards() {
+    return shards.values();
+  }
+
+  ShardHistory shard(int shard) {
+    return Objects.requireNonNull(shards.get(shard));
+  }
+
+  Stream<Patch> patches() {
+    return shards.values().stream().flatMap(shard -> shard.patches.stream());
+  }
+
+  /**
+   * Goes on with a shard that has applied this far. If the last checkpoint did not have it, it has
+   * no past.
+   *
+   * @param readableFrom where its gaps end, if no more is known of them
+   */
+  public void startShard(int shard, long applied, long readableFrom) {
+    if (shards.putIfAbsent(shard, new ShardHistory(shard)) == null) {
+      addGap(shard, 0, readableFrom);
+    }
+    current.from.put(shard, applied);
+  }
+
+  public void dropShard(int shard) {
+    Objects.requireNonNull(shards.remove(shard)).patchesAndCopies().forEach(Patch::release);
+    copying.remove(shard);
+    copiesFollowAfter.remove(shard);
+    for (Span span : spans) {
+      span.from.remove(shard);
+      span.through.remove(shard);
+    }
+  }
+
+  /** The shard lacks versions from one number up to, but without, another. */
+  public void addGap(int shard, long from, long until) {
+    shard(shard).gaps.add(from, until);
+  }
+
+  /**
+   * A copy begins. No span covers the shard after the number up to which it was whole.
+   *
+   * @param applied the number after which the replica follows the feed
+   */
+  public void onCopying(int shard, long wholeThrough, long applied) {
+    copying.add(shard);
+    copiesFollowAfter.putIfAbsent(shard, applied);
+    spans.forEach(span -> span.endAtCopy(shard, wholeThrough));
+  }
+
+  /**
+   * A copy has ended. The shard is covered again from the next checkpoint, which holds it whole.
+   */
+  public void onCopied(int shard) {
+    copying.remove(shard);
+  }
+
+  /** Whether no write is missing that a snapshot at this number could read. */
+  public boolean isWholeAt(int shard, long number) {
+    ShardHistory history = shard(shard);
+    return !history.gaps.contains(number)
+        || !history.patchesFrom(number).isEmpty()
+        || history.copyAt(number) != null;
+  }
+
+  /** The view at a number that the shard has applied, or null if that is no longer kept. */
+  public @Nullable ReadView at(int shard, long number) {
+    int index = indexOf(shard, number);
+    return index >= 0
+            && spans.get(index).generation != null
+            && shard(shard).patchesFrom(number).isEmpty()
+            && shard(shard).copyAt(number) == null
+        ? inMemory(index)
+        : onDisk(shard, number);
+  }
+
+  /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
+  @Nullable ReadView onDisk(int shard, long number) {
+    if (shard(shard).copyAt(number) != null) {
+      List<HistoryFile> files = shard(shard).copiedFilesThrough(number);
+      StoredObjects objects = new CopiedObjects(files);
+      return new ReadView(
+          List.of(),
+          new PastObjects(number, objects, objects, List.of(), List.of(), objects, number),
+          files.stream().map(HistoryFile::references).toList());
+    }
+    List<Patch> patches = shard(shard).patchesFrom(number);
+    long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
+    int index = indexOnDisk(shard, end);
+    if (index < 0 || (end != number && shard(shard).gaps.contains(end))) {
+      return null;
+    }
+    Span span = spans.get(index);
+    Span later = span.saved ? spans.get(index + 1) : span;
+    List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
+    List<HistoryFile> files = List.copyOf(span.files.reversed());
+    Span newest = newestStored();
+    List<RefCount> held = new ArrayList<>();
+    Stream.of(span, later, newest).forEach(each -> held.add(each.storeSnapshotReferences()));
+    Stream.concat(patched.stream(), files.stream()).forEach(file -> held.add(file.references()));
+    return new ReadView(
+        List.of(),
+        new PastObjects(
+            number,
+            later.storeSnapshot(),
+            newest.storeSnapshot(),
+            patched,
+            files,
+            span.storeSnapshot(),
+            span.from.get(shard)),
+        held);
+  }
+
+  /**
+   * Has what this number's commit wrote, if the replica applied that and has kept it, also where
+   * the shard cannot be read as a whole. Other objects may be outdated or missing.
+   */
+  public ReadView writesOf(int shard, long number) {
+    if (at(shard, number) instanceof ReadView whole) {
+      return whole;
+    }
+    List<HistoryFile> files =
+        spans.reversed().stream()
+            .flatMap(span -> span.files.reversed().stream())
+            .filter(file -> !file.isDamaged())
+            .filter(
+                file ->
+                    file.mayHold(Ids.firstOf(shard), Ids.firstOf(shard + 1), number - 1, number))
+            .toList();
+    StoredObjects stored = newestStored().storeSnapshot();
+    return new ReadView(
+        generations(),
+        new PastObjects(number, stored, stored, files, List.of(), stored, number),
+        Stream.concat(
+                Stream.of(newestStored().storeSnapshotReferences()),
+                files.stream().map(HistoryFile::references))
+            .toList());
+  }
+
+  /** The view with every object's newest version. */
+  public ReadView newest() {
+    return inMemory(spans.size() - 1);
+  }
+
+  /** The newest span that covers a number, or -1. */
+  int indexOf(int shard, long number) {
+    int index = spans.size() - 1;
+    while (index >= 0 && !spans.get(index).covers(shard, number)) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The same, among those that are saved or whose store snapshot alone shows that number. */
+  int indexOnDisk(int shard, long number) {
+    for (int index = spans.size() - 1; index >= 0; index--) {
+      Span span = spans.get(index);
+      if (span.covers(shard, number)
+          && (span.saved || (span.hasStoreSnapshot() && span.from.get(shard) == number))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** The files that may have versions of these ids after one number and up to another. */
+  List<HistoryFile> files(int shard, long fromId, long toId, long after, long through) {
+    return Stream.concat(
+            spans.stream().flatMap(span -> span.files.stream()),
+            shard(shard).patches.stream().flatMap(patch -> patch.files().stream()))
+        .filter(file -> file.mayHold(fromId, toId, after, through))
+        .toList();
+  }
+
+  /** Ends the current generation at these numbers, by shard. */
+  public Cut cut(Map<Integer, Long> applied) {
+    Span closed = current;
+    applied.forEach((shard, number) -> closed.endBy(shard, number));
+    closed.close(nowMillis(), context.now());
+    checkpointRequested = false;
+    generation = spare == null ? new Generation(0, chunks) : spare;
+    spare = null;
+    current = begin(closed.last + 1, closed.closedMillis, generation);
+    current.from.putAll(applied);
+    closed.copiesFollowAfter = Map.copyOf(copiesFollowAfter);
+    Cut cut = new Cut(closed);
+    copiesFollowAfter.clear();
+    for (int shard : copying) {
+      copiesFollowAfter.put(shard, current.from.remove(shard));
+    }
+    return cut;
+  }
+
+  List<HistoryFile> open(List<HistoryFile.Image> files) {
+    return open(store, files);
+  }
+
+  private static List<HistoryFile> open(HistoryStore store, List<HistoryFile.Image> files) {
+    return files.stream().map(file -> new HistoryFile(store, file)).toList();
+  }
+
+  private Span newestStored() {
+    return current.hasStoreSnapshot() ? current : spans.get(spans.size() - 2);
+  }
+
+  private Span begin(long number, long millis, Generation generation) {
+    Span span = new Span(number, millis);
+    span.generation = generation;
+    spans.add(span);
+    return span;
+  }
+
+  /**
+   * Each store snapshot shows the shards that its span does not cover as the next one does. So it
+   * keeps no shard that has left, and has a copied one ready for when it absorbs the next span.
+   */
+  private void setStoreSnapshot(StoredObjects storeSnapshot) {
+    current.setStoreSnapshot(storeSnapshot);
+    store.keep(current.first, storeSnapshot);
+    for (int i = spans.size() - 2; i >= 0; i--) {
+      Span span = spans.get(i);
+      store
+          .combine(span.first, span.storeSnapshot(), span::covers, spans.get(i + 1).storeSnapshot())
+          .ifPresent(span::setStoreSnapshot);
+    }
+  }
+
+  private ReadView inMemory(int index) {
+    Span span = spans.get(index);
+    Generation own = Objects.requireNonNull(span.generation);
+    if (span.hasStoreSnapshot()) {
+      return new ReadView(
+          List.of(own), span.storeSnapshot(), List.of(span.storeSnapshotReferences()));
+    }
+    Span before = spans.get(index - 1);
+    return new ReadView(
+        List.of(own, Objects.requireNonNull(before.generation)),
+        before.storeSnapshot(),
+        List.of(before.storeSnapshotReferences()));
+  }
+
+  /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
+  static void recover(
+      HistoryImage image, HistoryStore store, List<Span> spans, Map<Integer, ShardHistory> shards) {
+    HistoryStore.Found found = store.recover();
+    Set<Long> files = new TreeSet<>(found.files());
+    Map<Long, StoredObjects> storeSnapshots = new TreeMap<>(found.storeSnapshots());
+    for (SpanImage listed : image.spans()) {
+      if (take(listed.files(), files)) {
+        Span span = Span.of(listed, open(store, listed.files()));
+        if (storeSnapshots.remove(span.first) instanceof StoredObjects storeSnapshot) {
+          span.setStoreSnapshot(storeSnapshot);
+          spans.add(span);
+        } else if (!spans.isEmpty() && spans.getLast().canAbsorb(span)) {
+          spans.getLast().absorb(span);
+        } else {
+          span.release();
+        }
+      }
+    }
+    for (ShardImage listed : image.shards()) {
+      ShardHistory shard = new ShardHistory(listed.shard());
+      shard.forgotten = listed.forgotten();
+      for (int i = 0; i < listed.gaps().length; i += 2) {
+        shard.gaps.add(listed.gaps()[i], listed.gaps()[i + 1]);
+      }
+      long lostCopy = Long.MAX_VALUE;
+      for (PatchImage patch : listed.patches()) {
+        if (take(patch.files(), files)) {
+          shard.add(new Patch(patch.stretch(), open(store, patch.files())));
+        } else if (patch.stretch().from() == patch.stretch().through()) {
+          lostCopy = Math.min(lostCopy, patch.stretch().from());
+        }
+      }
+      shard.dropCopies(lostCopy, Long.MAX_VALUE);
+      shards.put(listed.shard(), shard);
+    }
+    files.forEach(store::delete);
+    storeSnapshots.values().forEach(StoredObjects::release);
+  }
+
+  private static boolean take(List<HistoryFile.Image> wanted, Set<Long> found) {
+    List<Long> names = wanted.stream().map(HistoryFile.Image::name).toList();
+    boolean whole = found.containsAll(names);
+    if (whole) {
+      names.forEach(found::remove);
+    }
+    return whole;
+  }
+}

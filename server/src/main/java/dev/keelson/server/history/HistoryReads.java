@@ -1,0 +1,402 @@
+package dev.keelson.server.history;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.history.HistoryImage.Stretch;
+import dev.keelson.server.history.files.DamagedHistoryException;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.MergedFiles;
+import dev.keelson.server.history.files.PastObjects;
+import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers for the commit log and for an object's versions, and gives peers the history that they
+ * lack.
+ */
+public final class HistoryReads {
+  private static final int MAX_IN_FLIGHT = 64;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int VERSION_OVERHEAD_BYTES = 32;
+
+  /** Bounds the time of an answer that leaves out most of what it visits. */
+  private static final long MAX_VISITED_BYTES = 64 << 20;
+
+  private static final int VISIT_BYTES = 64;
+
+  /** A peer fetches about this many files' worth as one patch. */
+  private static final int PATCH_FILES = 16;
+
+  /** Bounds the time of an answer about an object that seldom changes. */
+  private static final int MAX_SEARCHED_FILES = 256;
+
+  private record Asked(int from, long call) {}
+
+  private final CoreContext context;
+  private final LedgerView feed;
+  private final History history;
+
+  /** By shard, how far it has applied, or -1 if it cannot serve. */
+  private final IntToLongFunction applied;
+
+  private int inFlight;
+
+  public HistoryReads(
+      CoreContext context, LedgerView feed, History history, IntToLongFunction applied) {
+    this.context = context;
+    this.feed = feed;
+    this.history = history;
+    this.applied = applied;
+  }
+
+  public void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
+    Asked asked = new Asked(from, read.call());
+    int shard = read.shard();
+    if (read.identity() != feed.identity() || applied.applyAsLong(shard) < query.needed()) {
+      decline(asked, Status.NOT_READY);
+    } else if (inFlight >= MAX_IN_FLIGHT) {
+      decline(asked, Status.BUSY);
+    } else {
+      switch (query) {
+        case PeerMessage.CommitsAfter commits -> readCommits(asked, commits);
+        case PeerMessage.CommitsAt commits -> readCommits(asked, commits);
+        case PeerMessage.VersionsOf versions -> readVersions(asked, shard, versions);
+        case PeerMessage.StretchTo(long through) -> findStretch(asked, shard, through);
+        case PeerMessage.Earliest earliest -> findEarliest(asked, shard, earliest);
+        case PeerMessage.VersionsIn versions -> readVersions(asked, shard, versions);
+      }
+    }
+  }
+
+  /** Answers with the records that follow without a gap, from memory or else from the files. */
+  private void readCommits(Asked asked, PeerMessage.CommitsAfter query) {
+    long firstId = CommitLog.idOf(query.after() + 1);
+    long endId = firstId + query.most();
+    for (Span span : history.spans) {
+      if (span.generation instanceof Generation generation
+          && span.from.get(CommitLog.SHARD) <= query.after()
+          && query.after() < span.through.get(CommitLog.SHARD)) {
+        Commits commits = new Commits(firstId, endId);
+        boolean more = true;
+        for (long page = Ids.page(firstId); more && page == Ids.page(commits.nextId); page++) {
+          more = generation.forEachVersion(page, commits);
+        }
+        if (!commits.versions.isEmpty()) {
+          context.send(asked.from, commits.result(asked));
+          return;
+        }
+      }
+    }
+    List<HistoryFile> files =
+        history.files(CommitLog.SHARD, firstId, endId, query.after(), query.after() + query.most());
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          Commits commits = new Commits(firstId, endId);
+          MergedFiles.scan(files, firstId, Long.MAX_VALUE, commits);
+          return commits.result(asked);
+        });
+  }
+
+  private void readCommits(Asked asked, PeerMessage.CommitsAt query) {
+    List<Generation> generations = history.generations();
+    long lowest = Arrays.stream(query.numbers()).min().orElseThrow();
+    List<HistoryFile> files =
+        files(CommitLog.SHARD, CommitLog.idOf(lowest), lowest - 1, query.needed());
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          Answer answer = new Answer();
+          for (long number : query.numbers()) {
+            long id = CommitLog.idOf(number);
+            NewestVersions record = new NewestVersions(id, number - 1, number, 1, Long.MAX_VALUE);
+            record.search(generations, files);
+            if (!answer.addAll(record.newestFirst()) || answer.isFull()) {
+              break;
+            }
+          }
+          return answer.result(asked);
+        });
+  }
+
+  private void readVersions(Asked asked, int shard, PeerMessage.VersionsOf query) {
+    long id = query.id();
+    long through = query.needed();
+    if (!(rangeOf(shard, through, through) instanceof Ranges.Range range)) {
+      decline(asked, Status.TOO_OLD);
+      return;
+    }
+    long kept = Math.max(range.from(), query.after());
+    List<Generation> generations = history.generations();
+    List<HistoryFile> all =
+        history.files(shard, id, id + 1, kept, through).stream()
+            .sorted(Comparator.comparingLong(file -> -file.image().highest()))
+            .toList();
+    List<HistoryFile> files = all.subList(0, Math.min(all.size(), MAX_SEARCHED_FILES));
+    long after = all.size() > files.size() ? all.get(files.size()).image().highest() : kept;
+    run(
+        asked,
+        files,
+        null,
+        () -> {
+          NewestVersions found = new NewestVersions(id, after, through, query.most(), MAX_BYTES);
+          found.search(generations, files);
+          return new ReadResult(asked.call, Status.OK, found.newestFirst(), 0);
+        });
+  }
+
+  /** Offers what ends at a number, within one span or patch and a few files. */
+  private void findStretch(Asked asked, int shard, long through) {
+    Ranges.Range range = rangeOf(shard, through - 1, through);
+    if (range == null) {
+      decline(asked, Status.TOO_OLD);
+      return;
+    }
+    Stretch piece = pieceWith(shard, through - 1, through);
+    long least = Math.max(range.from(), piece.from());
+    long from =
+        files(shard, Ids.firstOf(shard), least, through).stream()
+            .map(file -> file.image().highest())
+            .filter(highest -> highest < through)
+            .sorted(Comparator.reverseOrder())
+            .skip(PATCH_FILES)
+            .findFirst()
+            .orElse(least);
+    // A damaged file's commits go apart, so that a peer whose damage is elsewhere can give them.
+    for (HistoryFile file : files(shard, Ids.firstOf(shard), from, through)) {
+      if (file.isDamaged()) {
+        HistoryFile.Image image = file.image();
+        from = Math.max(from, image.highest() < through ? image.highest() : image.lowest() - 1);
+      }
+    }
+    answer(asked, piece.part(from, through));
+  }
+
+  private void findEarliest(Asked asked, int shard, PeerMessage.Earliest query) {
+    if (rangeOf(shard, query.atMost(), query.needed()) instanceof Ranges.Range range) {
+      Stretch piece = pieceWith(shard, range.from(), range.from());
+      answer(asked, piece.part(range.from(), query.needed()));
+    } else {
+      decline(asked, Status.TOO_OLD);
+    }
+  }
+
+  private void answer(Asked asked, Stretch stretch) {
+    context.send(asked.from, stretch.shiftedBy(-history.nowMillis()).asResult(asked.call));
+  }
+
+  private Ranges.@Nullable Range rangeOf(int shard, long from, long through) {
+    Ranges.Range range = history.shard(shard).ranges(history.spans).atOrBelow(from);
+    return range != null && range.through() >= Math.max(from, through) && from <= through
+        ? range
+        : null;
+  }
+
+  private Stretch pieceWith(int shard, long from, long through) {
+    return history
+        .shard(shard)
+        .pieces(history.spans)
+        .filter(each -> each.from() <= from && through <= each.through())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void readVersions(Asked asked, int shard, PeerMessage.VersionsIn query) {
+    ShardHistory past = history.shard(shard);
+    List<Span> saved = history.spans.stream().filter(span -> span.saved).toList();
+    if (!past.ranges(saved).covers(query.after(), query.through())) {
+      boolean soon = past.ranges(history.spans).covers(query.after(), query.through());
+      if (soon) {
+        history.requestOnDisk(shard, query.through());
+      }
+      decline(asked, soon ? Status.NOT_READY : Status.TOO_OLD);
+    } else if (history.onDisk(shard, query.after()) instanceof History.ReadView before) {
+      List<HistoryFile> files = files(shard, query.fromId(), query.after(), query.through());
+      run(
+          asked,
+          files,
+          before,
+          () -> {
+            Versions versions = new Versions(shard, query, (PastObjects) before.stored());
+            try {
+              MergedFiles.scan(files, query.fromId(), query.fromNumber(), versions);
+              return versions.finish(asked);
+            } catch (DamagedBlockException | DamagedHistoryException e) {
+              return versions.beforeDamage(asked);
+            }
+          });
+    } else {
+      decline(asked, Status.TOO_OLD);
+    }
+  }
+
+  private List<HistoryFile> files(int shard, long fromId, long after, long through) {
+    return history.files(shard, fromId, CommitLog.endOf(shard), after, through);
+  }
+
+  private void run(
+      Asked asked,
+      List<HistoryFile> files,
+      History.@Nullable ReadView view,
+      Supplier<ReadResult> work) {
+    inFlight++;
+    files.forEach(file -> file.references().retain());
+    context
+        .host()
+        .readHistory(
+            () -> {
+              try {
+                return work.get();
+              } catch (DamagedBlockException | DamagedHistoryException e) {
+                return new ReadResult(asked.call, Status.NOT_READY, List.of(), 0);
+              }
+            },
+            result -> {
+              inFlight--;
+              files.forEach(file -> file.references().release());
+              if (view != null) {
+                view.close();
+              }
+              context.send(asked.from, result);
+            });
+  }
+
+  private void decline(Asked asked, Status status) {
+    context.send(asked.from, new ReadResult(asked.call, status, List.of(), 0));
+  }
+
+  /** The versions of one answer. */
+  private static class Answer {
+    final List<Version> versions = new ArrayList<>();
+    private long bytes;
+
+    final boolean isFull() {
+      return bytes >= MAX_BYTES;
+    }
+
+    final boolean add(long id, long number, byte[] value, int offset, int length) {
+      versions.add(
+          length == ObjectVisitor.DELETED
+              ? Version.deleted(id, number)
+              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+      bytes += VERSION_OVERHEAD_BYTES + Math.max(0, length);
+      return true;
+    }
+
+    final boolean addAll(List<Version> more) {
+      bytes += (long) VERSION_OVERHEAD_BYTES * more.size() + ReadResult.valueBytes(more);
+      return versions.addAll(more);
+    }
+
+    final ReadResult result(Asked asked) {
+      return new ReadResult(
+          asked.call, versions.isEmpty() ? Status.TOO_OLD : Status.OK, versions, 0);
+    }
+  }
+
+  private static final class Commits extends Answer implements ObjectVisitor {
+    private final long endId;
+    private long nextId;
+
+    Commits(long firstId, long endId) {
+      this.nextId = firstId;
+      this.endId = endId;
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id != nextId) {
+        return id < nextId;
+      }
+      add(id, number, bytes, offset, length);
+      return ++nextId < endId && !isFull();
+    }
+  }
+
+  /** Each object's versions within the stretch, and then the one that it had before. */
+  private static final class Versions extends Answer implements ObjectVisitor {
+    private final int shard;
+    private final PeerMessage.VersionsIn query;
+    private final PastObjects.Finder before;
+
+    /** The object whose earlier version is still to come, or 0. */
+    private long openId;
+
+    private long nextId;
+    private long visitedBytes;
+
+    /** All objects below this one are complete. */
+    private long reachedId;
+
+    Versions(int shard, PeerMessage.VersionsIn query, PastObjects before) {
+      this.shard = shard;
+      this.query = query;
+      this.before = before.finder();
+      reachedId = query.fromId();
+    }
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id != openId) {
+        closeObject();
+      }
+      boolean wanted = number > query.after() && number <= query.through();
+      if (CommitLog.shardOf(id) != shard) {
+        return false;
+      }
+      reachedId = id;
+      visitedBytes += VISIT_BYTES + Math.max(0, length);
+      if (wanted ? isFull() : (visitedBytes > MAX_VISITED_BYTES && openId == 0 && id != lastId())) {
+        nextId = id;
+        return false;
+      } else if (wanted) {
+        openId = id;
+        add(id, number, bytes, offset, length);
+      }
+      return true;
+    }
+
+    ReadResult finish(Asked asked) {
+      if (nextId == 0) {
+        closeObject();
+      }
+      return new ReadResult(asked.call, Status.OK, versions, nextId);
+    }
+
+    /** What is complete. If nothing is, only another node can give what comes next. */
+    ReadResult beforeDamage(Asked asked) {
+      versions.removeIf(version -> version.id() >= reachedId);
+      return reachedId == query.fromId()
+          ? new ReadResult(asked.call, Status.TOO_OLD, List.of(), 0)
+          : new ReadResult(asked.call, Status.OK, versions, reachedId);
+    }
+
+    private long lastId() {
+      return versions.isEmpty() ? query.fromId() : versions.getLast().id();
+    }
+
+    private void closeObject() {
+      if (openId != 0 && shard != CommitLog.SHARD) {
+        before.visit(openId, this::add);
+      }
+      openId = 0;
+    }
+  }
+}

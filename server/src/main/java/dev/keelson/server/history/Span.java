@@ -1,0 +1,196 @@
+package dev.keelson.server.history;
+
+import dev.keelson.server.history.HistoryImage.Coverage;
+import dev.keelson.server.history.HistoryImage.SpanImage;
+import dev.keelson.server.history.HistoryImage.Stretch;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.RefCount;
+import dev.keelson.server.host.StoredObjects;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of the store and the generations that followed it, which together show any commit of
+ * that time. It begins as one generation in memory, which its checkpoint saves as a file. Later it
+ * absorbs the spans after it, or is absorbed.
+ */
+final class Span {
+  /** The numbers of its generations. Its store snapshot is named after the first. */
+  final long first;
+
+  long last;
+  final long openedMillis;
+  long closedMillis = Long.MAX_VALUE;
+  long closedMicros = Long.MAX_VALUE;
+
+  /** By shard, the commit numbers that can be read from it. */
+  final Int2LongOpenHashMap from = new Int2LongOpenHashMap();
+
+  final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
+
+  /** Null once it has left memory. */
+  @Nullable Generation generation;
+
+  /** Oldest first. */
+  final List<HistoryFile> files = new ArrayList<>();
+
+  /** Whether the files hold all its versions. */
+  boolean saved;
+
+  /** Whether its file may take some of a full disk's reserve, since a pin needs it. */
+  boolean favoured;
+
+  /** Whether a checkpoint has been given that leave. */
+  boolean triedReserve;
+
+  /** For each shard that was copied in it, the number after which the replica applied writes. */
+  Map<Integer, Long> copiesFollowAfter = Map.of();
+
+  /**
+   * Whether its file took some. It is then kept only while it is pinned, unless the disk has room
+   * again.
+   */
+  boolean onReserve;
+
+  /** Null while the checkpoint that makes it is being written. */
+  private @Nullable StoredObjects storeSnapshot;
+
+  private @Nullable RefCount storeSnapshotReferences;
+
+  Span(long first, long openedMillis) {
+    this.first = first;
+    this.last = first;
+    this.openedMillis = openedMillis;
+    from.defaultReturnValue(Long.MAX_VALUE);
+    through.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  /** A span of an earlier incarnation, still without its store snapshot. */
+  static Span of(SpanImage image, List<HistoryFile> files) {
+    Span span = new Span(image.first(), image.openedMillis());
+    span.last = image.last();
+    span.close(image.closedMillis(), 0);
+    for (Coverage coverage : image.coverage()) {
+      span.from.put(coverage.shard(), coverage.from());
+      span.through.put(coverage.shard(), coverage.through());
+    }
+    span.files.addAll(files);
+    span.saved = true;
+    return span;
+  }
+
+  SpanImage image() {
+    List<Coverage> coverage =
+        from.keySet()
+            .intStream()
+            .sorted()
+            .filter(this::covers)
+            .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
+            .toList();
+    return new SpanImage(
+        first,
+        last,
+        openedMillis,
+        closedMillis,
+        coverage,
+        files.stream().map(HistoryFile::image).toList());
+  }
+
+  void close(long millis, long micros) {
+    closedMillis = millis;
+    closedMicros = micros;
+    through.defaultReturnValue(-1);
+  }
+
+  boolean hasStoreSnapshot() {
+    return storeSnapshot != null;
+  }
+
+  StoredObjects storeSnapshot() {
+    return Objects.requireNonNull(storeSnapshot);
+  }
+
+  RefCount storeSnapshotReferences() {
+    return Objects.requireNonNull(storeSnapshotReferences);
+  }
+
+  /** One that it replaces lasts until its readers have ended. */
+  void setStoreSnapshot(StoredObjects storeSnapshot) {
+    if (hasStoreSnapshot()) {
+      storeSnapshotReferences().release();
+    }
+    this.storeSnapshot = storeSnapshot;
+    storeSnapshotReferences = new RefCount(storeSnapshot::release);
+  }
+
+  void endBy(int shard, long number) {
+    through.put(shard, Math.min(through.get(shard), number));
+  }
+
+  /** A shard that is being copied is covered only up to the number at which it was whole. */
+  void endAtCopy(int shard, long wholeThrough) {
+    endBy(shard, wholeThrough == 0 ? -1 : wholeThrough);
+  }
+
+  boolean covers(int shard) {
+    return from.containsKey(shard) && from.get(shard) <= through.get(shard);
+  }
+
+  boolean covers(int shard, long number) {
+    return from.get(shard) <= number && number <= through.get(shard);
+  }
+
+  long memoryBytes() {
+    return generation == null ? 0 : generation.bytes();
+  }
+
+  long fileBytes() {
+    return HistoryFile.bytesOf(files);
+  }
+
+  /** A shard that arrived later begins at a commit that had not been made when the span opened. */
+  Stretch stretch(int shard) {
+    long reachedMillis = from.get(shard) <= from.get(CommitLog.SHARD) ? openedMillis : closedMillis;
+    return new Stretch(from.get(shard), through.get(shard), reachedMillis, closedMillis);
+  }
+
+  boolean isDamaged() {
+    return files.stream().anyMatch(HistoryFile::isDamaged);
+  }
+
+  /** Not across a copy of a shard that both cover, since no file has the copied versions. */
+  boolean canAbsorb(Span next) {
+    return last + 1 == next.first
+        && from.keySet()
+            .intStream()
+            .filter(shard -> covers(shard) && next.covers(shard))
+            .allMatch(shard -> through.get(shard) == next.from.get(shard));
+  }
+
+  /** Takes over the files of the span that follows it, whose store snapshot is then needless. */
+  void absorb(Span next) {
+    for (int shard : next.from.keySet().toIntArray()) {
+      if (next.covers(shard)) {
+        from.put(shard, covers(shard) ? from.get(shard) : next.from.get(shard));
+        through.put(shard, next.through.get(shard));
+      }
+    }
+    files.addAll(next.files);
+    last = next.last;
+    onReserve &= next.onReserve;
+    closedMillis = next.closedMillis;
+    next.files.clear();
+    next.release();
+  }
+
+  void release() {
+    files.forEach(file -> file.references().release());
+    if (hasStoreSnapshot()) {
+      storeSnapshotReferences().release();
+    }
+  }
+}

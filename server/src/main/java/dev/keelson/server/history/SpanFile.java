@@ -1,0 +1,84 @@
+package dev.keelson.server.history;
+
+import dev.keelson.server.history.HistoryImage.SpanImage;
+import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.HistoryFileWriter;
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The file in which a checkpoint saves a closed {@link Span} that is still in memory alone. */
+final class SpanFile {
+  private final HistoryStore store;
+  private final long name;
+  private final Span span;
+  private final Generation generation;
+  private final boolean favoured;
+  private final SpanImage image;
+  private final Int2LongOpenHashMap through = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap followedAfter;
+  private volatile @Nullable List<HistoryFile.Image> written;
+  private volatile boolean onReserve;
+
+  SpanFile(HistoryStore store, long name, Span span) {
+    this.store = store;
+    this.name = name;
+    this.span = span;
+    generation = Objects.requireNonNull(span.generation);
+    favoured = span.favoured;
+    span.triedReserve |= favoured;
+    image = span.image();
+    image.coverage().forEach(each -> through.put(each.shard(), each.through()));
+    followedAfter = new Int2LongOpenHashMap(span.copiesFollowAfter);
+    followedAfter.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  /** Returns the span as saved, or null if there is no room. Any thread. */
+  @Nullable SpanImage write() {
+    List<HistoryFile.Image> files = List.of();
+    if (generation.pages() > 0) {
+      HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied);
+      if (file == null && favoured) {
+        onReserve = true;
+        store.favour(name);
+        file = HistoryFileWriter.write(store, name, this::forEachApplied);
+      }
+      if (file == null) {
+        return null;
+      }
+      files = List.of(file);
+    }
+    written = files;
+    return image.with(files);
+  }
+
+  /** The checkpoint is stored. The span is among these, unless it was dropped meanwhile. */
+  void onStored(List<Span> spans) {
+    if (!(written instanceof List<HistoryFile.Image> files)) {
+      return;
+    }
+    if (spans.contains(span)) {
+      files.forEach(file -> span.files.add(new HistoryFile(store, file)));
+      span.saved = true;
+      span.onReserve = onReserve;
+    } else {
+      files.forEach(file -> store.delete(file.name()));
+    }
+  }
+
+  /**
+   * Leaves out a shard's copy, which is no history and may be many times its share. What the
+   * replica applied meanwhile stays, since it may be the last that has those writes.
+   */
+  private void forEachApplied(ObjectVisitor visitor) {
+    generation.forEachVersion(
+        shard -> through.containsKey(shard) || followedAfter.containsKey(shard),
+        (id, number, bytes, offset, length) ->
+            (number > through.get(CommitLog.shardOf(id))
+                    && number <= followedAfter.get(CommitLog.shardOf(id)))
+                || visitor.visit(id, number, bytes, offset, length));
+  }
+}

@@ -1,5 +1,0 @@
-/** The files that hold old versions, and how the past is read from them. */
-@NullMarked
-package dev.keelson.server.shard.past;
-
-import org.jspecify.annotations.NullMarked;

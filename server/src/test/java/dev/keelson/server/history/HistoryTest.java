@@ -1,0 +1,573 @@
+package dev.keelson.server.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Version;
+import dev.keelson.server.history.files.DamagedHistoryException;
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.ManualHost;
+import dev.keelson.server.wire.PeerMessage;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+  private static final long ID = Ids.of(2, 5);
+  private static final long SECOND = 1_000_000;
+  private static final long ROOMY = 1L << 40;
+
+  private final ManualHost host = new ManualHost();
+  private final Disk disk = new Disk();
+  private final Map<Long, TreeMap<Long, Version>> model = new TreeMap<>();
+  private CoreContext context;
+  private Stored stored = new Stored();
+  private HistoryImage image = HistoryImage.EMPTY;
+  private History history;
+  private Retention retention;
+  private long number;
+
+  HistoryTest() {
+    host.history = disk;
+    restart();
+  }
+
+  @Test
+  void everyCommitReadsAsItWasThroughJoinsMergesAndRestarts() {
+    Random random = new Random(1);
+    for (int round = 0; round < 120; round++) {
+      for (int commits = random.nextInt(12); commits > 0; commits--) {
+        long id = Ids.of(2 + random.nextInt(3), random.nextInt(1 + random.nextInt(64)));
+        write(id, random.nextInt(8) == 0 ? -1 : random.nextInt(random.nextBoolean() ? 9 : 20_000));
+      }
+      checkpoint();
+      collect();
+      new FileMerger(context, history).tick();
+      if (random.nextInt(10) == 0) {
+        restart();
+      }
+    }
+    assertThat(disk.files.size()).isLessThan(30);
+    assertThat(disk.views.size()).isLessThan(4);
+    LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+    model.forEach(
+        (id, versions) -> {
+          NewestVersions found = new NewestVersions(id, 0, number, 5, 30_000);
+          found.search(history.generations(), history.files(0, id, id + 1, 0, number));
+          long[] bytes = {0};
+          assertThat(found.newestFirst().stream().map(HistoryTest::describe))
+              .isEqualTo(
+                  versions.descendingMap().values().stream()
+                      .limit(5)
+                      .takeWhile(version -> (bytes[0] += version.bytes().length) <= 30_000)
+                      .map(HistoryTest::describe)
+                      .toList());
+        });
+  }
+
+  @Test
+  void aSnapshotIsReadWhileItsCheckpointIsBeingWritten() {
+    writeGenerations(2);
+    write(ID, 1);
+    history.cut(Map.of(0, number));
+    write(ID, -1);
+    collect();
+    LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void theOldestGoesFirstOnceTheShareIsUsed() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(100);
+    assertThat(history.fileBytes()).isBetween(140_000L, 200_000L);
+    assertThat(history.at(0, 1)).isNull();
+    LongStream.rangeClosed(number - 130, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void historyLastsItsTimeAndAtMostAQuarterMore() {
+    disk.budget = new HistoryStore.Budget(400_000, ROOMY, 0, ROOMY);
+    writeGenerations(100);
+    assertReadsAsItWas(number - 39 * 5);
+    assertThat(history.at(0, number - 52 * 5)).isNull();
+  }
+
+  @Test
+  void aPinKeepsOneFileWhileAllElseGivesWay() {
+    writeGenerations(20);
+    write(ID, 1000);
+    long pin = number;
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
+    writeGenerations(20, pin);
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+    writeGenerations(1);
+    assertThat(history.at(0, pin)).isNull();
+  }
+
+  @Test
+  void aStoreSnapshotInUseOutlastsItsCollectionAndIsThenReleased() {
+    writeGenerations(1);
+    Stored under = stored;
+    writeGenerations(2, 7);
+    History.ReadView inUse = history.at(0, 7);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -1);
+    writeGenerations(5);
+    assertThat(history.at(0, 7)).isNull();
+    assertThat(inUse.page(Ids.page(ID)).readOne(ID, 7).number()).isEqualTo(7);
+    assertThat(under.released).isFalse();
+    inUse.close();
+    assertThat(under.released).isTrue();
+  }
+
+  @Test
+  void pinsHoldNoMoreMemoryThanTheHistoryMayHave() {
+    long allowed = context.tuning().historyBytes();
+    for (long written = 0; written < 2 * allowed; written += 8 << 20) {
+      history.add(ID, ++number, false, new byte[8 << 20]);
+      checkpoint();
+      retention.collect(from -> from <= number ? Math.max(1, from) : Long.MAX_VALUE);
+      assertThat(history.memoryBytes()).isLessThanOrEqualTo(allowed);
+    }
+    for (long pin = 1; pin <= number; pin++) {
+      assertThat(history.at(0, pin).page(Ids.page(ID)).readOne(ID, pin).number()).isEqualTo(pin);
+    }
+  }
+
+  @Test
+  void onAFullDiskAPinGivesWayOnlyIfThatMakesRoom() {
+    writeGenerations(3, 7);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    for (var space : List.of(DiskSpace.CRAMMED, new DiskSpace(DiskSpace.State.CLEARING, false))) {
+      host.space = space;
+      writeGenerations(3, 7);
+      assertReadsAsItWas(7);
+      assertThat(disk.files).hasSize(1);
+    }
+    host.space = new DiskSpace(DiskSpace.State.HELD_BY_HISTORY, false);
+    collect(7);
+    assertReadsAsItWas(7);
+    writeGenerations(1, 7);
+    assertThat(history.at(0, 7)).isNull();
+  }
+
+  @Test
+  void theLastSecondsOfHistoryGoOnlyOnceWritesWaitForRoom() {
+    write(ID, 1000);
+    write(ID, 1000);
+    checkpoint();
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    retention.collect(PinnedParts.NO_PINS);
+    assertReadsAsItWas(1);
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, true);
+    retention.collect(PinnedParts.NO_PINS);
+    assertThat(disk.files).isEmpty();
+  }
+
+  @Test
+  void aGenerationThatCouldNotBeSavedLeavesAHoleAndNoWrongAnswer() {
+    writeGenerations(2);
+    disk.refusesWrites = true;
+    writeGenerations(1);
+    disk.refusesWrites = false;
+    writeGenerations(2);
+    restart();
+    assertThat(history.at(0, 12)).isNull();
+    LongStream.of(3, 10, 15, 22).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aSnapshotThatIsOpenedOnAFullDiskOutlastsARestart() {
+    disk.refusesWrites = true;
+    write(ID, 1);
+    long pin = number;
+    write(ID, -1);
+    collect(pin);
+    checkpoint();
+    writeGenerations(2, pin);
+    restart();
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+  }
+
+  @Test
+  void aSnapshotThatIsOpenedAfterAFullDiskDeclinedItsCommitOutlastsARestart() {
+    long pin = writeDeclinedCommit();
+    collect(pin);
+    assertThat(history.needsCheckpoint()).isTrue();
+    checkpoint();
+    collect(pin);
+    assertThat(history.needsCheckpoint()).isFalse();
+    restart();
+    assertReadsAsItWas(pin);
+    assertThat(disk.files).hasSize(1);
+  }
+
+  @Test
+  void aFileIsNotLeftBehindIfItsPinEndsWhileItIsWritten() {
+    collect(writeDeclinedCommit());
+    History.Cut cut = history.cut(Map.of(0, number));
+    cut.save();
+    host.now += 3600 * SECOND;
+    collect();
+    cut.onStored(stored.copy());
+    assertThat(disk.files).isEmpty();
+  }
+
+  /** Returns a commit that is in memory alone, and that no store snapshot shows. */
+  private long writeDeclinedCommit() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    write(ID, 1);
+    write(ID, 2);
+    checkpoint();
+    write(ID, -1);
+    checkpoint();
+    return number - 2;
+  }
+
+  @Test
+  void whatAFullDiskSavedForAPinGoesWithIt() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    write(ID, 1);
+    collect(number);
+    checkpoint();
+    collect(0);
+    assertThat(disk.files).hasSize(1);
+    collect();
+    assertThat(disk.files).isEmpty();
+  }
+
+  @Test
+  void aDamagedFileIsNoticedAndCountsAsLackingButIsKept() {
+    writeGenerations(1);
+    disk.files.values().forEach(bytes -> bytes[30] ^= 1);
+    assertThatThrownBy(() -> assertReadsAsItWas(3)).isInstanceOf(DamagedHistoryException.class);
+    collect();
+    assertThat(history.shard(0).soundRanges(history.spans).covers(3, 3)).isFalse();
+    assertThat(history.at(0, 3)).isNotNull();
+    assertThat(history.shard(0).forgotten).isZero();
+  }
+
+  @Test
+  void thePastIsReadAroundAPageThatWasRepairedSince() {
+    long quiet = Ids.of(1, 0);
+    write(quiet, 10);
+    writeGenerations(3);
+    stored.damagedPage = 1;
+    history.add(quiet, 1, false, model.get(quiet).get(1L).bytes());
+    writeGenerations(1, 18);
+    LongStream.rangeClosed(1, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void lackOfRoomTakesOnlyAsMuchAsItNeedsAndForgetsNothing() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(30);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000);
+    host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    collect();
+    assertThat(history.at(0, 1)).isNull();
+    assertReadsAsItWas(60);
+    assertThat(history.shard(0).forgotten).isZero();
+  }
+
+  @Test
+  void whatAPinHoldsTakesNoneOfTheShare() {
+    write(ID, 500_000);
+    writeGenerations(1, 1);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(10, 1);
+    LongStream.rangeClosed(1, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aReadLoadsNoLargeValueThatItPassesBy() {
+    for (int i = 0; i < 5; i++) {
+      write(ID - 1, 1);
+      write(ID + 1, 1 << 20);
+      checkpoint();
+      collect();
+    }
+    write(ID, 1);
+    checkpoint();
+    collect();
+    assertThat(history.at(0, number - 1).page(Ids.page(ID)).readOne(ID, number - 1)).isNull();
+    assertThat(disk.longestRead).isBetween(1, 20_000);
+  }
+
+  @Test
+  void anAnswerEndsAmidManyObjectsThatWereCreatedLater() {
+    write(ID, 1);
+    for (int page = 3; page < 103; page++) {
+      history.add(Ids.of(page, 0), ++number, false, new byte[1 << 20]);
+    }
+    checkpoint();
+    collect();
+    var range = new PeerMessage.RangeAt(1, 0, 0);
+    PeerMessage.ReadResult first = new RangeRead(0, range, history.at(0, 1)).gather(1);
+    assertThat(first.versions()).map(Version::id).containsExactly(ID);
+    assertThat(first.nextId()).isBetween(Ids.of(4, 0), Ids.of(102, 0));
+  }
+
+  @Test
+  void aGenerationThatEndedDuringACopyServesOnlyWhatCameBeforeIt() {
+    writeGenerations(1);
+    history.onCopying(0, 5, 7);
+    number = 7;
+    checkpoint();
+    write(ID, 1);
+    history.onCopied(0);
+    number = 12;
+    checkpoint();
+    writeGenerations(3);
+    restart();
+    LongStream.range(6, 12).forEach(lacking -> assertThat(history.at(0, lacking)).isNull());
+    LongStream.of(3, 5, 12, 13, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void aCopyTakesNoneOfTheShareAndLeavesNoStoreSnapshotBehind() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    number = 20;
+    history.onCopying(0, 0, number);
+    for (int slot = 0; slot < 20; slot++) {
+      add(Ids.of(2, slot), 1 + slot, 100_000);
+      checkpoint();
+      collect();
+    }
+    history.onCopied(0);
+    checkpoint();
+    long whole = number;
+    writeGenerations(4);
+    restart();
+    assertThat(history.fileBytes()).isLessThan(30_000);
+    assertThat(history.spans).hasSize(2);
+    assertThat(history.shard(0).forgotten).isZero();
+    LongStream.rangeClosed(whole, number).forEach(this::assertReadsAsItWas);
+  }
+
+  @Test
+  void whatIsAppliedDuringACopyOutlastsARestart() {
+    history.onCopying(0, 0, 0);
+    writeGenerations(3);
+    restart();
+    for (long applied = 1; applied <= number; applied++) {
+      History.ReadView view = history.writesOf(0, applied);
+      assertThat(describe(view.page(Ids.page(ID)).findExactly(ID, applied)))
+          .isEqualTo(describe(model.get(ID).get(applied)));
+      view.close();
+    }
+  }
+
+  @Test
+  void aShardThatComesBackIsNotReadFromItsEarlierStay() {
+    writeGenerations(1);
+    history.dropShard(0);
+    history.startShard(0, 0, 0);
+    history.onCopying(0, 0, 6);
+    write(ID, 1);
+    history.onCopied(0);
+    checkpoint();
+    writeGenerations(3);
+    assertThat(history.spans).hasSize(2);
+    LongStream.rangeClosed(6, number).forEach(this::assertReadsAsItWas);
+  }
+
+  /** Five commits each, ten seconds apart. */
+  private void writeGenerations(int count, long... pins) {
+    for (int i = 0; i < count; i++) {
+      for (int commit = 0; commit < 5; commit++) {
+        write(ID, 1000);
+      }
+      checkpoint();
+      collect(pins);
+    }
+  }
+
+  /** A length of -1 deletes. */
+  private void write(long id, int length) {
+    add(id, ++number, length);
+  }
+
+  private void add(long id, long number, int length) {
+    byte[] value = new byte[Math.max(0, length)];
+    Arrays.fill(value, (byte) number);
+    history.add(id, number, length < 0, value);
+    model
+        .computeIfAbsent(id, _ -> new TreeMap<>())
+        .put(number, length < 0 ? Version.deleted(id, number) : Version.value(id, number, value));
+  }
+
+  private void collect(long... pins) {
+    host.now += 10 * SECOND;
+    retention.collect(
+        from -> LongStream.of(pins).filter(pin -> pin >= from).min().orElse(Long.MAX_VALUE));
+  }
+
+  private void checkpoint() {
+    History.Cut cut = history.cut(Map.of(0, number));
+    image = HistoryImage.CODEC.decode(HistoryImage.CODEC.encode(cut.save()));
+    Stored next = stored.copy();
+    cut.generation.forEachNewest(
+        _ -> true,
+        (id, version, bytes, offset, length) -> {
+          next.objects.put(
+              id,
+              length == ObjectVisitor.DELETED
+                  ? Version.deleted(id, version)
+                  : Version.value(id, version, Arrays.copyOfRange(bytes, offset, offset + length)));
+          return true;
+        });
+    stored = next;
+    cut.onStored(next);
+  }
+
+  private void restart() {
+    context = host.context(Tuning.forHeap(1 << 30));
+    stored = stored.copy();
+    history = new History(context, stored, image);
+    history.startShard(0, number, 0);
+    retention = new Retention(context, history);
+  }
+
+  private void assertReadsAsItWas(long snapshot) {
+    History.ReadView view = history.at(0, snapshot);
+    try {
+      model.forEach(
+          (id, versions) -> {
+            Version found = view.page(Ids.page(id)).readOne(id, snapshot);
+            Version expected = versions.getOrDefault(floor(versions, snapshot), null);
+            assertThat(describe(found)).as("%d at %d", id, snapshot).isEqualTo(describe(expected));
+          });
+    } finally {
+      view.close();
+    }
+  }
+
+  private static long floor(NavigableMap<Long, Version> versions, long snapshot) {
+    return versions.floorKey(snapshot) instanceof Long key ? key : -1;
+  }
+
+  private static String describe(Version version) {
+    return version == null
+        ? "none"
+        : version.number() + " " + version.kind() + " " + Arrays.hashCode(version.bytes());
+  }
+
+  private final class Stored implements StoredObjects {
+    final TreeMap<Long, Version> objects = new TreeMap<>();
+    boolean released;
+    long damagedPage = -1;
+
+    Stored copy() {
+      Stored copy = new Stored();
+      copy.objects.putAll(objects);
+      return copy;
+    }
+
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      assertThat(released).isFalse();
+      for (Version version : objects.subMap(fromId, toId).values()) {
+        if (Ids.page(version.id()) == damagedPage) {
+          throw new DamagedBlockException(damagedPage, new IOException());
+        }
+        int length =
+            version.kind() == Version.Kind.DELETED ? ObjectVisitor.DELETED : version.bytes().length;
+        if (!visitor.visit(version.id(), version.number(), version.bytes(), 0, length)) {
+          return;
+        }
+      }
+    }
+
+    @Override
+    public void release() {
+      released = true;
+      disk.views.values().remove(this);
+    }
+  }
+
+  private static final class Disk implements HistoryStore {
+    final Map<Long, byte[]> files = new HashMap<>();
+    final Map<Long, StoredObjects> views = new HashMap<>();
+    Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
+    boolean refusesWrites;
+    long favoured;
+    int longestRead;
+
+    @Override
+    public Found recover() {
+      return new Found(Set.copyOf(files.keySet()), Map.copyOf(views));
+    }
+
+    @Override
+    public Budget budget() {
+      return budget;
+    }
+
+    @Override
+    public void keep(long name, StoredObjects view) {
+      views.put(name, view);
+    }
+
+    /** There is only one shard. */
+    @Override
+    public Optional<StoredObjects> combine(
+        long name, StoredObjects older, IntPredicate fromOlder, StoredObjects newer) {
+      if (fromOlder.test(0)) {
+        return Optional.empty();
+      }
+      views.put(name, ((Stored) newer).copy());
+      return Optional.of(views.get(name));
+    }
+
+    @Override
+    public boolean write(long file, Consumer<Sink> contents) {
+      boolean fits = !refusesWrites || file == favoured;
+      if (fits) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        contents.accept(bytes::write);
+        files.put(file, bytes.toByteArray());
+      }
+      return fits;
+    }
+
+    @Override
+    public void favour(long file) {
+      favoured = file;
+    }
+
+    @Override
+    public boolean read(long file, long offset, byte[] into) {
+      longestRead = Math.max(longestRead, into.length);
+      System.arraycopy(files.get(file), (int) offset, into, 0, into.length);
+      return true;
+    }
+
+    @Override
+    public void delete(long file) {
+      assertThat(files.remove(file)).isNotNull();
+    }
+  }
+}
