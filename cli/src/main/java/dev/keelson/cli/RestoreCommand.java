@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.backup.BackupFiles;
+import dev.keelson.cli.backup.BackupSet;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.client.ClientOptions;
 import java.io.IOException;
@@ -19,11 +21,12 @@ final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;
   @Mixin PromotionOptions declared;
+  @Mixin SomePartsOption someParts;
 
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
-      description = "A full backup, and then any incremental ones in order.")
+      description = "A full backup, and then any incremental ones in order, each with its parts.")
   List<Path> files;
 
   @Option(names = "--promote", description = "Then do as `keelson promote` does.")
@@ -34,14 +37,26 @@ final class RestoreCommand extends Subcommand {
     if (!promote && (declared.unreachedAreGone || declared.abandonLaterCommits)) {
       throw misuse("--unreached-are-gone and --abandon-later-commits need --promote");
     }
+    if (promote && someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
+      throw misuse("With --some-parts, run `keelson promote` once all parts are restored");
+    }
     ClientOptions cluster = connection.clientOptions();
-    Restore restore = Restore.of(files, progress().meter("Checked"));
-    boolean rehearsal = restore.into(cluster, folder.get(), progress().meter("Restored"));
+    Restore restore = Restore.of(files, someParts.scope(), progress().meter("Checked"));
+    Restore.Result result = restore.into(cluster, folder.get(), progress().meter("Restored"));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
+    if (!result.partsToLoad().isEmpty()) {
+      out()
+          .printf(
+              "The restore is unfinished: it waits for %s.%n",
+              BackupSet.nameParts(result.partsToLoad(), restore.chain().getFirst().partCount()));
+      return 0;
+    } else if (someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
+      out().println("All parts are restored.");
+    }
     RestoredNames.share(cluster, folder.get(), restore.highestNode());
     if (promote) {
       PromoteCommand.promote(cluster, folder.get(), declared, false, out());
-    } else if (rehearsal) {
+    } else if (result.rehearsal()) {
       out()
           .println(
               "It is a rehearsal, which serves only commands with --rehearsal."

@@ -11,11 +11,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Where the batches of a checked backup file lie, so that they can be read in any order. */
 final class BackupIndex {
   /** One batch: where it is, and how much it holds. */
-  record Entry(Path file, long offset, int objects, long bytes) {
+  record Entry(Path file, long offset, int shard, long lastId, int objects, long bytes) {
     Section.Changes read() throws IOException {
       try (SeekableByteChannel channel = Files.newByteChannel(file).position(offset)) {
         Frame frame = Frame.read(file, offset, Channels.newInputStream(channel));
@@ -36,17 +37,21 @@ final class BackupIndex {
 
   void add(long offset, long[] ids, long bytes) {
     if (ids.length > 0) {
+      int shard = Ids.shard(ids[0]);
       byShard
-          .computeIfAbsent(Ids.shard(ids[0]), _ -> new ArrayList<>())
-          .add(new Entry(file, offset, ids.length, bytes));
+          .computeIfAbsent(shard, _ -> new ArrayList<>())
+          .add(new Entry(file, offset, shard, ids[ids.length - 1], ids.length, bytes));
     }
   }
 
   /**
-   * The batches in an order that keeps this many shards busy, however the file has them. Each
-   * shard's stay in order, so that its nodes store long runs of ids and need not merge them.
+   * The wanted shards' batches in an order that keeps this many busy, however the parts have them.
+   * Each shard's stay in order, so that its nodes store long runs of ids and need not merge them.
    */
-  List<Entry> interleaved(int shards) {
+  static List<Entry> interleaved(List<BackupIndex> parts, IntPredicate wanted, int shards) {
+    Map<Integer, List<Entry>> byShard = new TreeMap<>();
+    parts.forEach(part -> byShard.putAll(part.byShard));
+    byShard.keySet().removeIf(shard -> !wanted.test(shard));
     record Placed(int group, double share, Entry entry) {}
     List<Placed> placed = new ArrayList<>();
     int rank = 0;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a backup file, and throws at the first byte that is not as it was written. */
 public final class BackupReader implements AutoCloseable {
   /** The first so many bytes of a file. */
-  record Part(Preamble preamble, Tally tally, long bytes) {}
+  record Prefix(Preamble preamble, Tally tally, long bytes) {}
 
   private final Path file;
   private final InputStream in;
@@ -73,24 +74,33 @@ public final class BackupReader implements AutoCloseable {
       throw damaged("it has no header");
     }
     if (format == Section.RELEASED_FORMAT) {
-      preamble = new Preamble(first, List.of(), Section.Origin.UNKNOWN, Section.Members.UNKNOWN);
+      preamble =
+          new Preamble(
+              first,
+              List.of(),
+              Section.Origin.UNKNOWN,
+              Section.Members.UNKNOWN,
+              Section.Part.WHOLE);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
         && frames.next() instanceof Section.Origin origin
         && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
-            instanceof Section.Members members) {
-      preamble = new Preamble(first, names, origin, members);
+            instanceof Section.Members members
+        && (format <= Section.FORMAT_3 ? Section.Part.WHOLE : frames.next())
+            instanceof Section.Part part
+        && part.isValid()) {
+      preamble = new Preamble(first, names, origin, members, part);
     } else {
       throw damaged("its header is incomplete");
     }
   }
 
   /** What can be kept of a file that was cut short, or null. It leaves the stream open. */
-  static @Nullable Part wholePart(Path file, InputStream in) throws InterruptedIOException {
-    Part part = null;
+  static @Nullable Prefix soundPrefix(Path file, InputStream in) throws InterruptedIOException {
+    Prefix prefix = null;
     try {
       BackupReader reader = new BackupReader(file, in, (_, _) -> {});
       while (reader.end == null) {
-        part = new Part(reader.preamble, reader.tally, reader.frames.offset());
+        prefix = new Prefix(reader.preamble, reader.tally, reader.frames.offset());
         reader.next();
       }
     } catch (InterruptedIOException e) {
@@ -98,7 +108,16 @@ public final class BackupReader implements AutoCloseable {
     } catch (IOException ignored) {
       // The rest is written again.
     }
-    return part;
+    return prefix;
+  }
+
+  Path file() {
+    return file;
+  }
+
+  /** That of a file which has been verified. */
+  Section.End end() {
+    return Objects.requireNonNull(end);
   }
 
   Preamble preamble() {
@@ -133,6 +152,7 @@ public final class BackupReader implements AutoCloseable {
 
   /** Reads one section, and returns its objects. */
   private Section.Changes next() throws IOException {
+    frames.startReadingAhead();
     long offset = frames.offset();
     return switch (frames.next()) {
       case Section.Changes changes -> count(changes, offset);
@@ -160,6 +180,8 @@ public final class BackupReader implements AutoCloseable {
       } else if (shard >= nextPages.size()
           || Ids.pageNumber(Ids.page(id)) >= nextPages.get(shard)) {
         throw damaged("object " + id + " lies on a page that was never handed out");
+      } else if (!preamble.part().holds(shard)) {
+        throw damaged("object " + id + " belongs in another part");
       }
       lastId = id;
     }

@@ -59,7 +59,7 @@ public final class BackupWriter implements AutoCloseable {
       Path file, Section.Header header, List<String> revoked, Section.Members members, Meter meter)
       throws IOException {
     this(file, meter, false);
-    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN, members));
+    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN, members, Section.Part.WHOLE));
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -84,14 +84,14 @@ public final class BackupWriter implements AutoCloseable {
   /** Goes on after the last whole batch of an interrupted run, or returns null if there is none. */
   @Nullable Preamble resume() throws IOException {
     Instant written = Files.getLastModifiedTime(partial).toInstant();
-    BackupReader.Part part =
+    BackupReader.Prefix kept =
         written.plus(RESUMABLE_FOR).isAfter(Instant.now())
-            ? BackupReader.wholePart(partial, Channels.newInputStream(channel.position(0)))
+            ? BackupReader.soundPrefix(partial, Channels.newInputStream(channel.position(0)))
             : null;
-    if (part != null) {
-      channel.truncate(part.bytes()).position(part.bytes());
-      preamble = part.preamble();
-      tally = part.tally();
+    if (kept != null) {
+      channel.truncate(kept.bytes()).position(kept.bytes());
+      preamble = kept.preamble();
+      tally = kept.tally();
     }
     return preamble;
   }
@@ -108,6 +108,7 @@ public final class BackupWriter implements AutoCloseable {
     write(Frame.encode(new Section.Revocations(first.revoked())));
     write(Frame.encode(first.origin()));
     write(Frame.encode(first.members()));
+    write(Frame.encode(first.part()));
   }
 
   synchronized long nextId(int shard) {

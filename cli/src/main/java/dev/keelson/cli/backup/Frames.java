@@ -24,6 +24,7 @@ final class Frames {
   private long offset;
   private long readOffset;
   private boolean ended;
+  private int aheadFrames = 1;
 
   /** What stopped the reading. It is thrown once the sections before it have been given. */
   private @Nullable IOException failure;
@@ -38,6 +39,11 @@ final class Frames {
   /** Where the next section begins. */
   long offset() {
     return offset;
+  }
+
+  /** Until this, a file that waits for its turn holds no memory. */
+  void startReadingAhead() {
+    aheadFrames = AHEAD_FRAMES;
   }
 
   boolean hasNext() {
@@ -65,7 +71,7 @@ final class Frames {
 
   private void readAhead() {
     try {
-      while (!ended && readOffset - offset < AHEAD_BYTES && ahead.size() < AHEAD_FRAMES) {
+      while (!ended && readOffset - offset < AHEAD_BYTES && ahead.size() < aheadFrames) {
         Frame frame = Frame.read(file, readOffset, in);
         if (frame != null) {
           FutureTask<Section> decoding = new FutureTask<>(frame::decode);

@@ -1,6 +1,5 @@
 package dev.keelson.cli.backup;
 
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ public record Original(long database, long commitNumber, List<String> addresses)
       Pattern.compile(
           "database (\\p{XDigit}{16}) as of commit (\\d{1,18}).*?(?:, which ran at (.*))?");
 
+  private static final String RAN_AT = ", which ran at ";
   private static final String EARLIER = "; that was restored from ";
 
   /** A database keeps only a brief source, so past this length the earliest are left out. */
@@ -32,16 +32,21 @@ public record Original(long database, long commitNumber, List<String> addresses)
     String source =
         String.format(
             Locale.ROOT,
-            "database %016x as of commit %d, backed up at %s%s%s",
+            "database %016x as of commit %d, backed up %s%s%s",
             header.database(),
             header.commitNumber(),
-            Instant.ofEpochMilli(header.takenAtMillis()),
-            addresses.isEmpty() ? "" : ", which ran at " + String.join(", ", addresses),
+            backup.taken(),
+            addresses.isEmpty() ? "" : RAN_AT + String.join(", ", addresses),
             members.source().isEmpty() ? "" : EARLIER + members.source());
     while (source.length() > MAX_CHARS && source.contains(EARLIER)) {
       source = source.substring(0, source.lastIndexOf(EARLIER));
     }
     return source;
+  }
+
+  /** Whether two sources name one backup. A node may have joined between two of its parts. */
+  static boolean isSameBackup(String source, String other) {
+    return source.split(RAN_AT, 2)[0].equals(other.split(RAN_AT, 2)[0]);
   }
 
   /** Those that a restored database's source names, latest first. */

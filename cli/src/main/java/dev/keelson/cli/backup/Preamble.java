@@ -1,11 +1,38 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Reply;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 
 /** The sections of a backup that come before its objects. */
 public record Preamble(
-    Section.Header header, List<String> revoked, Section.Origin origin, Section.Members members) {
+    Section.Header header,
+    List<String> revoked,
+    Section.Origin origin,
+    Section.Members members,
+    Section.Part part) {
+  /**
+   * Tells one backup from another. Parts are taken apart from one another, and belong together if
+   * they show the same commit of the same history.
+   */
+  String name() {
+    return String.format(
+        Locale.ROOT,
+        "database %016x at commit %d%s %s",
+        header.database(),
+        header.commitNumber(),
+        origin.isIncremental() ? " since " + origin.since() : "",
+        taken());
+  }
+
+  /** How it was taken, in words that all its parts share. */
+  String taken() {
+    return part.count() == 1
+        ? "at " + Instant.ofEpochMilli(header.takenAtMillis())
+        : String.format(Locale.ROOT, "in %d parts (epoch %016x)", part.count(), origin.epoch());
+  }
+
   /**
    * Whether the database, as this backup shows it, is in the past of the one described. The first
    * epoch bears the database's identity. Once that is forgotten, a backup from before those that

@@ -3,10 +3,10 @@ package dev.keelson.cli.backup;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
-import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -19,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,15 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Loads a backup into a cluster in which nothing has been committed, keeping every id.
  *
  * <p>The cluster serves only operators from the restore's first step to its last. The first commit
- * sets the root {@link #UNFINISHED} to a {@link RestoreMark}, from which a second run goes on. The
- * last commit removes it, and sets the last of the real roots. The database is then a rehearsal
- * until it is promoted.
+ * sets the root {@link #UNFINISHED} to a {@link RestoreMark}, from which a second run goes on, and
+ * which runs with different parts share. The run that loads the last part removes it, and sets the
+ * last of the real roots. The database is then a rehearsal until it is promoted.
  */
 public final class Restore {
   public static final String UNFINISHED = Roots.UNFINISHED_RESTORE;
-
-  /** Enough to spread the load evenly over the nodes. More would make their stores merge. */
-  private static final int SHARDS_PER_NODE = 2;
 
   /** More commits than the original can plausibly have made since its backup. */
   private static final long SKIPPED_COMMITS = 1_000_000_000;
@@ -48,24 +44,32 @@ public final class Restore {
   /** With the longest names these take under 16 MiB, and so does the bucket that comes on top. */
   private static final int BATCH_ROOTS = 16_384;
 
-  private final List<Contents> chain = new ArrayList<>();
-  private final List<BackupIndex> indexes = new ArrayList<>();
+  /**
+   * How a run leaves the database.
+   *
+   * @param partsToLoad those that other runs have still to load. With none the restore has ended.
+   * @param rehearsal true unless it was promoted after an earlier run
+   */
+  public record Result(List<Integer> partsToLoad, boolean rehearsal) {}
 
-  private Restore() {}
+  private final List<BackupSet> chain;
+
+  private Restore(List<BackupSet> chain) {
+    this.chain = chain;
+  }
 
   /**
    * Checks every byte of a full backup and the incremental ones after it. Damage that turned up
    * half way would leave a cluster neither empty nor restored.
    */
   public static Restore of(List<Path> files, Meter meter) throws IOException {
-    Restore restore = new Restore();
-    for (Path file : files) {
-      try (BackupReader reader = BackupReader.open(file, meter)) {
-        restore.checkFollows(file, reader.preamble());
-        restore.chain.add(reader.verify());
-        restore.indexes.add(reader.index());
-      }
-    }
+    return of(files, BackupFiles.Scope.ALL_PARTS, meter);
+  }
+
+  /** Does the same for files that may be only some of their backups' parts. */
+  public static Restore of(List<Path> files, BackupFiles.Scope scope, Meter meter)
+      throws IOException {
+    Restore restore = new Restore(BackupFiles.verify(files, scope, true, meter));
     if (restore.contents().end().roots().stream()
         .anyMatch(root -> root.name().equals(UNFINISHED))) {
       throw new IOException(
@@ -75,9 +79,9 @@ public final class Restore {
     return restore;
   }
 
-  /** What each backup holds, in order. */
-  public List<Contents> chain() {
-    return List.copyOf(chain);
+  /** The backups, in order. */
+  public List<BackupSet> chain() {
+    return chain;
   }
 
   /** The highest number among the nodes that the last backup names as members, or 0. */
@@ -86,41 +90,53 @@ public final class Restore {
   }
 
   private Contents contents() {
-    return chain.getLast();
+    return chain.getLast().contents();
   }
 
-  /**
-   * Restores the backups, or does what an earlier run has left undone.
-   *
-   * @return whether the database is a rehearsal, as it is unless it was promoted after such a run
-   */
-  public boolean into(ClientOptions cluster, Meter meter) throws IOException {
+  /** Restores the backups, or does what an earlier run has left undone. */
+  public Result into(ClientOptions cluster, Meter meter) throws IOException {
     return into(cluster, null, meter);
   }
 
   /** Does the same, and first shuts out the names that the original's folder has revoked. */
-  public boolean into(ClientOptions cluster, @Nullable ClusterFolder original, Meter meter)
+  public Result into(ClientOptions cluster, @Nullable ClusterFolder original, Meter meter)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Database database = admin.database();
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {
-        RestoreMark start = RestoreMark.atStart(chain, SHARDS_PER_NODE * target.nodes().size());
         Set<String> revocations =
             new LinkedHashSet<>(revocationsFor(target, cluster.credentials()));
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
-        admin.beginRestore(database.read(view -> checkTarget(view, start)), source());
+        begin(admin);
         revocations.forEach(admin::revoke);
         if (database.read(view -> view.root(UNFINISHED).isEmpty())) {
           provision(admin);
         }
-        Loading loading = takeOver(database, start, meter);
+        Loading loading = new Loading(database, chain, meter);
         leap(admin);
-        loading.run(cluster.withRehearsal(true), target);
-        finish(database, loading);
+        List<Integer> partsToLoad = loading.run(database, cluster.withRehearsal(true), target);
+        if (!partsToLoad.isEmpty()) {
+          return new Result(partsToLoad, true);
+        }
+        finish(database);
       }
       admin.endRestore();
-      return admin.describe().rehearsal();
+      return new Result(List.of(), admin.describe().rehearsal());
+    }
+  }
+
+  /** The first run words the source, and the target takes no other after that. */
+  private void begin(AdminClient admin) {
+    long commitNumber = admin.database().read(this::checkTarget);
+    try {
+      admin.beginRestore(commitNumber, source());
+    } catch (IllegalArgumentException refusal) {
+      String first = admin.describe().source();
+      if (!Original.isSameBackup(first, source())) {
+        throw refusal;
+      }
+      admin.beginRestore(commitNumber, first);
     }
   }
 
@@ -146,22 +162,6 @@ public final class Restore {
         contents().header().commitNumber() + SKIPPED_COMMITS, Limits.HIGHEST_SKIPPED_COMMIT);
   }
 
-  private void checkFollows(Path file, Preamble next) throws IOException {
-    Section.Origin origin = next.origin();
-    if (chain.isEmpty()) {
-      if (origin.isIncremental()) {
-        throw new IOException(
-            "%s holds only the changes since commit %d. Name the backups that it builds on first."
-                .formatted(file, origin.since()));
-      }
-    } else if (next.header().database() != contents().header().database()
-        || origin.since() != contents().header().commitNumber()) {
-      throw new IOException(
-          "%s does not build on the backup named before it, which is of commit %d."
-              .formatted(file, contents().header().commitNumber()));
-    }
-  }
-
   /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */
   private List<String> revocationsFor(Reply.Described target, @Nullable Path credentials)
       throws IOException {
@@ -184,8 +184,8 @@ public final class Restore {
   }
 
   /** Returns the commit number at which the target is empty or holds part of these backups. */
-  private static long checkTarget(View view, RestoreMark start) {
-    var _ = markIn(view, start);
+  private long checkTarget(View view) {
+    var _ = RestoreMark.in(view, chain);
     return view.commitNumber();
   }
 
@@ -194,21 +194,10 @@ public final class Restore {
    * leap comes after the mark is set, so it tells a mark that is gone from one that never was.
    */
   private boolean isLoaded(View view, Reply.Described target) {
-    return target.source().equals(source())
+    return Original.isSameBackup(target.source(), source())
         && (target.restoring()
             ? view.commitNumber() >= lowestLeap() && view.root(UNFINISHED).isEmpty()
             : view.commitNumber() == target.restoredAt());
-  }
-
-  private static RestoreMark markIn(View view, RestoreMark start) {
-    OptionalLong id = view.root(UNFINISHED);
-    if (id.isPresent()) {
-      return start.resumedFrom(Objects.requireNonNull(view.get(id.getAsLong())));
-    } else if (view.commitNumber() > 0) {
-      throw new IllegalArgumentException(
-          "This cluster is not empty: it has had commits. Restore into a new one, from `keelson init`.");
-    }
-    return start;
   }
 
   /** Pages come first, so that the mark cannot take an id that the backup needs. */
@@ -219,25 +208,15 @@ public final class Restore {
     }
   }
 
-  private Loading takeOver(Database database, RestoreMark start, Meter meter) {
-    record Taken(long id, RestoreMark mark) {}
-    Taken taken =
-        database.update(
-            transaction -> {
-              RestoreMark mark = markIn(transaction, start);
-              transaction.root(UNFINISHED).ifPresent(transaction::delete);
-              long id = transaction.create(mark.encode());
-              ((Tx) transaction).markUnfinishedRestore(id);
-              return new Taken(id, mark);
-            });
-    return new Loading(indexes, taken.id, taken.mark, meter);
+  private static long markIn(Transaction transaction) {
+    return transaction.root(UNFINISHED).orElseThrow(() -> new KeelsonException(Loading.TAKEN_OVER));
   }
 
   /**
    * Sets the roots by whole buckets, as many at a time as surely fit one transaction. The mark's
    * bucket goes last, since it may have no room for the mark beside the backup's roots.
    */
-  private void finish(Database database, Loading loading) {
+  private void finish(Database database) {
     Map<Long, List<Section.Root>> buckets =
         new TreeMap<>(
             contents().end().roots().stream()
@@ -250,7 +229,7 @@ public final class Restore {
       if (batch.size() >= BATCH_ROOTS) {
         database.write(
             transaction -> {
-              loading.checkOwnership(transaction);
+              var _ = markIn(transaction);
               set(transaction, batch);
             });
         batch.clear();
@@ -259,8 +238,7 @@ public final class Restore {
     batch.addAll(last);
     database.write(
         transaction -> {
-          loading.checkOwnership(transaction);
-          transaction.root(UNFINISHED).ifPresent(transaction::delete);
+          transaction.delete(markIn(transaction));
           transaction.removeRoot(UNFINISHED);
           set(transaction, batch);
         });

@@ -11,14 +11,17 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, any number of {@link
- * Changes} and one {@link End}. Each section is its length, the CRC-32C of its bytes, and those
- * bytes. Numbers outside sections are big-endian.
+ * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
+ * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, any
+ * number of {@link Changes} and one {@link End}. Each section is its length, the CRC-32C of its
+ * bytes, and those bytes. Numbers outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 3;
+  int FORMAT = 4;
+
+  /** The format of 0.4.0, which has no parts. */
+  int FORMAT_3 = 3;
 
   /** The format of 0.2.0 and 0.3.0, which has no members. */
   int FORMAT_2 = 2;
@@ -45,7 +48,8 @@ public sealed interface Section {
   /**
    * Where the snapshot lies in its database's history.
    *
-   * @param epoch a leader's term in which its commit had been made, or 0 if that is not known
+   * @param epoch a leader's term in which its commit had been made, or 0 if that is not known. A
+   *     part names the first such term.
    * @param since for an incremental backup, the commit of the backup that it builds on; else -1
    */
   @Tag(5)
@@ -72,6 +76,30 @@ public sealed interface Section {
       return credentials == null
           ? "none"
           : Credentials.load(credentials).authorities().getFirst().getSerialNumber().toString(16);
+    }
+  }
+
+  /**
+   * Which share of its backup a file holds. Shards are dealt out to the parts in turn, and every
+   * part has all the roots.
+   *
+   * @param number from 1 to the count
+   */
+  @Tag(8)
+  record Part(int number, int count) implements Section {
+    public static final Part WHOLE = new Part(1, 1);
+    public static final int MAX_COUNT = 1000;
+
+    static int numberFor(int shard, int count) {
+      return shard % count + 1;
+    }
+
+    public boolean isValid() {
+      return number >= 1 && number <= count && count <= MAX_COUNT;
+    }
+
+    boolean holds(int shard) {
+      return numberFor(shard, count) == number;
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionService;
@@ -18,7 +19,9 @@ import java.util.function.BiConsumer;
 
 /** Shares jobs among connections to the cluster's nodes, of which each takes what it can do. */
 final class Workers {
-  private static final int MAX_CONNECTIONS = 16;
+  /** Each has a thread that reads and decrypts. */
+  private static final int MAX_CONNECTIONS =
+      Math.max(16, Runtime.getRuntime().availableProcessors());
 
   /** What one job may hold in flight, if its batch ends with the largest object. */
   private static final long JOB_HEAP_BYTES = 64 << 20;
@@ -35,7 +38,9 @@ final class Workers {
       List<T> jobs,
       BiConsumer<AdminClient, T> work)
       throws InterruptedIOException {
-    List<String> nodes = database.gateways();
+    // Runs on several machines must not all choose the same nodes.
+    List<String> nodes = new ArrayList<>(database.gateways());
+    Collections.shuffle(nodes);
     int connections = Math.min(MAX_CONNECTIONS, CONNECTIONS_PER_NODE * nodes.size());
     long affordable = Math.max(1, Runtime.getRuntime().maxMemory() / JOB_HEAP_BYTES);
     int count = Math.clamp(Math.min(jobs.size(), affordable), 0, connections * jobsPerConnection);

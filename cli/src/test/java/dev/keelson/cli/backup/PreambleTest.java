@@ -26,7 +26,8 @@ class PreambleTest {
         new Section.Header(database, number, 0, List.of()),
         List.of(),
         new Section.Origin(epoch, 0),
-        Section.Members.UNKNOWN);
+        Section.Members.UNKNOWN,
+        Section.Part.WHOLE);
   }
 
   private static Described withEpochs(Epoch... epochs) {

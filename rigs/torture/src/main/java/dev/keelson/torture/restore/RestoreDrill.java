@@ -152,7 +152,7 @@ public final class RestoreDrill {
   }
 
   private static void restoreHalf(LocalCluster target, Restore restore) throws IOException {
-    long total = restore.chain().stream().mapToLong(each -> each.end().objects()).sum();
+    long total = restore.chain().stream().mapToLong(each -> each.contents().end().objects()).sum();
     Meter interrupting =
         (objects, _) -> {
           if (objects == total) {
