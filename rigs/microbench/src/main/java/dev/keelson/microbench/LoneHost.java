@@ -45,7 +45,17 @@ final class LoneHost implements Host {
 
   @Override
   public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
-    throw new AssertionError();
+    return new Mailbox<>() {
+      @Override
+      public void send(T message) {
+        receiver.accept(message);
+      }
+
+      @Override
+      public boolean isFull() {
+        return false;
+      }
+    };
   }
 
   @Override

@@ -6,18 +6,24 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.core.Genesis;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.sequencer.ClusterClock;
-import dev.keelson.server.sequencer.Sequencer;
+import dev.keelson.server.sequencer.LogEvent;
+import dev.keelson.server.sequencer.LogRequest;
+import dev.keelson.server.sequencer.SequencerAgent;
+import dev.keelson.server.sequencer.SequencerContext;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.Topology;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -35,10 +41,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
-/**
- * The sequencer's thread, without sockets or disks: it decodes a request, validates it, logs and
- * applies the decision, and encodes the commit result.
- */
+/** Decoding a request, and the sequencer's work on it: validating it, and encoding the decision. */
 @BenchmarkMode(Mode.Throughput)
 @OutputTimeUnit(TimeUnit.SECONDS)
 @Warmup(iterations = 3, time = 1)
@@ -67,11 +70,10 @@ public class Sequencing {
 
   private final byte[][] requests = new byte[8 * UNSEEN][];
   private final long[] clients = new long[3000];
+  private final ArrayDeque<LogRequest> proposals = new ArrayDeque<>();
   private LoneHost host;
-  private CoreContext context;
-  private Feed feed;
-  private Raft raft;
-  private Sequencer sequencer;
+  private Ledger ledger;
+  private SequencerAgent sequencer;
   private long count;
 
   @Setup(Level.Trial)
@@ -92,25 +94,19 @@ public class Sequencing {
     IO.println("A request has " + requests[0].length + " bytes");
   }
 
-  /** Afresh for each iteration, since no shard ever lets the feed forget a decision. */
   @Setup(Level.Iteration)
   public void elect() {
     host = new LoneHost();
-    context = new CoreContext(1, Tuning.forHeap(8L << 30), host);
-    feed = new Feed(context.tuning());
-    raft = new Raft(context, feed);
-    raft.replay(Genesis.create(1, List.of(new Topology.Node(1, "alone:1", "", false)), 1, 1));
-    while (!raft.isEstablishedLeader()) {
-      host.nowMicros += CoreContext.TICK_MICROS;
-      raft.tick();
-      while (context.takeOwnMessage() instanceof PeerMessage.ToLog message) {
-        raft.onMessage(1, message);
-      }
-      makeDurable();
-    }
-    ClusterClock clock = new ClusterClock(context);
-    clock.tick(List.of(context.node()), List.of(context.node()), true);
-    sequencer = new Sequencer(context, raft, feed, clock);
+    CoreContext context = new CoreContext(1, Tuning.forHeap(8L << 30), host);
+    Feed feed = new Feed(context.tuning());
+    new Raft(context, feed)
+        .replay(Genesis.create(1, List.of(new Topology.Node(1, "alone:1", "", false)), 1, 1));
+    ledger = feed.ledger();
+    sequencer =
+        new SequencerAgent(
+            new SequencerContext(context, host::send), host.mailbox(Agent.CORE, proposals::add));
+    var group = new LogEvent.Leading(1, List.of(1), List.of(1), Set.of(1), true, 0);
+    sequencer.onEvent(new LogEvent.Established(group, ledger, feed.changes(), 1));
     for (int i = 0; i < clients.length; i++) {
       Principal writer = new Principal(NAME, Principal.Role.WRITER);
       sequencer.onMessage(GATEWAY, new PeerMessage.Forward(0, writer, new Request.Register()));
@@ -122,15 +118,15 @@ public class Sequencing {
 
   @TearDown(Level.Iteration)
   public void checkThatTheyCommitted() {
-    if (feed.ledger().commitNumber() < 0.95 * (double) count) {
-      throw new IllegalStateException(feed.ledger().commitNumber() + " of " + count + " committed");
+    if (ledger.commitNumber() < 0.95 * (double) count) {
+      throw new IllegalStateException(ledger.commitNumber() + " of " + count + " committed");
     }
   }
 
   @Benchmark
   @OperationsPerInvocation(BATCH)
   public void decide() {
-    long checkedThrough = Math.max(0, feed.ledger().commitNumber() - UNSEEN);
+    long checkedThrough = Math.max(0, ledger.commitNumber() - UNSEEN);
     for (int i = 0; i < BATCH; i++, count++) {
       Decide drawn = (Decide) PeerMessage.CODEC.decode(requests[(int) (count % requests.length)]);
       TxId id = new TxId(clients[(int) (count % clients.length)], 0, count + 1);
@@ -142,13 +138,10 @@ public class Sequencing {
 
   private void endBatch() {
     sequencer.step();
-    makeDurable();
-    sequencer.step();
-  }
-
-  private void makeDurable() {
-    context.onDurable(host.lastTicket);
-    raft.applyCommitted();
+    while (proposals.poll() instanceof LogRequest.Propose proposal) {
+      proposal.answers().forEach(answer -> host.lastCommitResult = answer.reply());
+      sequencer.onEvent(new LogEvent.Committed(proposal.batch(), proposal.batch()));
+    }
   }
 
   private static Decide request(TxId id, long checkedThrough, ObjectSet reads, long[] written) {

@@ -33,13 +33,14 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * The core's end of its gateways' mailboxes. It publishes the feed to them, passes their messages
- * to and from the nodes, and adds up their reports. It never calls a gateway.
+ * The core's end of its gateways' mailboxes. It publishes the feed to them, answers their
+ * questions, and adds up their reports. It never calls a gateway.
  */
 final class Gateways implements LedgerView.Listener {
   private static final long FADE_MICROS = 10_000_000;
 
   private final CoreContext context;
+  private final Routing routing;
   private final Raft raft;
   private final QuorumRead quorumRead;
   private final Feed feed;
@@ -53,11 +54,12 @@ final class Gateways implements LedgerView.Listener {
   /** For each decision of the batch that is being applied, its writes that are staged here. */
   private List<List<Write>> writes = new ArrayList<>();
 
-  private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, false);
+  private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, 0, false);
   private boolean cutOff;
 
   Gateways(
       CoreContext context,
+      Routing routing,
       Raft raft,
       QuorumRead quorumRead,
       Feed feed,
@@ -65,6 +67,7 @@ final class Gateways implements LedgerView.Listener {
       LocalAdmin localAdmin,
       Supplier<NodeStatus> status) {
     this.context = context;
+    this.routing = routing;
     this.raft = raft;
     this.quorumRead = quorumRead;
     this.feed = feed;
@@ -142,7 +145,9 @@ final class Gateways implements LedgerView.Listener {
     if (shards.lendIfChanged() instanceof LocalReplicas replicas) {
       publish(new ToGateway.Lent(replicas));
     }
-    var state = new ToGateway.LogState(raft.term(), raft.leader(), raft.appliedIndex(), cutOff);
+    var state =
+        new ToGateway.LogState(
+            raft.term(), raft.leader(), raft.appliedIndex(), feed.ledger().commitNumber(), cutOff);
     if (!state.equals(published)) {
       published = state;
       publish(state);
@@ -212,10 +217,12 @@ final class Gateways implements LedgerView.Listener {
               context.tuning().forOneGateway(),
               context.randomId(),
               host::nowMicros,
-              host.mailbox(Agent.CORE, this::onMessage));
+              host.mailbox(Agent.CORE, this::onMessage),
+              routing.senderFor(agent));
       gateway = new Gateway(own, feed.ledger().outline());
       mailbox = host.mailbox(agent, gateway::onMessage);
       report = gateway.takeReport();
+      routing.add(gateway);
     }
 
     void send(ToGateway message) {
@@ -224,15 +231,23 @@ final class Gateways implements LedgerView.Listener {
 
     private void onMessage(ToCore message) {
       switch (message) {
-        case ToCore.Send(int to, PeerMessage sent) -> context.send(to, sent);
+        case ToCore.Send(PeerMessage sent) -> context.send(context.node(), sent);
         case ToCore.AwaitPresent(long ticket) ->
             quorumRead.whenPresent(
-                () -> mailbox.send(new ToGateway.Present(ticket, quorumRead.lagMicros())));
+                () ->
+                    mailbox.send(
+                        new ToGateway.Present(
+                            ticket, feed.ledger().commitNumber(), quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
-        case ToCore.Retire(long call, String admin, Request.Admin.Retire request) ->
-            answer(call, localAdmin.retire(admin, request));
+        case ToCore.Retire(long call, String admin, Request.Admin.Retire request) -> {
+          Reply reply = localAdmin.retire(admin, request);
+          if (localAdmin.isRetired()) {
+            routing.retire();
+          }
+          answer(call, reply);
+        }
         case ToCore.AskOwner(long call, long client) ->
             answer(
                 call,

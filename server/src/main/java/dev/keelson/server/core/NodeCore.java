@@ -5,9 +5,11 @@ import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.ToGateway;
 import dev.keelson.server.history.CommitLog;
 import dev.keelson.server.history.HistoryImage;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.PeerReceiver;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Decision;
@@ -18,7 +20,6 @@ import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.ClusterClock;
-import dev.keelson.server.sequencer.Sequencer;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.shard.Shards;
 import dev.keelson.server.support.AgentContext;
@@ -36,17 +37,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's core agent: the log, the sequencer and the replicas, as one deterministic state machine.
- * They stay together because they share a write-ahead log, and a checkpoint cuts them at one
- * instant. Events only change memory and queue messages; {@link #step} then does the work that they
- * made due, once for all of them.
+ * A node's core agent: the log and the replicas, as one deterministic state machine. They stay
+ * together because they share a write-ahead log, and a checkpoint cuts them at one instant. Events
+ * only change memory and queue messages; {@link #step} then does the work that they made due, once
+ * for all of them.
  */
 public final class NodeCore implements NodeLogic {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCore.class);
@@ -59,6 +59,9 @@ public final class NodeCore implements NodeLogic {
   private final ShardReader reader;
   private final Shards shards;
   private final LocalAdmin localAdmin;
+  private final Routing routing;
+  private final BiConsumer<Integer, PeerMessage> courier;
+  private final Proposals proposals;
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
@@ -68,11 +71,6 @@ public final class NodeCore implements NodeLogic {
   private final LedgerDigests digests;
   private final Period reporting = new Period(REPORT_MICROS);
   private final Period offering = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
-  private @Nullable Sequencer sequencer;
-
-  /** Exists while this node leads, from before its sequencer does. */
-  private @Nullable ClusterClock clock;
-
   private Consumer<Staged> rescue;
   private Consumer<CommitLog.Entry> rescueRecord;
   private int announcedLeader;
@@ -82,6 +80,9 @@ public final class NodeCore implements NodeLogic {
     context = new CoreContext(node, tuning, host);
     feed = new Feed(tuning);
     context.shutOut(this::isRevoked);
+    routing = new Routing(context, feed, this);
+    feed.subscribe(routing);
+    courier = routing.newCourier();
     raft = new Raft(context, feed);
     quorumRead = new QuorumRead(context, raft);
     reader = new ShardReader(context, feed);
@@ -124,7 +125,9 @@ public final class NodeCore implements NodeLogic {
     rescue = shards::rescue;
     rescueRecord = shards::rescue;
     localAdmin = new LocalAdmin(context, raft, feed);
-    gateways = new Gateways(context, raft, quorumRead, feed, shards, localAdmin, this::status);
+    proposals = new Proposals(context, raft, feed, routing);
+    gateways =
+        new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
     outliers =
         new Outliers(
@@ -140,9 +143,7 @@ public final class NodeCore implements NodeLogic {
 
               @Override
               public void onSilent(int other) {
-                if (sequencer() instanceof Sequencer current) {
-                  current.onLinkDown(other);
-                }
+                proposals.onLinkDown(other);
               }
             });
     feed.subscribe(shards);
@@ -194,11 +195,6 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
       case PeerMessage.Here here -> rollCall.onHere(from, here);
       case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
-      case PeerMessage.TellTime answer -> {
-        if (clock() instanceof ClusterClock current) {
-          current.onAnswer(from, answer);
-        }
-      }
       case PeerMessage.LeaseStamp stamp -> {
         if (from == raft.leader()) {
           gateways.publish(new ToGateway.Received(from, stamp));
@@ -210,14 +206,18 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
       case PeerMessage.Result result -> context.onResult(from, result);
-      case PeerMessage.ToSequencer request -> {
-        if (sequencer() instanceof Sequencer current) {
-          current.onMessage(from, request);
-        } else {
-          Sequencer.decline(context, from, request);
-        }
-      }
+      case PeerMessage.ToSequencer _, PeerMessage.TellTime _ -> courier.accept(from, message);
     }
+  }
+
+  @Override
+  public PeerReceiver receiverOf(int from, PeerMessage message) {
+    return routing.receiverOf(from, message);
+  }
+
+  @Override
+  public Agent sequencer() {
+    return proposals.agent();
   }
 
   @Override
@@ -231,9 +231,7 @@ public final class NodeCore implements NodeLogic {
     raft.onLinkDown(node);
     reader.onLinkDown(node);
     gateways.publish(new ToGateway.LinkDown(node));
-    if (sequencer() instanceof Sequencer current) {
-      current.onLinkDown(node);
-    }
+    proposals.onLinkDown(node);
   }
 
   @Override
@@ -260,9 +258,7 @@ public final class NodeCore implements NodeLogic {
     do {
       shards.step();
       raft.runWaiters();
-      if (sequencer() instanceof Sequencer current) {
-        current.step();
-      }
+      proposals.step();
       quorumRead.step();
     } while (deliverOwnMessages());
     reader.step();
@@ -315,6 +311,7 @@ public final class NodeCore implements NodeLogic {
     gauges.addAll(context.host().gauges());
     List<AgentContext> agents = new ArrayList<>(gateways.contexts());
     agents.add(context);
+    agents.add(proposals.agentContext());
     List<NodeStatus.Measure> counters = new ArrayList<>(AgentContext.totals(agents));
     counters.addAll(context.host().counters());
     return new NodeStatus(
@@ -406,9 +403,7 @@ public final class NodeCore implements NodeLogic {
   private void tick() {
     context.steadyClock.tick();
     raft.tick();
-    if (clock() instanceof ClusterClock current) {
-      tick(current);
-    }
+
     readmission.tick();
     rollCall.tick();
     soundings.tick();
@@ -417,9 +412,7 @@ public final class NodeCore implements NodeLogic {
     shards.tick();
     gateways.tick();
     checkpointer.tick();
-    if (sequencer() instanceof Sequencer current) {
-      current.tick();
-    }
+    proposals.tick();
     if (offering.isDue(context.now()) && announcedReady && !context.avoids(context.node())) {
       gateways.offerRoom();
     }
@@ -440,41 +433,6 @@ public final class NodeCore implements NodeLogic {
                 shards.reports()));
       }
     }
-  }
-
-  /**
-   * This term's sequencer, if this node leads, knows every earlier decision and has asked for the
-   * time. A sequencer begins by numbering commits.
-   */
-  private @Nullable Sequencer sequencer() {
-    if (sequencer == null || !sequencer.isCurrent()) {
-      sequencer = null;
-      if (clock() instanceof ClusterClock time && raft.isEstablishedLeader()) {
-        tick(time);
-        sequencer = time.isAwaited() ? null : new Sequencer(context, raft, feed, time);
-      }
-    }
-    return sequencer;
-  }
-
-  private @Nullable ClusterClock clock() {
-    if (raft.leader() != context.node()) {
-      clock = null;
-    } else if (clock == null) {
-      clock = new ClusterClock(context);
-      tick(clock);
-    }
-    return clock;
-  }
-
-  /** The voters are named too, since a new leader's ledger may not know of them yet. */
-  private void tick(ClusterClock time) {
-    List<Integer> nodes =
-        Stream.concat(feed.members().stream(), raft.voters().stream())
-            .distinct()
-            .filter(node -> !isRevoked(node))
-            .toList();
-    time.tick(nodes, raft.voters(), raft.isEstablishedLeader());
   }
 
   private boolean deliverOwnMessages() {

@@ -15,7 +15,7 @@ final class CoreLink implements LogView {
   private final Mailbox<ToCore> core;
   private final Waiters awaitingIndex = new Waiters();
   private final Waiters awaitingPresent = new Waiters();
-  private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, false);
+  private ToGateway.LogState log = new ToGateway.LogState(0, 0, 0, 0, false);
   private long lastTicket;
   private long sentTicket;
   private long answeredTicket;

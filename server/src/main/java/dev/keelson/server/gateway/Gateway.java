@@ -18,6 +18,7 @@ import dev.keelson.server.gateway.commit.Commits;
 import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Gauge;
+import dev.keelson.server.host.PeerReceiver;
 import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
@@ -41,7 +42,7 @@ import java.util.function.Consumer;
  * them, and hands each to the part that does it. It has its own place in the feed, a little behind
  * the core's.
  */
-public final class Gateway implements GatewayLogic, LedgerView.Listener {
+public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Listener {
 
   private static final long REPORT_MICROS = 100_000;
 
@@ -124,12 +125,20 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
       }
       case ToGateway.Restored(Ledger outline) -> feed.skipTo(outline);
       case ToGateway.Lent lent -> fetches.onLent(lent.replicas());
-      case ToGateway.LogState state -> core.onLogState(state);
-      case ToGateway.Present(long ticket, long lagMicros) -> {
+      case ToGateway.LogState state -> {
+        AgentContext.check(
+            state.commitNumber() == feed.ledger().commitNumber(),
+            "an answer that waits for an index follows that entry's changes (I5)");
+        core.onLogState(state);
+      }
+      case ToGateway.Present(long ticket, long number, long lagMicros) -> {
+        AgentContext.check(
+            number <= feed.ledger().commitNumber(),
+            "a read index follows the commits that it covers (I3)");
         core.onPresent(ticket);
         admission.onLag(Math.max(lagMicros, ticker.lagMicros()));
       }
-      case ToGateway.Received(int from, PeerMessage received) -> onReceived(from, received);
+      case ToGateway.Received(int from, PeerMessage received) -> onMessage(from, received);
       case ToGateway.Advice advice -> {
         context.avoid(advice.avoided());
         evacuation.spreadOver(advice.evacuationMicros());
@@ -215,7 +224,13 @@ public final class Gateway implements GatewayLogic, LedgerView.Listener {
         releases.names());
   }
 
-  private void onReceived(int from, PeerMessage message) {
+  @Override
+  public int agent() {
+    return context.agent;
+  }
+
+  @Override
+  public void onMessage(int from, PeerMessage message) {
     switch (message) {
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);

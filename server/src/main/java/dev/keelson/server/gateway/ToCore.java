@@ -9,8 +9,8 @@ import java.util.Map;
 
 /** What a gateway asks of its node's core. */
 public sealed interface ToCore {
-  /** Sends a message to a node, which may be this one. */
-  record Send(int to, PeerMessage message) implements ToCore {}
+  /** A message for this node's core. */
+  record Send(PeerMessage message) implements ToCore {}
 
   /** Asks to be told once the gateway has been sent every commit acknowledged before now. */
   record AwaitPresent(long ticket) implements ToCore {}

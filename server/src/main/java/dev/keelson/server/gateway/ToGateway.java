@@ -49,7 +49,8 @@ public sealed interface ToGateway {
    * @param leader 0 if none is known
    * @param cutOff whether most voters have left a quorum read unanswered
    */
-  record LogState(long term, int leader, long appliedIndex, boolean cutOff) implements ToGateway {}
+  record LogState(long term, int leader, long appliedIndex, long commitNumber, boolean cutOff)
+      implements ToGateway {}
 
   /** This node's replicas, which the gateway may read on its own thread. */
   record Lent(LocalReplicas replicas) implements ToGateway {}
@@ -57,9 +58,10 @@ public sealed interface ToGateway {
   /**
    * Answers {@link ToCore.AwaitPresent}, and all of the gateway's earlier ones.
    *
+   * @param commitNumber what the core had applied by then
    * @param lagMicros the worst lag among this node's core, the leader's and the rest of a majority
    */
-  record Present(long ticket, long lagMicros) implements ToGateway {}
+  record Present(long ticket, long commitNumber, long lagMicros) implements ToGateway {}
 
   /** A message from a node, which may be this one. */
   record Received(int from, PeerMessage message) implements ToGateway {

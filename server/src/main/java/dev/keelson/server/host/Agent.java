@@ -9,6 +9,9 @@ public interface Agent {
   /** The number of the agent that has the log and the replicas. Gateways are numbered from 1. */
   int CORE = 0;
 
+  /** The number of the agent that validates and orders commits. No gateway's is as high. */
+  int SEQUENCER = 7;
+
   /**
    * Does the work that the events and messages since the last step have made due, in batches. The
    * host calls it after each batch of those, and then flushes what was sent and appended.

@@ -14,7 +14,9 @@ public interface Host {
   /** Monotonic time. It decides when to stop waiting, never what is right. Any agent may ask. */
   long nowMicros();
 
-  /** The time since 1970. It dates commits and ages the history, and may jump. */
+  /**
+   * The time since 1970. It dates commits and ages the history, and may jump. Any agent may ask.
+   */
   default long wallMillis() {
     return 1 + nowMicros() / 1000;
   }
@@ -24,12 +26,13 @@ public interface Host {
   /** A mailbox for one sender. The receiver runs as part of the agent with this number. */
   <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver);
 
-  /**
-   * Queues a message to another node, to leave after the current {@link NodeLogic#step}. It may be
-   * lost, when the link is down or too far behind, but is never duplicated. Messages on the same
-   * lane (bulk or not) keep their order.
-   */
+  /** Sends one of the core's messages to another node. See {@link PeerSender#send}. */
   void send(int node, PeerMessage message);
+
+  /** The same for another agent, which alone may use it. */
+  default PeerSender senderFor(int agent) {
+    return this::send;
+  }
 
   /** Says where a node is. Without that, the host calls back the address in the node's hello. */
   void locate(int node, String address);

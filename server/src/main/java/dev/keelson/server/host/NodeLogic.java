@@ -5,17 +5,33 @@ import dev.keelson.server.wire.PeerMessage;
 import java.util.List;
 import java.util.Optional;
 
-/** A node's core agent, which has the log, the replicas and the links to other nodes. */
-public interface NodeLogic extends Agent {
-  /** The node's other agents, in the order of their numbers. */
+/** A node's core agent, which has the log and the replicas. */
+public interface NodeLogic extends Agent, PeerReceiver {
+  /** The node's gateways, in the order of their numbers. */
   List<? extends GatewayLogic> gateways();
 
-  void onMessage(int from, PeerMessage message);
+  /** The agent with the number {@link Agent#SEQUENCER}. */
+  default Agent sequencer() {
+    return () -> Long.MAX_VALUE;
+  }
+
+  /** The agent that the host should hand this message to. Any thread may ask. */
+  default PeerReceiver receiverOf(int from, PeerMessage message) {
+    return this;
+  }
+
+  @Override
+  default int agent() {
+    return CORE;
+  }
 
   /** Part of a bulk message from that node has arrived. Said some times a second meanwhile. */
   default void onArriving(int from) {}
 
-  /** A link to or from that node broke, so messages may have been lost. A hint only. */
+  /**
+   * A link to or from that node broke, so messages may have been lost. A hint only. What came over
+   * that link is in its receivers' mailboxes by now.
+   */
   void onLinkDown(int node);
 
   /** Every log record up to this ticket is on disk. */

@@ -51,6 +51,19 @@ public final class ChangeLog {
     this.floor = floor;
   }
 
+  private ChangeLog(ChangeLog original) {
+    capacity = original.capacity;
+    ring = original.ring.clone();
+    buckets = original.buckets.clone();
+    nextPosition = original.nextPosition;
+    floor = original.floor;
+  }
+
+  /** A log with the same changes, which shares nothing with this one. */
+  public ChangeLog copy() {
+    return new ChangeLog(this);
+  }
+
   /** Every change after this commit number is known. */
   public long floor() {
     return floor;

@@ -12,6 +12,7 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.PeerSender;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.host.VoterNote;
@@ -114,6 +115,7 @@ final class RealHost implements Host, Closeable {
   void start(BiFunction<Host, Recovered, NodeLogic> factory) throws IOException {
     logic = factory.apply(this, disk.recovered());
     core.start(logic, this::flush);
+    scheduler.runner(Agent.SEQUENCER).start(logic.sequencer(), () -> {});
     List<? extends GatewayLogic> gateways = logic.gateways();
     for (int i = 0; i < gateways.size(); i++) {
       network.addGateway(scheduler.runner(i + 1), gateways.get(i), gateways.size());
@@ -207,6 +209,11 @@ final class RealHost implements Host, Closeable {
   @Override
   public void send(int node, PeerMessage message) {
     network.send(node, message);
+  }
+
+  @Override
+  public PeerSender senderFor(int agent) {
+    return (node, message) -> core.submit(() -> send(node, message));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.keelson.server.sequencer;
 
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.Map;
@@ -15,13 +15,13 @@ final class Balancer {
   /** Fewer sessions than this are no load. */
   private static final int FEW_SESSIONS = 8;
 
-  private final CoreContext context;
+  private final AgentContext context;
   private final Period period = new Period(2 * PeerMessage.LoadReport.PERIOD_MICROS);
 
   /** By node, as it last said in this period. */
   private final Map<Integer, Integer> sessions = new TreeMap<>();
 
-  Balancer(CoreContext context) {
+  Balancer(AgentContext context) {
     this.context = context;
   }
 

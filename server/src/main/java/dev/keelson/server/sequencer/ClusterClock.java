@@ -46,7 +46,7 @@ public final class ClusterClock {
     }
   }
 
-  private final CoreContext context;
+  private final SequencerContext context;
   private final Period asking = new Period(ASK_MICROS);
 
   /** By peer. Each was asked for in this {@link #round}, and its key is in {@link #nodes}. */
@@ -75,11 +75,11 @@ public final class ClusterClock {
   /** Commits wait until then, unless a time is agreed. It is set only as a time is lost. */
   private long waitUntilMicros;
 
-  public ClusterClock(CoreContext context) {
+  ClusterClock(SequencerContext context) {
     this.context = context;
     round = context.randomId();
     nowMicros = context.now();
-    wallMillis = context.host().wallMillis();
+    wallMillis = context.wallMillis();
     beginWait();
   }
 
@@ -93,7 +93,7 @@ public final class ClusterClock {
    *
    * @param areAllNodes whether the ledger has applied the earlier leaders' entries
    */
-  public void tick(List<Integer> nodes, List<Integer> voters, boolean areAllNodes) {
+  void tick(List<Integer> nodes, List<Integer> voters, boolean areAllNodes) {
     this.voters = voters;
     if (!nodes.equals(this.nodes)) {
       if (!knewAllNodes) {
@@ -111,7 +111,7 @@ public final class ClusterClock {
     }
   }
 
-  public void onAnswer(int from, TellTime answer) {
+  void onAnswer(int from, TellTime answer) {
     readOwnClocks();
     if (answer.round() != round || !nodes.contains(from)) {
       return;
@@ -133,7 +133,7 @@ public final class ClusterClock {
   }
 
   /** Whether commits should wait, since there is no time now but there may be one in a moment. */
-  public boolean isAwaited() {
+  boolean isAwaited() {
     readOwnClocks();
     return agreedOffsetMillis.isEmpty() && nowMicros < waitUntilMicros;
   }
@@ -151,7 +151,7 @@ public final class ClusterClock {
     long differenceMillis = wallMillis - nowMicros / 1000;
     long lastMicros = nowMicros;
     nowMicros = context.now();
-    wallMillis = context.host().wallMillis();
+    wallMillis = context.wallMillis();
     if (Math.abs(wallMillis - nowMicros / 1000 - differenceMillis) > LEAP_MILLIS) {
       if (waitUntilMicros > lastMicros) {
         // Either clock may have leapt, so the time since the last reading is not taken as waited.

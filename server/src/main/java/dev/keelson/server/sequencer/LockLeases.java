@@ -5,7 +5,7 @@ import static dev.keelson.protocol.Limits.LOCK_LEASE_MILLIS;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -23,7 +23,7 @@ final class LockLeases {
   /** A new lock needs this much of its lease left, to last until the next heartbeat counts. */
   private static final long LEAST_LEFT_MILLIS = 1_000;
 
-  private final CoreContext context;
+  private final AgentContext context;
   private final SpeculativeState speculative;
   private final Ledger ledger;
   private final long sequencer;
@@ -40,7 +40,7 @@ final class LockLeases {
   private final Period renewing = new Period(PERIOD_MICROS);
   private long stampedMillis = Long.MIN_VALUE;
 
-  LockLeases(CoreContext context, SpeculativeState speculative) {
+  LockLeases(AgentContext context, SpeculativeState speculative) {
     this.context = context;
     this.speculative = speculative;
     this.ledger = speculative.ledger();

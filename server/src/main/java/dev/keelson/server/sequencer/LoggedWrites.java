@@ -3,18 +3,14 @@ package dev.keelson.server.sequencer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Feed;
-import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Lets a small commit's writes ride in the log, which saves the durable round of staging them.
@@ -34,31 +30,22 @@ final class LoggedWrites {
   /** A node that says it is busy is believed for this long, unless it says otherwise. */
   private static final long BUSY_MICROS = 1_500_000;
 
-  /** By then the gateway has stopped waiting for the acknowledgement, and asks again. */
-  private static final long PATIENCE_MICROS = 2_000_000;
-
   /** Kept writes last until a checkpoint, so at this rate they weigh about what the log retains. */
   private static final long SECONDS_OF_KEPT_WRITES = 32;
 
-  private record Unacknowledged(
-      int to, PeerMessage.CommitResult result, int[] shards, long deadlineMicros) {}
-
-  private final CoreContext context;
-  private final Raft raft;
-  private final Feed feed;
+  private final AgentContext context;
+  private final LogLink log;
   private final SpeculativeState speculative;
   private final Int2LongOpenHashMap busyUntil = new Int2LongOpenHashMap();
-  private final List<Unacknowledged> unacknowledged = new ArrayList<>();
 
   /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
   private long paidMicros = Long.MIN_VALUE;
 
   private long waitingBytes;
 
-  LoggedWrites(CoreContext context, Raft raft, Feed feed, SpeculativeState speculative) {
+  LoggedWrites(AgentContext context, LogLink log, SpeculativeState speculative) {
     this.context = context;
-    this.raft = raft;
-    this.feed = feed;
+    this.log = log;
     this.speculative = speculative;
     busyUntil.defaultReturnValue(Long.MIN_VALUE);
   }
@@ -79,10 +66,11 @@ final class LoggedWrites {
         }
       }
     }
-    return raft.backlog() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
+    return speculative.backlogBytes() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
         && waitingBytes < MAX_WAITING_BYTES
         && (areOnVoters(shards)
-            || (paidMicros < now + 1_000_000 && holdsOfMajorities(shards, raft::isInStep)));
+            || (paidMicros < now + 1_000_000
+                && speculative.ledger().topology().hasMajorities(shards, log::isInStep)));
   }
 
   /** Counts the writes of a commit that may have to wait, until the returned task is run. */
@@ -123,48 +111,12 @@ final class LoggedWrites {
 
   /** Answers with any reply, which may be that some commit, of any term, has been made. */
   void answer(int to, long call, Reply reply) {
-    if (!(reply instanceof Reply.Committed(long number))) {
-      speculative.answer(to, call, reply);
-      return;
-    }
-    speculative.whenCommitted(
-        index -> {
-          Decision decision = feed.unsettled(number);
-          unacknowledged.add(
-              new Unacknowledged(
-                  to,
-                  new PeerMessage.CommitResult(call, index, reply),
-                  decision != null && decision.isKept() ? decision.shards() : new int[0],
-                  context.now() + PATIENCE_MICROS));
-        });
-  }
-
-  void step() {
-    unacknowledged.removeIf(
-        waiting -> {
-          boolean durable =
-              holdsOfMajorities(
-                  waiting.shards, node -> raft.isHeldBy(node, waiting.result.index()));
-          if (durable) {
-            context.send(waiting.to, waiting.result);
-          }
-          return durable || context.now() > waiting.deadlineMicros;
-        });
+    speculative.answer(new LogRequest.Answer(to, call, reply, /* mayBeKept= */ true));
   }
 
   private boolean areOnVoters(int[] shards) {
     for (int shard : shards) {
       if (!speculative.isCommittedBy(placement(shard).replicas())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean holdsOfMajorities(int[] shards, IntPredicate condition) {
-    for (int shard : shards) {
-      Topology.Placement placement = placement(shard);
-      if (placement.replicas().stream().filter(condition::test).count() < placement.majority()) {
         return false;
       }
     }

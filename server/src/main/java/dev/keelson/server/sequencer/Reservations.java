@@ -5,7 +5,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.sequencer.Reservation.State;
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -52,7 +52,7 @@ final class Reservations {
     void onOutcome(boolean granted);
   }
 
-  private final CoreContext context;
+  private final AgentContext context;
   private final Long2ObjectLinkedOpenHashMap<Reservation> byId =
       new Long2ObjectLinkedOpenHashMap<>();
   private final ReservationIndex index = new ReservationIndex();
@@ -70,7 +70,7 @@ final class Reservations {
   private long events;
   private int requestCount;
 
-  Reservations(CoreContext context) {
+  Reservations(AgentContext context) {
     this.context = context;
   }
 

@@ -1,7 +1,5 @@
 package dev.keelson.server.sequencer;
 
-import static dev.keelson.server.support.AgentContext.check;
-
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
@@ -11,18 +9,14 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.protocol.TxId;
-import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.limits.SequencerLimits;
-import dev.keelson.server.replication.Raft;
 import dev.keelson.server.sequencer.DeferredCommits.Showing;
-import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.server.wire.PeerMessage.CommitResult;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
@@ -36,13 +30,12 @@ import org.jspecify.annotations.Nullable;
  * One term of the sequencer. It exists only while this node leads, from the moment at which it has
  * applied every earlier decision.
  */
-public final class Sequencer {
+final class Sequencer {
   /** A gateway need not be told of a wait this short, which is also no reason to upload twice. */
   private static final long BRIEF_WAIT_MICROS = GatewayLimits.COMMIT_RESULT_MICROS / 2;
 
-  private final CoreContext context;
-  private final Raft raft;
-  private final Feed feed;
+  private final SequencerContext context;
+  private final LogLink log;
   private final ClusterClock clock;
   private final SpeculativeState speculative;
   private final Reservations reservations;
@@ -55,20 +48,19 @@ public final class Sequencer {
   private final Upgrades upgrades;
   private final Period expiring = new Period(50_000);
 
-  /** What has come in while the time was awaited, in order. Any of it may date a commit. */
+  /** What has come in while the time or the voters were unknown, in order. */
   private final Queue<Runnable> held = new ArrayDeque<>();
 
   /** The memory of the commits that wait for reservations. */
   private long waitingBytes;
 
-  public Sequencer(CoreContext context, Raft raft, Feed feed, ClusterClock clock) {
+  Sequencer(SequencerContext context, LogLink log, LogEvent.Established start, ClusterClock clock) {
     this.context = context;
-    this.raft = raft;
-    this.feed = feed;
+    this.log = log;
     this.clock = clock;
-    this.speculative = new SpeculativeState(context, raft, feed.ledger(), clock);
+    this.speculative = new SpeculativeState(context, log, start, clock);
     this.reservations = new Reservations(context);
-    this.loggedWrites = new LoggedWrites(context, raft, feed, speculative);
+    this.loggedWrites = new LoggedWrites(context, log, speculative);
     this.deferred =
         new DeferredCommits(
             speculative,
@@ -78,28 +70,14 @@ public final class Sequencer {
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
     this.balancer = new Balancer(context);
-    this.placer = new Placer(context, raft, speculative, deferred);
+    this.placer = new Placer(context, log, speculative, deferred);
   }
 
-  /**
-   * Whether the term that this was made for goes on. It must be asked at every step, since the node
-   * may lead again some steps later.
-   */
-  public boolean isCurrent() {
-    return raft.isEstablishedLeader();
+  void onCommitted(LogEvent.Committed news) {
+    speculative.onCommitted(news);
   }
 
-  /** Answers a request that has reached a node which is not the sequencer. */
-  public static void decline(CoreContext context, int from, ToSequencer message) {
-    Refused refusal = new Refused(Reason.UNAVAILABLE, "The sequencer is changing its leader");
-    switch (message) {
-      case Decide decide -> context.send(from, new CommitResult(decide.call(), 0, refusal));
-      case Forward forward -> context.send(from, new CommitResult(forward.call(), 0, refusal));
-      default -> {}
-    }
-  }
-
-  public void onMessage(int from, ToSequencer message) {
+  void onMessage(int from, ToSequencer message) {
     if (isHolding()) {
       held.add(() -> handle(from, message));
     } else {
@@ -108,7 +86,11 @@ public final class Sequencer {
   }
 
   private boolean isHolding() {
-    return !held.isEmpty() || clock.isAwaited();
+    return !held.isEmpty() || mustWait();
+  }
+
+  private boolean mustWait() {
+    return clock.isAwaited() || log.awaitsChange();
   }
 
   private void handle(int from, ToSequencer message) {
@@ -135,7 +117,7 @@ public final class Sequencer {
     }
   }
 
-  public void onLinkDown(int node) {
+  void onLinkDown(int node) {
     upgrades.onLinkDown(node);
     if (isHolding()) {
       held.add(() -> reservations.onGatewayLost(node));
@@ -144,8 +126,8 @@ public final class Sequencer {
     }
   }
 
-  public void step() {
-    if (clock.isAwaited()) {
+  void step() {
+    if (mustWait()) {
       return;
     }
     if (!held.isEmpty()) {
@@ -154,16 +136,12 @@ public final class Sequencer {
         next.run();
       }
     }
-    check(
-        speculative.ledger().commitNumber() >= feed.ledger().commitNumber(),
-        "the speculative state has every applied commit (I2)");
     deferred.step();
     reservations.step();
     speculative.step();
-    loggedWrites.step();
   }
 
-  public void tick() {
+  void tick() {
     if (isHolding()) {
       return;
     }
@@ -180,9 +158,9 @@ public final class Sequencer {
   private void decide(int from, Decide request, boolean hasWaited) {
     speculative.open();
     Reply objection =
-        raft.backlog() > SequencerLimits.MAX_BACKLOG_BYTES
+        speculative.backlogBytes() > SequencerLimits.MAX_BACKLOG_BYTES
             ? busy()
-            : Validator.objection(request, speculative, feed);
+            : Validator.objection(request, speculative);
     if (objection == null) {
       objection = deferred.objection(request);
     }

@@ -9,8 +9,6 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.replication.Raft;
-import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
@@ -19,7 +17,6 @@ import dev.keelson.server.wire.Staged;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,14 +38,12 @@ final class SpeculativeState {
 
   private static final int BATCH_IDS = 100_000;
   private static final long BATCH_BYTES = 1 << 20;
-  private static final int RECENT_CHANGES = 1 << 18;
 
-  /** An entry, the commit number that it ends at, and the commit results that wait for it. */
-  private record Proposed(long batch, long index, long number, List<LongConsumer> waiters) {}
+  /** An entry, the commit number that it ends at, and the later answers that wait for it. */
+  private record Proposed(long batch, int bytes, long number, List<Runnable> waiters) {}
 
-  private final CoreContext context;
-  private final Raft raft;
-  private final long term;
+  private final SequencerContext context;
+  private final LogLink log;
   private final Ledger ledger;
   private final ChangeLog changes;
   private final CommitStamps stamps;
@@ -56,7 +51,9 @@ final class SpeculativeState {
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
   private final Output scratch = new Output();
-  private List<LongConsumer> waiters = new ArrayList<>();
+  private List<LogRequest.Answer> answers = new ArrayList<>();
+  private long appliedIndex;
+  private long backlogBytes;
   private long committedNumber;
   private long committedBatch;
   private long committedMicros;
@@ -69,19 +66,19 @@ final class SpeculativeState {
   /** The last batch with writes that are safe only if the present voters commit it, or 0. */
   private long batchForTheseVoters;
 
-  private boolean votersAreChanging;
+  private List<Integer> wantedVoters;
   private boolean announcedUndated;
 
-  SpeculativeState(CoreContext context, Raft raft, Ledger applied, ClusterClock clock) {
-    this.stamps = new CommitStamps(clock, applied.times().lastMillis(), context.now());
+  SpeculativeState(
+      SequencerContext context, LogLink log, LogEvent.Established start, ClusterClock clock) {
     this.context = context;
-    this.raft = raft;
-    this.term = raft.term();
-    this.ledger = applied.copy();
-    this.changes =
-        new ChangeLog(
-            Math.min(RECENT_CHANGES, context.tuning().rememberedChanges()), applied.commitNumber());
-    this.committedNumber = applied.commitNumber();
+    this.log = log;
+    this.ledger = start.ledger();
+    this.changes = start.changes();
+    this.stamps = new CommitStamps(clock, ledger.times().lastMillis(), context.now());
+    this.wantedVoters = log.voters();
+    this.appliedIndex = start.appliedIndex();
+    this.committedNumber = ledger.commitNumber();
     this.committedMicros = context.now();
     this.clockMicros = context.now();
     open();
@@ -109,7 +106,7 @@ final class SpeculativeState {
       open = true;
       long now = context.now();
       // Leases and the wait for a silent node must not run while the cluster itself stands still.
-      boolean runs = raft.hearsMajority() && now < committedMicros + STOPPED_MICROS;
+      boolean runs = log.hearsMajority() && now < committedMicros + STOPPED_MICROS;
       clockMicros = runs ? Math.max(clockMicros, now - LONGEST_TIME_STEP_MICROS) : now;
       long millis = (now - clockMicros) / 1000;
       clockMicros += millis * 1000;
@@ -202,16 +199,20 @@ final class SpeculativeState {
    * durable only because the voters are the replicas, and no more of them are logged meanwhile.
    */
   void wantVoters(List<Integer> voters) {
-    if (!voters.equals(raft.voters()) && batchForTheseVoters <= committedBatch) {
-      raft.changeVoters(voters);
+
+    if (!voters.equals(log.voters()) && batchForTheseVoters <= committedBatch) {
+      check(!log.awaitsChange(), "the next voters are chosen from the present ones");
+      log.changeVoters(voters);
     }
-    votersAreChanging = !voters.equals(raft.voters());
+    wantedVoters = voters;
   }
 
   /** Whether what is logged now will be committed by a majority of exactly these nodes. */
   boolean isCommittedBy(List<Integer> nodes) {
-    List<Integer> voters = raft.voters();
-    return !votersAreChanging && nodes.size() == voters.size() && nodes.containsAll(voters);
+    List<Integer> voters = log.voters();
+    return voters.equals(wantedVoters)
+        && nodes.size() == voters.size()
+        && nodes.containsAll(voters);
   }
 
   /** Which of this term's batches is being filled, from 1. */
@@ -231,13 +232,18 @@ final class SpeculativeState {
     return batchBytes;
   }
 
-  void answer(int to, long call, Reply reply) {
-    whenCommitted(sending(to, call, reply));
+  /** The size of the entries that are proposed and not known to be committed. */
+  long backlogBytes() {
+    return backlogBytes;
   }
 
-  /** Hands on the index of the entry that holds all that has been logged, once it is committed. */
-  void whenCommitted(LongConsumer then) {
-    waiters.add(then);
+  void answer(int to, long call, Reply reply) {
+    answer(new LogRequest.Answer(to, call, reply, /* mayBeKept= */ false));
+  }
+
+  /** Has the answer sent once all that has been logged is committed. */
+  void answer(LogRequest.Answer answer) {
+    answers.add(answer);
     if (batchIds > BATCH_IDS || batchBytes > BATCH_BYTES) {
       propose();
     }
@@ -257,13 +263,14 @@ final class SpeculativeState {
       number = Math.max(number, changes.lastChange(set, committedNumber));
     }
     Reply reply = replyAt.apply(number);
+    Runnable send = () -> context.send(to, new CommitResult(call, appliedIndex, reply));
     if (number <= committedNumber && restsOn <= committedBatch) {
-      context.send(to, new CommitResult(call, raft.appliedIndex(), reply));
+      send.run();
       return;
     }
     for (Proposed entry : proposed) {
       if (entry.number >= number && entry.batch >= restsOn) {
-        entry.waiters.add(sending(to, call, reply));
+        entry.waiters.add(send);
         return;
       }
     }
@@ -274,16 +281,21 @@ final class SpeculativeState {
     if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
       open();
     }
-    if (open || !waiters.isEmpty()) {
+    if (open || !answers.isEmpty()) {
       propose();
     }
-    while (!proposed.isEmpty() && proposed.getFirst().index <= raft.appliedIndex()) {
+  }
+
+  void onCommitted(LogEvent.Committed news) {
+    appliedIndex = news.appliedIndex();
+    committedMicros = context.now();
+    while (committedBatch < news.batch()) {
       Proposed committed = proposed.removeFirst();
       check(committed.number >= committedNumber, "entries commit in order of number");
       committedNumber = committed.number;
       committedBatch = committed.batch;
-      committedMicros = context.now();
-      committed.waiters.forEach(then -> then.accept(committed.index));
+      backlogBytes -= committed.bytes;
+      committed.waiters.forEach(Runnable::run);
     }
   }
 
@@ -294,21 +306,21 @@ final class SpeculativeState {
             : new Command.Timestamp(stamps.millis()));
   }
 
-  private LongConsumer sending(int to, long call, Reply reply) {
-    return index -> context.send(to, new CommitResult(call, index, reply));
-  }
-
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
       logTime();
     }
-    if (open) {
-      Batch entry = new Batch(ledger.timeMillis(), commands);
-      raft.propose(term, Batch.CODEC.encode(entry, ledger.version(), scratch));
-    }
-    proposed.add(new Proposed(batch++, raft.lastIndex(), ledger.commitNumber(), waiters));
-    waiters = new ArrayList<>();
+    byte[] entry =
+        open
+            ? Batch.CODEC.encode(
+                new Batch(ledger.timeMillis(), commands), ledger.version(), scratch)
+            : null;
+    int bytes = entry == null ? 0 : entry.length;
+    log.propose(batch, entry, ledger.topology(), answers);
+    proposed.add(new Proposed(batch++, bytes, ledger.commitNumber(), new ArrayList<>()));
+    backlogBytes += bytes;
+    answers = new ArrayList<>();
     commands.clear();
     batchIds = 0;
     batchBytes = 0;

@@ -6,7 +6,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.server.ledger.Ledger;
-import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
@@ -25,7 +25,7 @@ final class Upgrades {
   /** For this long, a node that has not reported is taken to be restarting. */
   private static final long RESTART_MICROS = 5_000_000;
 
-  private final CoreContext context;
+  private final AgentContext context;
   private final SpeculativeState speculative;
   private final long startMicros;
 
@@ -34,7 +34,7 @@ final class Upgrades {
 
   private final Map<Integer, Long> heardMicros = new HashMap<>();
 
-  Upgrades(CoreContext context, SpeculativeState speculative) {
+  Upgrades(AgentContext context, SpeculativeState speculative) {
     this.context = context;
     this.speculative = speculative;
     this.startMicros = context.now();

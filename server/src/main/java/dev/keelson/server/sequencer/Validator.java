@@ -8,7 +8,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.ClientOutcomes;
 import dev.keelson.server.ledger.Decision;
-import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.Decide;
@@ -29,7 +28,7 @@ final class Validator {
   }
 
   /** Why the transaction cannot commit at the end of the log, or null if it can. */
-  static @Nullable Reply objection(Decide request, SpeculativeState speculative, Feed feed) {
+  static @Nullable Reply objection(Decide request, SpeculativeState speculative) {
     Ledger ledger = speculative.ledger();
     Command.Commit commit = request.commit();
     Reply objection = ledger.checkUnrevoked(request.name());
@@ -57,7 +56,7 @@ final class Validator {
     if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
-    return objection != null ? objection : checkReads(request, speculative, feed);
+    return objection != null ? objection : checkReads(request, speculative);
   }
 
   /** The refusal that names another client's lock on one of these objects, or null. */
@@ -108,18 +107,12 @@ final class Validator {
     return null;
   }
 
-  private static @Nullable Reply checkReads(
-      Decide request, SpeculativeState speculative, Feed feed) {
+  private static @Nullable Reply checkReads(Decide request, SpeculativeState speculative) {
     long after = request.checkedThrough();
     ObjectSet reads = Request.DeferredRead.removeAll(request.deferredReads(), request.reads());
     List<Version> newer = speculative.changes().conflicts(reads, request.blind(), after);
     if (newer.isEmpty() && after < speculative.changes().floor()) {
-      // The small table does not reach back far enough. The feed's must close the gap.
-      if (after < feed.changes().floor()
-          || feed.ledger().commitNumber() < speculative.changes().floor()) {
-        return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
-      }
-      newer = feed.changes().conflicts(reads, request.blind(), after);
+      return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
     }
     return newer.isEmpty() ? null : new Reply.Conflict(newer);
   }

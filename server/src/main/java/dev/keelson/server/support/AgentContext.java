@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 
 /** What the parts of one agent share: its clock, its calls to nodes, and its counters. */
 @SuppressWarnings("EnumOrdinal") // Counts are indexed by it, and never stored or sent.
@@ -156,6 +157,10 @@ public abstract class AgentContext {
                     counter.key(),
                     agents.stream().mapToLong(agent -> agent.counts[counter.ordinal()]).sum()))
         .toList();
+  }
+
+  protected static long randomId(RandomGenerator random) {
+    return random.nextLong(1, 1L << 62);
   }
 
   /** Stops the node rather than let it go on with a broken invariant. */

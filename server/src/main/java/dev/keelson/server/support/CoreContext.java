@@ -26,7 +26,7 @@ public final class CoreContext extends AgentContext {
   private boolean holdsWritesBack;
 
   public CoreContext(int node, Tuning tuning, Host host) {
-    super(node, Agent.CORE, tuning, randomId(host));
+    super(node, Agent.CORE, tuning, randomId(host.random()));
     this.host = host;
     steadyClock = new SteadyClock(host);
   }
@@ -51,7 +51,7 @@ public final class CoreContext extends AgentContext {
 
   /** A positive number that no other node or incarnation will draw. */
   public long randomId() {
-    return randomId(host);
+    return randomId(host.random());
   }
 
   /** A message to this node is delivered later in the step. */
@@ -103,9 +103,5 @@ public final class CoreContext extends AgentContext {
     while (!afterDurable.isEmpty() && afterDurable.getFirst().ticket <= ticket) {
       afterDurable.removeFirst().task.run();
     }
-  }
-
-  private static long randomId(Host host) {
-    return host.random().nextLong(1, 1L << 62);
   }
 }

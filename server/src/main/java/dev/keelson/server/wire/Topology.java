@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +72,17 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
 
   public Optional<Node> node(int id) {
     return nodes.stream().filter(node -> node.id == id).findFirst();
+  }
+
+  /** Whether a majority of the replicas of each of these shards pass the test. */
+  public boolean hasMajorities(int[] ofShards, IntPredicate test) {
+    for (int shard : ofShards) {
+      Placement placement = shards.get(shard);
+      if (placement.replicas().stream().filter(test::test).count() < placement.majority()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean hasShard(int shard) {

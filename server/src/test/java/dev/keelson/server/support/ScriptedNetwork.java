@@ -105,7 +105,7 @@ public class ScriptedNetwork<L extends NodeLogic> {
   /** Hands a node a message past any hold, and returns the messages that it then sends back. */
   public final List<PeerMessage> deliver(int from, int to, PeerMessage message) {
     int before = sent.size();
-    node(to).logic().onMessage(from, message);
+    node(to).logic().receiverOf(from, message).onMessage(from, message);
     settle();
     return sent.subList(before, sent.size()).stream()
         .filter(envelope -> envelope.from == to && envelope.to == from)
@@ -192,7 +192,10 @@ public class ScriptedNetwork<L extends NodeLogic> {
     if (receiver.paused) {
       inFlight.add(envelope);
     } else if (receiver.isUp()) {
-      receiver.logic().onMessage(envelope.from, envelope.message);
+      receiver
+          .logic()
+          .receiverOf(envelope.from, envelope.message)
+          .onMessage(envelope.from, envelope.message);
     }
   }
 }

@@ -147,6 +147,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
     do {
       deliverMail();
       logic().gateways().forEach(Agent::step);
+      logic().sequencer().step();
       again |= logic().step() <= nowMicros();
     } while (!mail.isEmpty());
     if (!logStalled && !unsynced.isEmpty()) {

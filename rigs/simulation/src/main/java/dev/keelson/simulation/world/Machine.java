@@ -6,6 +6,7 @@ import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -269,7 +270,21 @@ public final class Machine {
     if (cluster.tap().passes(id, node, message)) {
       Machine other = cluster.machine(node);
       Runnable onPart = message.bulk() ? () -> other.receivePart(id) : () -> {};
-      lane(node, message.bulk()).send(encoded.length, onPart, () -> other.receive(id, encoded));
+      lane(node, message.bulk())
+          .send(
+              encoded.length,
+              onPart,
+              () -> {
+                checkUnchanged(message, encoded);
+                other.receive(id, encoded);
+              });
+    }
+  }
+
+  /** A real host encodes a message on another thread, at any time after it was sent. */
+  private void checkUnchanged(PeerMessage message, byte[] encoded) {
+    if (!Arrays.equals(encoded, PeerMessage.CODEC.encode(message))) {
+      throw new Violation("host", this + " has changed a message since sending it: " + message);
     }
   }
 

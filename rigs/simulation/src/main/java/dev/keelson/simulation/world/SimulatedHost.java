@@ -4,6 +4,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.core.NodeCore;
+import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Batching;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.ClientLink;
@@ -12,6 +13,8 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.PeerReceiver;
+import dev.keelson.server.host.PeerSender;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
@@ -41,6 +44,7 @@ final class SimulatedHost implements Host {
   private final Set<Integer> knownNodes = new HashSet<>();
   private final List<SimulatedAgent> agents = new ArrayList<>();
   private final SimulatedAgent core;
+  private final SimulatedAgent sequencer;
   private final int mailboxCapacity;
   private long appendedTicket;
   private long durableTicket;
@@ -59,20 +63,31 @@ final class SimulatedHost implements Host {
     this.core = new SimulatedAgent(world, program, () -> cluster.network().vary(LOOP_MICROS));
     agents.add(core);
     for (int i = 0; i < machine.tuning().gateways(); i++) {
-      // A gateway shares the core's thread, or has one that may be far slower.
-      long micros = random.nextBoolean() ? 1 : LOOP_MICROS << random.nextInt(6);
-      agents.add(new SimulatedAgent(world, program, () -> cluster.network().vary(micros)));
+      agents.add(newAgent());
     }
+    this.sequencer = newAgent();
     this.logic = new NodeCore(machine.id(), machine.tuning(), this, disk.recover());
     core.start(logic, this::startSync);
+    sequencer.start(logic.sequencer(), () -> {});
     for (int i = 0; i < logic.gateways().size(); i++) {
       agents.get(i + 1).start(logic.gateways().get(i), () -> {});
     }
   }
 
+  /** It shares the core's thread, or has one that may be far slower. */
+  private SimulatedAgent newAgent() {
+    long micros = random.nextBoolean() ? 1 : LOOP_MICROS << random.nextInt(6);
+    return new SimulatedAgent(world, program, () -> cluster.network().vary(micros));
+  }
+
+  private SimulatedAgent agent(int number) {
+    return number == Agent.SEQUENCER ? sequencer : agents.get(number);
+  }
+
   void setEventCost(long coreMicros, long gatewayMicros) {
     agents.forEach(agent -> agent.busyMicrosPerEvent = gatewayMicros);
     core.busyMicrosPerEvent = coreMicros;
+    sequencer.busyMicrosPerEvent = coreMicros;
   }
 
   @Override
@@ -117,14 +132,16 @@ final class SimulatedHost implements Host {
   }
 
   void receive(int from, byte[] encoded) {
-    post(
-        () -> {
-          PeerMessage message = PeerMessage.CODEC.decode(encoded);
-          world.trace().data(machine, "hears", from, message, encoded);
-          knownNodes.add(from);
-          cluster.tap().onHeard(from, machine.id(), message, nowMicros());
-          logic.onMessage(from, message);
-        });
+    PeerMessage message = PeerMessage.CODEC.decode(encoded);
+    PeerReceiver receiver = logic.receiverOf(from, message);
+    agent(receiver.agent())
+        .post(
+            () -> {
+              world.trace().data(machine, "hears", from, message, encoded);
+              knownNodes.add(from);
+              cluster.tap().onHeard(from, machine.id(), message, nowMicros());
+              receiver.onMessage(from, message);
+            });
   }
 
   private void startSync() {
@@ -186,15 +203,24 @@ final class SimulatedHost implements Host {
 
   @Override
   public <T> Mailbox<T> mailbox(int agent, Consumer<T> receiver) {
-    return agents.get(agent).mailbox(mailboxCapacity, receiver);
+    return agent(agent).mailbox(mailboxCapacity, receiver);
   }
 
   @Override
   public void send(int node, PeerMessage message) {
+    send(core, node, message);
+  }
+
+  private void send(SimulatedAgent sender, int node, PeerMessage message) {
     if (knownNodes.contains(node)) {
       byte[] encoded = PeerMessage.CODEC.encode(message);
-      core.afterStep(() -> machine.send(node, message, encoded));
+      sender.afterStep(() -> machine.send(node, message, encoded));
     }
+  }
+
+  @Override
+  public PeerSender senderFor(int agent) {
+    return (node, message) -> send(agent(agent), node, message);
   }
 
   @Override

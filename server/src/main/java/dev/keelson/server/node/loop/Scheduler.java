@@ -87,6 +87,7 @@ public final class Scheduler {
     main = new Metered(new Loop(mainThread, clock, handlers));
     core = new AgentRunner(clock, main.loop);
     main.loop.add(core);
+    addSeat("keelson-sequencer");
     addSeat("keelson-peer-reader");
   }
 
@@ -96,15 +97,18 @@ public final class Scheduler {
 
   /** The runner of the agent with this number. Gateways must be asked for before {@link #run}. */
   public AgentRunner runner(int agent) {
-    while (seats.size() <= agent) {
-      addSeat("keelson-gateway-" + seats.size());
+    if (agent == Agent.SEQUENCER) {
+      return seats.getFirst().runner;
     }
-    return agent == Agent.CORE ? core : seats.get(agent).runner;
+    while (seats.size() <= agent + 1) {
+      addSeat("keelson-gateway-" + (seats.size() - 1));
+    }
+    return agent == Agent.CORE ? core : seats.get(agent + 1).runner;
   }
 
   /** A runner with no agent, for the sockets on which other nodes send. */
   public AgentRunner peerReader() {
-    return seats.getFirst().runner;
+    return seats.get(1).runner;
   }
 
   public void run(BooleanSupplier running) {
