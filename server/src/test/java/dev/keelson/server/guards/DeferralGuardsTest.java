@@ -298,7 +298,7 @@ class DeferralGuardsTest {
   void deferredCommitOutlivesACheckpointThatDiscardsItsEntry() {
     cluster.awaitCheckpoint(1);
     cluster.run(700);
-    reader.ask(Request.Heartbeat.PING);
+    reader.ask(reading(++lastReservation));
     cluster.connect(1).commit(put(z, "1"));
     var _ = defer(ann, change(ann, put(a, "1")));
     cluster.awaitCheckpoint(1);
