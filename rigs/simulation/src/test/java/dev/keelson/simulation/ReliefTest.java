@@ -108,7 +108,10 @@ class ReliefTest {
     scene.cluster.machine(3).crash();
     scene.world.run(3 * SECONDS);
     scene.order(leader, new Request.Admin.DrainNode(3));
-    scene.await("a move", () -> shard(scene).moving() != 0);
+    // In small steps, since the copy of so small a shard is saved within milliseconds.
+    for (int step = 0; step < 100_000 && shard(scene).moving() == 0; step++) {
+      scene.world.run(100);
+    }
     int hung = shard(scene).moving();
     scene.cluster.machine(hung).setDiskStuck(true);
 

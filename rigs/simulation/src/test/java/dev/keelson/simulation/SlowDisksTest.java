@@ -29,10 +29,12 @@ class SlowDisksTest {
     Scene scene = new Scene(cluster -> cluster.found(nodes, 2, 3));
     int slowness = (int) (fsyncMillis * 1000L / Conditions.CALM.fsyncMicros());
     Scene.User user = scene.connect(scene.followers().getFirst(), Duration.ofMinutes(2));
-    long id = user.create(1)[0];
+    long[] ids = user.create(2);
+    long id = ids[0];
     scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));
     scene.world.run(20 * SECONDS);
-    user.increment(id);
+    // Another object, since a commit that is resolved may cost its client the cached copy.
+    user.increment(ids[1]);
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
 
     user.call(db -> db.write(tx -> tx.put(id, new byte[bytes])));

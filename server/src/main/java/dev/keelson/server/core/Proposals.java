@@ -119,6 +119,7 @@ final class Proposals {
           raft.propose(term, entry);
         }
         topology = proposal.topology();
+        context.setSequencerLag(proposal.lagMicros());
         uncommitted.add(new Appended(lastBatch, raft.lastIndex(), proposal.answers()));
       }
       case LogRequest.GroupChange change -> {
@@ -152,6 +153,7 @@ final class Proposals {
       term = leadingTerm;
       established = false;
       lastBatch = 0;
+      context.setSequencerLag(0);
       changesHandled = 0;
       uncommitted.clear();
       unacknowledged.clear();
@@ -175,7 +177,7 @@ final class Proposals {
     nodes.removeIf(node -> node != context.node() && feed.ledger().isRevoked(node));
     all.removeIf(node -> !raft.isInStep(node));
     return new LogEvent.Leading(
-        term, nodes, raft.voters(), all, raft.hearsMajority(), changesHandled);
+        term, nodes, raft.voters(), all, raft.hearsMajority(), changesHandled, context.now());
   }
 
   private void send(LogRequest.Answer answer, long index) {

@@ -75,7 +75,7 @@ public final class QuorumRead {
 
   /** The worst lag of this node's core and of the cores that made the last round's majority. */
   public long lagMicros() {
-    return Math.max(lagMicros, context.ticker.lagMicros());
+    return Math.max(lagMicros, context.lagMicros());
   }
 
   /** Whether a round is open in which most voters have not answered. */

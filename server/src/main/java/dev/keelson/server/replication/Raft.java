@@ -312,7 +312,7 @@ public final class Raft {
         !rejoining,
         established ? commitIndex : 0,
         established ? log.voters() : List.of(),
-        context.ticker.lagMicros());
+        context.lagMicros());
   }
 
   long identity() {

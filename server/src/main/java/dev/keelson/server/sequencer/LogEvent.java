@@ -22,7 +22,8 @@ public sealed interface LogEvent {
       List<Integer> voters,
       Set<Integer> inStep,
       boolean hearsMajority,
-      long changesHandled)
+      long changesHandled,
+      long sentMicros)
       implements LogEvent {}
 
   /** Every entry of earlier terms is applied. The ledger and the changes are the receiver's own. */

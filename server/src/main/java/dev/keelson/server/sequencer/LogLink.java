@@ -2,6 +2,7 @@ package dev.keelson.server.sequencer;
 
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Ticker;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogLink {
   private final Mailbox<LogRequest> core;
+  private final Ticker ticks = new Ticker();
   private LogEvent.Leading group;
   private long changesAsked;
 
@@ -20,9 +22,10 @@ final class LogLink {
     this.group = group;
   }
 
-  void onLeading(LogEvent.Leading latest) {
+  void onLeading(LogEvent.Leading latest, long nowMicros) {
     AgentContext.check(latest.term() == group.term(), "a sequencer lives for one term (I2)");
     group = latest;
+    ticks.onTick(nowMicros - latest.sentMicros());
   }
 
   List<Integer> voters() {
@@ -45,7 +48,8 @@ final class LogLink {
 
   void propose(
       long batch, byte @Nullable [] entry, Topology topology, List<LogRequest.Answer> answers) {
-    core.send(new LogRequest.Propose(group.term(), batch, entry, topology, answers));
+    core.send(
+        new LogRequest.Propose(group.term(), batch, entry, topology, answers, ticks.lagMicros()));
   }
 
   void changeVoters(List<Integer> voters) {

@@ -23,9 +23,15 @@ public sealed interface LogRequest {
    * @param batch counts this term's proposals from 1
    * @param entry null if the answers only wait for what is logged already
    * @param topology as of this entry
+   * @param lagMicros how long events wait for the sequencer's thread
    */
   record Propose(
-      long term, long batch, byte @Nullable [] entry, Topology topology, List<Answer> answers)
+      long term,
+      long batch,
+      byte @Nullable [] entry,
+      Topology topology,
+      List<Answer> answers,
+      long lagMicros)
       implements LogRequest {}
 
   /** Answered {@link LogEvent.Leading} or {@link LogEvent.Deposed}, whether or not it is made. */

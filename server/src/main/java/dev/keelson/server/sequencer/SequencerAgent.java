@@ -98,7 +98,7 @@ public final class SequencerAgent implements Agent, PeerReceiver {
     }
 
     void onLeading(LogEvent.Leading group) {
-      log.onLeading(group);
+      log.onLeading(group, context.now());
       clock.tick(group.nodes(), group.voters(), start != null);
       tickIsDue = true;
     }

@@ -23,6 +23,7 @@ public final class CoreContext extends AgentContext {
   private long appendedTicket;
   private long durableTicket;
   private long loggedBytes;
+  private long sequencerLagMicros;
   private boolean holdsWritesBack;
 
   public CoreContext(int node, Tuning tuning, Host host) {
@@ -47,6 +48,15 @@ public final class CoreContext extends AgentContext {
 
   public void setHoldsWritesBack(boolean holds) {
     holdsWritesBack = holds;
+  }
+
+  /** How long events wait for the core's thread or, if longer, for the sequencer's. */
+  public long lagMicros() {
+    return Math.max(ticker.lagMicros(), sequencerLagMicros);
+  }
+
+  public void setSequencerLag(long micros) {
+    sequencerLagMicros = micros;
   }
 
   /** A positive number that no other node or incarnation will draw. */

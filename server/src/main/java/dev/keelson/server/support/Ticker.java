@@ -20,11 +20,16 @@ public final class Ticker {
     if (!period.isDue(now)) {
       return false;
     }
-    lateMicros[(int) (ticks % SAMPLES)] = ticks++ == 0 ? 0 : now - dueMicros;
+    onTick(ticks == 0 ? 0 : now - dueMicros);
+    return true;
+  }
+
+  /** Counts a tick that has waited this long. */
+  public void onTick(long waitedMicros) {
+    lateMicros[(int) (ticks++ % SAMPLES)] = waitedMicros;
     long[] sorted = lateMicros.clone();
     Arrays.sort(sorted);
     lagMicros = sorted[SAMPLES / 2];
-    return true;
   }
 
   public long nextMicros() {

@@ -26,6 +26,7 @@ public final class Machine {
   private int diskSlowness = 1;
   private long logBytesPerSecond = Long.MAX_VALUE;
   private boolean diskIsStuck;
+  private int diskRecoveries;
   private boolean diskIsFull;
   private boolean isCrammed;
   private boolean keepsHistory = true;
@@ -161,6 +162,7 @@ public final class Machine {
   /** While it is stuck, no fsync ends. */
   public void setDiskStuck(boolean stuck) {
     diskIsStuck = stuck;
+    diskRecoveries += stuck ? 0 : 1;
   }
 
   /** Another program takes every free byte, so that not even a checkpoint can be stored. */
@@ -225,6 +227,10 @@ public final class Machine {
 
   long spareForHistory() {
     return spareForHistory;
+  }
+
+  int diskRecoveries() {
+    return diskRecoveries;
   }
 
   boolean diskIsStuck() {
