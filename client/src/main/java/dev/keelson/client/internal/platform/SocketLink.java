@@ -44,8 +44,8 @@ final class SocketLink implements Platform.Link {
   private static final int READ_BUFFER_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 256 << 10;
 
-  /** The most that goes with the hello. A socket's buffer takes it, so the reader never waits. */
-  private static final int EARLY_BYTES = 4 << 10;
+  /** What an empty socket's buffer takes without making the writer wait. */
+  private static final int BUFFERED_BYTES = 4 << 10;
 
   /** An answer whose bytes come this far apart is arriving slowly. */
   private static final long PROGRESS_NANOS = 20_000_000;
@@ -108,6 +108,12 @@ final class SocketLink implements Platform.Link {
   private volatile long bytesSent;
   private volatile long bytesReceived;
 
+  /** The id of the last call written. Belongs to whoever is writing. */
+  private long lastWritten;
+
+  /** The highest id answered. The node has read all calls up to it. */
+  private volatile long lastAnswered;
+
   // Of the reader's thread: whether an answer has begun, and when that was last noted.
   private boolean arriving;
   private long progressNanos;
@@ -158,7 +164,9 @@ final class SocketLink implements Platform.Link {
   }
 
   private void writeWaiting() {
+    boolean isSocketEmpty = lastAnswered >= lastWritten;
     while (encoded.size() <= CHUNK_BYTES && waiting.poll() instanceof Call call) {
+      lastWritten = call.id();
       try {
         calls.writeFrame(call, encoded);
       } catch (NotInVersionException e) {
@@ -169,7 +177,8 @@ final class SocketLink implements Platform.Link {
     // An interrupt would close the socket under everyone else. A virtual thread that met a full
     // socket would give up its carrier, and nobody could write until it had another.
     Thread caller = Thread.currentThread();
-    if (encoded.size() > CHUNK_BYTES || caller.isInterrupted() || caller.isVirtual()) {
+    boolean mayWait = !isSocketEmpty || encoded.size() > BUFFERED_BYTES;
+    if (encoded.size() > CHUNK_BYTES || caller.isInterrupted() || (mayWait && caller.isVirtual())) {
       writers.execute(this::write);
     } else {
       write();
@@ -289,7 +298,7 @@ final class SocketLink implements Platform.Link {
     }
     Wire.HELLO.writeFrame(hello, encoded);
     while (waiting.peek() instanceof Call call
-        && Wire.mayPrecedeOffer(call, EARLY_BYTES - encoded.size())) {
+        && Wire.mayPrecedeOffer(call, BUFFERED_BYTES - encoded.size())) {
       calls.writeFrame(waiting.remove(), encoded);
     }
     FormatVersion version;
@@ -331,7 +340,9 @@ final class SocketLink implements Platform.Link {
     in.readFully(frame, 0, length);
     arriving = false;
     bytesReceived += Integer.BYTES + length;
-    return answers.decode(frame, 0, length);
+    Answer answer = answers.decode(frame, 0, length);
+    lastAnswered = Math.max(lastAnswered, answer.id());
+    return answer;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One writer at a time.

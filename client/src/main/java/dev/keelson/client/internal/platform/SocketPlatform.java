@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,7 @@ public final class SocketPlatform implements Platform {
   private static final Semaphore LISTENER_THREADS = new Semaphore(256);
 
   private final @Nullable ClientTls tls;
+  private final Waiters waiters = new Waiters();
 
   /** Sets this client apart from one in another process that started at the same instant. */
   private final long salt = SEEDS.nextLong();
@@ -68,7 +68,16 @@ public final class SocketPlatform implements Platform {
 
   @Override
   public void supervise(BooleanSupplier check) {
-    WATCHDOG.add(check);
+    WATCHDOG.add(
+        () -> {
+          boolean again = true;
+          try {
+            again = check.getAsBoolean();
+          } finally {
+            waiters.wake(again);
+          }
+          return again;
+        });
   }
 
   @Override
@@ -95,30 +104,6 @@ public final class SocketPlatform implements Platform {
 
   @Override
   public Signal newSignal() {
-    return new ParkingSignal();
-  }
-
-  /** An interrupt ends the wait like a deadline, and stays set. */
-  private static final class ParkingSignal implements Signal {
-    private final Thread waiter = Thread.currentThread();
-    private volatile boolean raised;
-
-    @Override
-    public boolean await(long deadlineNanos) {
-      while (!raised) {
-        long left = deadlineNanos - System.nanoTime();
-        if (left <= 0 || waiter.isInterrupted()) {
-          return false;
-        }
-        LockSupport.parkNanos(this, left);
-      }
-      return true;
-    }
-
-    @Override
-    public void raise() {
-      raised = true;
-      LockSupport.unpark(waiter);
-    }
+    return waiters.newSignal();
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * since setting and firing one needs memory. This thread needs none to go on.
  */
 final class Watchdog {
-  private static final long PERIOD_NANOS = 500_000_000;
+  static final long PERIOD_NANOS = 500_000_000;
 
   private final Set<BooleanSupplier> checks = ConcurrentHashMap.newKeySet();
   private boolean running;
