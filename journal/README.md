@@ -167,6 +167,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [One dead shard stopped a client's creations everywhere](creating-beside-a-dead-shard.md)
 - [A process's ninth connection could be frozen (K19)](ninth-connection-froze.md)
 - [Outdated addresses were asked in turn](outdated-addresses-were-asked-in-turn.md)
+- [How a client dials, backs off and waits](dialling-and-waking.md)
 - [A stranger at one address stopped a client from starting offline](strangers-at-an-address.md)
 
 **The cache file and offline reads**

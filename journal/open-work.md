@@ -30,19 +30,3 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 
 At `498b1456`, `./keelson torture --faults all --nodes 5 --seconds 300` acknowledged 363,380 transactions under 34 faults, with no violation, no lost commit and a longest pause of 658 ms.
 The power cuts are in [the store's review](store-review.md), and the independent record check in [its own entry](record-check-of-0.5.0.md). Both ran before the last changes to the clocks.
-
-## A cost that came late
-
-At `8f6022e7`, `peak-a` on five nodes with the leader killed cost the same as in 0.4.0 ([the figures](../docs/performance.md#against-040)). At `86c669df` it costs more. Every answer was right.
-
-| alternating runs | build | per server core | workstation µs a transaction | read p99, ms |
-|---|---|---|---|---|
-| 15 s, on a quiet host but for the very last | 0.4.0 | 1,093, 1,062, 1,079 | 903, 976, 863 | 118, 9.3, 8.6 |
-| | `86c669df` | 953, 986, 909 | 1,106, 1,038, 1,213 | 32, 14, 328 |
-| 10 s, on a starved host | 0.4.0 | 895, 849, 793 | 1,068, 1,108, 1,387 | 34, 146, 313 |
-| | `86c669df` | 753, 750, 794 | 1,582, 1,679, 1,330 | 71, 49, 83 |
-| `drift --typed`, 10 s, on that host | 0.4.0 | 257, 358, 311 | 14,244, 11,281, 13,067 | about 19,000 |
-| | `86c669df` | 593, 628, 648 | 6,169, 5,181, 4,208 | 2,703, 2,212, 569 |
-
-The cause was not looked for, and the runs without a kill were not repeated. Bisect between those two commits before any work on speed. Two guesses, both about connecting:
-`4bdb3444` dials other nodes sooner, and `3fdf6062` sends the first calls with the hello.

@@ -9,13 +9,20 @@ import org.jspecify.annotations.Nullable;
 /** The nodes that a client knows, which it tries in turn from a random start. */
 final class Gateways {
   private static final long FIRST_PAUSE_NANOS = 10_000_000;
-  private static final long LONGEST_PAUSE_NANOS = 400_000_000;
+  static final long LONGEST_PAUSE_NANOS = 400_000_000;
+  private static final long DENIED_PAUSE_NANOS = 1_000_000_000;
+  private static final long LONGEST_DENIED_NANOS = 30_000_000_000L;
 
   private final Platform platform;
   private final List<String> given;
   private List<String> order = new ArrayList<>();
   private int next;
+
+  // Since the last session: connections that ended, those that were denied, and long pauses.
   private int failures;
+  private int denials;
+  private int backoffs;
+
   private boolean drawn;
 
   Gateways(Platform platform, List<String> given) {
@@ -69,13 +76,21 @@ final class Gateways {
   /** Notes a session's start. Its gateway will be the last to be tried again. */
   void onOpened(String address, List<String> learned) {
     failures = 0;
+    denials = 0;
+    backoffs = 0;
     drawn = true;
     arrange(learned, address);
   }
 
   /** Notes a connection's end, and returns how long to wait before the next. */
-  long onFailed() {
+  long onFailed(boolean denied) {
     int rounds = Math.min(failures++ / order.size(), 10);
+    denials += denied ? 1 : 0;
+    // One node's refusal may be its own fault. That of most will not pass soon.
+    if (denied && allHaveFailed() && 2 * denials > failures) {
+      long pause = Math.min(DENIED_PAUSE_NANOS << Math.min(backoffs++, 10), LONGEST_DENIED_NANOS);
+      return pause - Math.floorMod(platform.randomLong(), pause / 2);
+    }
     return Math.floorMod(
         platform.randomLong(), Math.min(FIRST_PAUSE_NANOS << rounds, LONGEST_PAUSE_NANOS));
   }

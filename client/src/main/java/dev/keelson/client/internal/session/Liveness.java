@@ -38,6 +38,7 @@ public final class Liveness {
   private static final int OUTAGE_PATIENCE = 3;
 
   private boolean heard;
+  private boolean heardInLastTick;
   private boolean connecting;
 
   private boolean onlyNode;
@@ -124,6 +125,7 @@ public final class Liveness {
       longestSilence = 0;
     }
     stalledTicks = workDue || turnedAway ? stalledTicks + 1 : 0;
+    heardInLastTick = heard;
     heard = false;
     turnedAway = false;
     ticksSinceQuorum++;
@@ -137,6 +139,11 @@ public final class Liveness {
       return FELL_SILENT;
     }
     return isStalled() ? "it cannot reach a quorum" : null;
+  }
+
+  /** Whether the connection is new, and was silent for the whole of the last tick. */
+  boolean isConnectingInSilence() {
+    return connecting && !heard && silentTicks > 0 && !heardInLastTick;
   }
 
   /** Whether it is time to connect to another gateway, in case this one stays silent. */

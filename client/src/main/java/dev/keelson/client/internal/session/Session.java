@@ -59,11 +59,8 @@ public final class Session {
   /** While a transaction fetches, evicted pages are forgotten this many at a time. */
   private static final int FORGET_PAGES = 256;
 
-  /** A tick that is this late may have been lost. */
+  /** A timer that is this late may have been lost. */
   private static final long OVERDUE_NANOS = 500_000_000;
-
-  /** No pause before connecting is this long, unless its timer was lost. */
-  private static final int UNCONNECTED_TICKS = 8;
 
   /** For this long after it was turned away for its release, the client does not ask again. */
   private static final long OUTDATED_NANOS = 60_000_000_000L;
@@ -97,6 +94,7 @@ public final class Session {
   private final List<IdentityProbe> probes = new ArrayList<>();
   private final Liveness liveness = new Liveness();
   private final Lifeline lifeline;
+  private final ParallelDials dials;
   private final List<Tenant> tenants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
   private final SendWindow window = new SendWindow();
@@ -114,7 +112,9 @@ public final class Session {
   private boolean probing;
   private volatile long lastTick;
   private volatile long tickDueNanos;
-  private int unconnectedTicks;
+
+  /** When the next connection is due, while there is none. */
+  private long connectDueNanos;
 
   /** Whether an error has left work half done. There is no connection until that is mended. */
   private boolean failed;
@@ -141,6 +141,7 @@ public final class Session {
     this.hello = new Hello.Client(options.name());
     this.gateways = new Gateways(platform, options.addresses());
     this.lifeline = new Lifeline(this, hello, gateways);
+    this.dials = new ParallelDials(this, hello, gateways);
     this.succession = new Succession(options.addresses());
     this.cache = cache;
     this.wanted = options.rehearsal() ? Wanted.REHEARSAL : Wanted.LIVE;
@@ -313,6 +314,9 @@ public final class Session {
       }
       outdated = null;
       connect();
+    } else if (connection == null
+        && connectDueNanos - platform.nanoTime() > Gateways.LONGEST_PAUSE_NANOS) {
+      connectAfter(Gateways.LONGEST_PAUSE_NANOS); // A caller does not wait out a denial's backoff.
     }
     if (!window.hold(exchange, platform.nanoTime())) {
       queued.add(exchange);
@@ -389,6 +393,7 @@ public final class Session {
         () -> {
           Connection current = connection;
           if (current != null && platform.nanoTime() - current.sinceNanos >= patienceNanos) {
+            dials.exclude(current.address);
             drop(current, reason, false);
           }
         });
@@ -409,6 +414,7 @@ public final class Session {
       }
       closeStandby();
       closeProbes();
+      dials.reset();
       lifeline.rest();
       Connection current = connection;
       if (current != null) {
@@ -532,9 +538,21 @@ public final class Session {
     }
   }
 
+  /** Sets the next connection's time, in place of any other. */
+  private void connectAfter(long pauseNanos) {
+    long due = platform.nanoTime() + pauseNanos;
+    connectDueNanos = due;
+    Runnable connectIfStillDue =
+        () -> {
+          if (connectDueNanos == due) {
+            connect();
+          }
+        };
+    platform.schedule(pauseNanos, () -> runInOrder(connectIfStillDue));
+  }
+
   private void askToOpen(Connection fresh) {
     connection = fresh;
-    unconnectedTicks = 0;
     liveness.onConnecting();
     if (succession.wantsIdentities()) {
       Consumer<Reply> identify =
@@ -571,6 +589,13 @@ public final class Session {
 
   /** Moves to the standby if its time has come, or gives it up. Needs the lock. */
   void considerMoving() {
+    if (standby == null
+        && connection instanceof Connection silent
+        && liveness.isConnectingInSilence()
+        && dials.takeAnswered() instanceof Standby answered) {
+      standby = answered;
+      drop(silent, answered.motive.reason, false);
+    }
     if (!(standby instanceof Standby next && connection instanceof Connection current)) {
       return;
     }
@@ -597,8 +622,7 @@ public final class Session {
 
   private void closeStandby() {
     if (standby != null) {
-      standby.link.close();
-      counters.retire(standby.link);
+      standby.close();
       standby = null;
     }
   }
@@ -672,6 +696,7 @@ public final class Session {
       outdated = why;
       outdatedNanos = platform.nanoTime();
       closeStandby();
+      dials.reset();
       drop(from, why, false);
       failQueued(() -> new AccessDeniedException(why));
       return;
@@ -710,6 +735,7 @@ public final class Session {
     }
     cache.advance(changes);
     from.open = true;
+    dials.reset();
     denial = null;
     strangers.clear();
     movedAtNanos = platform.nanoTime();
@@ -754,7 +780,7 @@ public final class Session {
     if (closed) {
       return;
     }
-    long pauseNanos = gateways.onFailed();
+    long pauseNanos = gateways.onFailed(denied);
     if (gateways.allHaveFailed()) {
       liveness.onOutage();
     }
@@ -762,7 +788,7 @@ public final class Session {
       standby = null;
       askToOpen(new Connection(next));
     } else {
-      platform.schedule(pauseNanos, () -> runInOrder(this::connect));
+      connectAfter(pauseNanos);
     }
     String why = denial;
     if (why != null && gateways.allHaveFailed()) {
@@ -917,7 +943,7 @@ public final class Session {
     lifeline.tick();
     Connection current = connection;
     if (current == null) {
-      if (++unconnectedTicks > UNCONNECTED_TICKS) {
+      if (platform.nanoTime() - connectDueNanos > OVERDUE_NANOS) {
         connect();
       }
       return;
@@ -929,6 +955,9 @@ public final class Session {
     if (standby != null) {
       standby.tick();
       considerMoving();
+    } else if (liveness.isConnectingInSilence()) {
+      dials.onSilentTick(current.address);
+      considerMoving();
     } else if (current.open
         && liveness.isSuspect()
         && gateways.nextBut(current.address) instanceof String other) {
@@ -937,6 +966,9 @@ public final class Session {
     if (!current.equals(connection)) {
       return;
     } else if (failure != null) {
+      if (!liveness.isWorthLeaving()) {
+        dials.exclude(current.address); // It answers, but reaches no quorum.
+      }
       drop(
           current,
           current.link.isLookingUp() ? "its name did not resolve in time" : failure,

@@ -25,7 +25,8 @@ final class Standby implements Platform.Listener {
   enum Motive {
     REFERRED("it referred the client to another", 1),
     SENT_AWAY("it is slow or about to stop", 3),
-    SILENCE(Liveness.FELL_SILENT, 3);
+    SILENCE(Liveness.FELL_SILENT, 3),
+    NO_ANSWER("another node answered first", 1);
 
     final String reason;
 
@@ -82,6 +83,11 @@ final class Standby implements Platform.Listener {
 
   void tick() {
     silentTicks++;
+  }
+
+  void close() {
+    link.close();
+    session.counters.retire(link);
   }
 
   /** Passes all that the link hears from now on to another listener. */

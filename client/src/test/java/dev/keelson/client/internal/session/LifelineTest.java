@@ -112,7 +112,10 @@ class LifelineTest {
     run(10 * SECOND);
     session.leases.renewLocksOf(0);
     run(SECOND);
-    assertThat(platform.links).filteredOn(link -> !link.closed().get()).hasSizeLessThan(2);
+    // Standbys look for a session whether or not there is a lock. DiallingTest bounds them.
+    assertThat(platform.links)
+        .filteredOn(link -> !link.closed().get() && !(link.listener() instanceof Standby))
+        .hasSizeLessThan(2);
   }
 
   @Test

@@ -1,0 +1,79 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.protocol.Hello;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dials other gateways while the one that a session is connecting to says nothing, so that silent
+ * addresses do not cost a timeout each. The gateway of the last session goes first, since it is
+ * known to have been reachable.
+ *
+ * <p>The pause between two dials doubles, so thousands of clients that wait for busy nodes add only
+ * a few handshakes each.
+ *
+ * <p>The client's lock guards it.
+ */
+final class ParallelDials {
+  private static final int FIRST_DIAL_TICKS = 2;
+
+  private final Session session;
+  private final Hello.Client hello;
+  private final Gateways gateways;
+  private final List<Standby> dials = new ArrayList<>();
+  private final Set<String> excluded = new HashSet<>();
+
+  /** Ticks spent on silent connections since the last session. */
+  private long silentTicks;
+
+  private long nextDialTicks = FIRST_DIAL_TICKS;
+
+  ParallelDials(Session session, Hello.Client hello, Gateways gateways) {
+    this.session = session;
+    this.hello = hello;
+    this.gateways = gateways;
+  }
+
+  /** Leaves out a gateway that would answer, but could not serve the last session. */
+  void exclude(String address) {
+    excluded.add(address);
+  }
+
+  /** The session's new connection to this address has been silent for a tick. */
+  void onSilentTick(String connecting) {
+    if (++silentTicks < nextDialTicks) {
+      return;
+    }
+    nextDialTicks *= 2;
+    for (String address : gateways.all().reversed()) {
+      if (!address.equals(connecting) && excluded.add(address)) {
+        dials.add(new Standby(session, hello, address, Standby.Motive.NO_ANSWER));
+        return;
+      }
+    }
+  }
+
+  /** Hands over a dial that was answered, or returns null. */
+  @Nullable Standby takeAnswered() {
+    for (int i = 0; i < dials.size(); i++) {
+      if (dials.get(i).isReady()) {
+        return dials.remove(i);
+      }
+    }
+    return null;
+  }
+
+  /** Closes all dials. The next silence starts afresh. */
+  void reset() {
+    while (!dials.isEmpty()) {
+      dials.getLast().close();
+      dials.removeLast();
+    }
+    excluded.clear();
+    silentTicks = 0;
+    nextDialTicks = FIRST_DIAL_TICKS;
+  }
+}
