@@ -4,19 +4,28 @@ import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.Topology.Node;
 import dev.keelson.server.wire.Topology.Placement;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses nodes for replicas and voters: apart by zone first, then evenly by count. */
+/**
+ * Chooses nodes for replicas and voters: apart by zone first, then evenly by count, and then mixed
+ * within a cell of about six nodes. Mixing lets the leader's or a dead node's workstations go to
+ * five others instead of two. Its price is that any two dead nodes of a cell stop some shard,
+ * unless they share a zone.
+ */
 public final class Layout {
+
+  private static final int CELL_NODES = 6;
 
   private final Topology topology;
 
@@ -26,7 +35,13 @@ public final class Layout {
   /** Replicas by node, as they will be once the moves under way are done. */
   private final Map<Integer, Integer> load;
 
+  /** By pair of nodes, the shards that both are replicas of. */
+  private final Long2IntOpenHashMap shared;
+
   private final Map<Integer, String> zones;
+
+  /** By node. Empty in a cluster that is smaller than a cell, where even counts mix enough. */
+  private final Map<Integer, Integer> cells;
 
   /** A copy of a shard to one node, in place of another or, if that is 0, in addition. */
   record Move(int from, int to) {}
@@ -34,7 +49,9 @@ public final class Layout {
   public Layout(Topology topology, IntPredicate isUsable) {
     this.topology = topology;
     this.load = new HashMap<>();
+    this.shared = new Long2IntOpenHashMap();
     this.zones = topology.nodes().stream().collect(Collectors.toMap(Node::id, Node::zone));
+    this.cells = cellsOf(topology);
     this.usable =
         topology.nodes().stream()
             .filter(node -> !node.draining() && isUsable.test(node.id()))
@@ -43,6 +60,9 @@ public final class Layout {
       placement.replicasAnd(placement.joining()).stream()
           .filter(node -> node != placement.leaving())
           .forEach(node -> load.merge(node, 1, Integer::sum));
+      for (int node : placement.replicas()) {
+        placement.replicas().forEach(other -> shared.addTo(pair(node, other), 1));
+      }
     }
   }
 
@@ -50,7 +70,9 @@ public final class Layout {
     topology = all.topology;
     usable = all.usable.stream().filter(node -> isUsable.test(node.id())).toList();
     load = all.load;
+    shared = all.shared;
     zones = all.zones;
+    cells = all.cells;
   }
 
   /** The same layout, in which only some of the usable nodes may be given something. */
@@ -148,8 +170,39 @@ public final class Layout {
         .filter(node -> !excluded.contains(node))
         .min(
             Comparator.<Integer>comparingLong(node -> zoneMates(node, group))
-                .thenComparingInt(this::loadOf))
+                .thenComparingInt(this::loadOf)
+                .thenComparingLong(node -> inOtherCells(node, group))
+                .thenComparingLong(node -> sharedReplicas(node, group)))
         .orElse(0);
+  }
+
+  /** The nodes are dealt out zone by zone, so that each cell has some of every zone. */
+  private static Map<Integer, Integer> cellsOf(Topology topology) {
+    int count = topology.nodes().size() / CELL_NODES;
+    Map<Integer, Integer> cells = new HashMap<>();
+    if (count > 0) {
+      topology.nodes().stream()
+          .sorted(Comparator.comparing(Node::zone))
+          .forEachOrdered(node -> cells.put(node.id(), cells.size() % count));
+    }
+    return cells;
+  }
+
+  private long inOtherCells(int node, List<Integer> group) {
+    return group.stream()
+        .filter(other -> !Objects.equals(cells.get(other), cells.get(node)))
+        .count();
+  }
+
+  /** Summed over the group's members, the shards that each has in common with this node. */
+  private long sharedReplicas(int node, List<Integer> group) {
+    return cells.isEmpty()
+        ? 0
+        : group.stream().mapToInt(other -> shared.get(pair(node, other))).sum();
+  }
+
+  private static long pair(int node, int other) {
+    return (long) node << Integer.SIZE | other;
   }
 
   /** Every shard is asked about several times a second, so most are ruled out without a search. */

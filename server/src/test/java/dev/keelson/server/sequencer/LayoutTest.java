@@ -22,6 +22,26 @@ class LayoutTest {
   }
 
   @Test
+  void shardsAreMixedWithinCellsOfSix() {
+    for (String zones : List.of("------", "------------", "aaaabbbbcccc", "abcabcabcabcabcabc")) {
+      Topology topology =
+          found(
+              zones.chars().mapToObj(zone -> zone == '-' ? "" : "z" + zone).toList(),
+              2 * zones.length());
+      for (Node node : topology.nodes()) {
+        List<Integer> partners =
+            topology.shards().stream()
+                .filter(shard -> shard.isOn(node.id()))
+                .flatMap(shard -> shard.replicas().stream())
+                .filter(other -> other != node.id())
+                .toList();
+        assertThat(partners).as(zones).hasSize(12);
+        assertThat(partners.stream().distinct()).as(zones).hasSizeBetween(4, 5);
+      }
+    }
+  }
+
+  @Test
   void aGrownClusterOpensNoShardWithFewerCopiesThanTheOthersHave() {
     List<Topology.Node> nodes = found(List.of("", "", ""), 1).nodes();
     Topology growing = new Topology(nodes, List.of(new Placement(1, List.of(1), 0, 0, 0)), 1);
