@@ -118,9 +118,11 @@ public sealed interface Reply {
 
   /**
    * Sent unasked: the gateway at this address is nearer to what the client writes, or less busy.
+   *
+   * @param isUrgent whether to follow it even soon after another
    */
   @Tag(15)
-  record Redirect(String address) implements Reply {}
+  record Redirect(String address, boolean isUrgent) implements Reply {}
 
   /**
    * Part of the gateway's ledger.

@@ -25,6 +25,7 @@ import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
+import dev.keelson.server.wire.WriterLoad;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,14 +127,6 @@ final class Gateways implements LedgerView.Listener {
     }
   }
 
-  /** Shares the workstations that are to leave among the gateways. */
-  void onShed(int from, PeerMessage.Shed shed) {
-    for (int i = 0; i < links.size(); i++) {
-      PeerMessage share = new PeerMessage.Shed(shed.toNode(), (shed.sessions() + i) / links.size());
-      links.get(i).mailbox.send(new ToGateway.Received(from, share));
-    }
-  }
-
   void publish(ToGateway message) {
     for (Link link : links) {
       link.send(message);
@@ -161,12 +154,14 @@ final class Gateways implements LedgerView.Listener {
     }
   }
 
-  /** Tells the sequencer how busy this node is, which lets it send more workstations here. */
+  /** Tells the leader how busy this node is, which lets it send more workstations here. */
   void offerRoom() {
     Topology topology = feed.ledger().topology();
     if (raft.leader() != 0
         && !topology.node(context.node()).map(Topology.Node::draining).orElse(false)) {
-      context.send(raft.leader(), new PeerMessage.LoadReport(sessions()));
+      List<WriterLoad> writers =
+          links.stream().flatMap(link -> link.report.writers().stream()).toList();
+      context.send(raft.leader(), new PeerMessage.LoadReport(sessions(), writers));
     }
   }
 

@@ -65,6 +65,7 @@ public final class NodeCore implements NodeLogic {
   private final Gateways gateways;
   private final Checkpointer checkpointer;
   private final Outliers outliers;
+  private final Homes homes;
   private final RollCall rollCall;
   private final Soundings soundings;
   private final Readmission readmission;
@@ -170,6 +171,7 @@ public final class NodeCore implements NodeLogic {
     digests = new LedgerDigests(context, raft, feed);
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
+    homes = new Homes(context, feed);
     rollCall = new RollCall(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
@@ -202,7 +204,13 @@ public final class NodeCore implements NodeLogic {
       }
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
       case PeerMessage.Digest digest -> digests.onDigest(from, digest);
-      case PeerMessage.Shed shed -> gateways.onShed(from, shed);
+      case PeerMessage.LoadReport load -> homes.onReport(from, load);
+      case PeerMessage.Homes told -> {
+        if (from == raft.leader()) {
+          homes.onTable(told.table());
+          gateways.publish(new ToGateway.Received(from, told));
+        }
+      }
       case PeerMessage.Result result when AgentContext.callerOf(result) != CORE ->
           gateways.onResult(from, result);
       case PeerMessage.Result result -> context.onResult(from, result);
@@ -406,6 +414,7 @@ public final class NodeCore implements NodeLogic {
 
     readmission.tick();
     rollCall.tick();
+    homes.tick(raft.leader() == context.node());
     soundings.tick();
     outliers.tick();
     reader.tick();

@@ -9,6 +9,7 @@ import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
  * Sends the workstations to other nodes while this one is slow or about to stop. They go a few at a
@@ -20,7 +21,7 @@ final class Evacuation {
   private final CoreLink core;
   private final LedgerView feed;
   private final Sessions sessions;
-  private final Writers writers;
+  private final ToIntFunction<Session> shardOf;
   private final IntSet told = new IntOpenHashSet();
 
   /** How far apart workstations are told, or 0 while they may stay. */
@@ -32,8 +33,12 @@ final class Evacuation {
   private int turn;
 
   Evacuation(
-      AgentContext context, CoreLink core, LedgerView feed, Sessions sessions, Writers writers) {
-    this.writers = writers;
+      AgentContext context,
+      CoreLink core,
+      LedgerView feed,
+      Sessions sessions,
+      ToIntFunction<Session> shardOf) {
+    this.shardOf = shardOf;
     this.context = context;
     this.core = core;
     this.feed = feed;
@@ -81,10 +86,9 @@ final class Evacuation {
             .filter(node -> !node.draining() && !context.avoids(node.id()))
             .filter(node -> node.id() != core.leader() || !Affinity.sparesLeader(topology))
             .toList();
+    int shard = shardOf.applyAsInt(session);
     List<Topology.Node> near =
-        sound.stream()
-            .filter(node -> topology.places(writers.of(session).homeShard(), node.id()))
-            .toList();
+        sound.stream().filter(node -> topology.places(shard, node.id())).toList();
     return near.isEmpty() ? sound : near;
   }
 }

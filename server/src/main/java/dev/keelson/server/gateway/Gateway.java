@@ -95,7 +95,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder, readerPools);
     this.affinity = new Affinity(context, core, feed, writers::all);
-    this.evacuation = new Evacuation(context, core, feed, sessions, writers);
+    this.evacuation =
+        new Evacuation(
+            context, core, feed, sessions, session -> affinity.shardOf(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
@@ -218,6 +220,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   public ToCore.Report takeReport() {
     return new ToCore.Report(
         sessions.all().size(),
+        affinity.loads(),
         gauges(),
         commits.takeConflicts(),
         commits.areHeldBack(),
@@ -235,7 +238,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.StageResult staged -> commits.onStaged(from, staged);
       case PeerMessage.Result result -> context.onResult(from, result);
       case PeerMessage.LeaseStamp(Reply.Stamp stamp) -> heartbeats.onStamp(stamp);
-      case PeerMessage.Shed shed -> affinity.shed(shed.toNode(), shed.sessions());
+      case PeerMessage.Homes homes -> affinity.onHomes(homes);
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
   }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WriterLoad;
 import java.util.List;
 import java.util.Map;
 
@@ -44,6 +45,7 @@ public sealed interface ToCore {
    */
   record Report(
       int sessions,
+      List<WriterLoad> writers,
       List<NodeStatus.Measure> gauges,
       long[] conflicts,
       boolean holdsWritesBack,

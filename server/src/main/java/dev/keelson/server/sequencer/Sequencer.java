@@ -42,7 +42,6 @@ final class Sequencer {
   private final Placer placer;
   private final LoggedWrites loggedWrites;
   private final DeferredCommits deferred;
-  private final Balancer balancer;
   private final Tickets tickets;
   private final LockLeases leases;
   private final Upgrades upgrades;
@@ -69,7 +68,6 @@ final class Sequencer {
     this.tickets = new Tickets(speculative.ledger().epoch());
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
-    this.balancer = new Balancer(context);
     this.placer = new Placer(context, log, speculative, deferred);
   }
 
@@ -109,7 +107,6 @@ final class Sequencer {
           reservations.release(release.name(), release.reservation());
       case PeerMessage.Started started -> placer.onStarted(from, started);
       case PeerMessage.Running running -> upgrades.onRunning(from, running);
-      case PeerMessage.LoadReport load -> balancer.onLoadReport(from, load);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
         loggedWrites.onReport(from, report);
@@ -151,7 +148,6 @@ final class Sequencer {
     }
     leases.tick();
     placer.tick();
-    balancer.tick();
   }
 
   /** A commit that has had to wait for reservations is validated again, and does not wait twice. */

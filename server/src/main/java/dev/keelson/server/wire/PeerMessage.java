@@ -342,15 +342,21 @@ public sealed interface PeerMessage {
   @Tag(111)
   record Digest(long identity, long epoch, long millis, long checksum) implements PeerMessage {}
 
-  /** How many sessions a gateway has. Only one that is ready for more says. */
+  /** Tells the leader what a node's gateways serve. Only a node that is ready for more says. */
   @Tag(15)
-  record LoadReport(int sessions) implements ToSequencer {
+  record LoadReport(int sessions, List<WriterLoad> writers) implements PeerMessage {
     public static final long PERIOD_MICROS = 500_000;
   }
 
-  /** Asks a gateway to refer this many workstations to another. */
+  /**
+   * The leader's word on where workstations should be.
+   *
+   * @param emptiest a node that has too few, or 0
+   * @param permille how many of its sessions the receiver should refer there, from those that have
+   *     no home
+   */
   @Tag(16)
-  record Shed(int toNode, int sessions) implements PeerMessage {}
+  record Homes(HomeTable table, int emptiest, int permille) implements PeerMessage {}
 
   /**
    * One replica: whether it has caught up, and up to what number it has checkpointed.

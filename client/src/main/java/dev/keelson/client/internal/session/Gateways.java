@@ -12,6 +12,7 @@ final class Gateways {
   static final long LONGEST_PAUSE_NANOS = 400_000_000;
   private static final long DENIED_PAUSE_NANOS = 1_000_000_000;
   private static final long LONGEST_DENIED_NANOS = 30_000_000_000L;
+  private static final long STAY_NANOS = 60_000_000_000L;
 
   private final Platform platform;
   private final List<String> given;
@@ -24,10 +25,12 @@ final class Gateways {
   private int backoffs;
 
   private boolean drawn;
+  private long stayUntilNanos;
 
   Gateways(Platform platform, List<String> given) {
     this.platform = platform;
     this.given = given;
+    stayUntilNanos = platform.nanoTime();
     arrange(List.of(), null);
   }
 
@@ -68,9 +71,14 @@ final class Gateways {
     return !order.getFirst().equals(address);
   }
 
-  /** A client that was given one address has made its choice. */
-  boolean followsReferrals() {
-    return given.size() > 1;
+  /**
+   * Whether to follow a referral now. Each move costs a check of the cache, so a workstation then
+   * stays a while. A client that was given one address has made its choice.
+   */
+  boolean takesReferral(boolean isUrgent) {
+    boolean takes = given.size() > 1 && (isUrgent || platform.nanoTime() - stayUntilNanos >= 0);
+    stayUntilNanos = takes ? platform.nanoTime() + STAY_NANOS : stayUntilNanos;
+    return takes;
   }
 
   /** Notes a session's start. Its gateway will be the last to be tried again. */

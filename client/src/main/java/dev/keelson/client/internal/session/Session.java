@@ -681,7 +681,7 @@ public final class Session {
       prepareToMove(leave.address(), Motive.SENT_AWAY);
     } else if (reply instanceof Reply.Redirect redirect
         && standby == null
-        && gateways.followsReferrals()) {
+        && gateways.takesReferral(redirect.isUrgent())) {
       prepareToMove(redirect.address(), Motive.REFERRED);
     } else if (reply instanceof Reply.Members members && from.open) {
       learn(from, members.gateways());

@@ -35,7 +35,7 @@ class MovingTest {
 
   @Test
   void aReferralIsFollowedOnceTheOtherGatewayAnswersAndNoCallWouldBeLost() {
-    tell(new Reply.Redirect("b:1"));
+    tell(new Reply.Redirect("b:1", false));
     ManualLink other = links.getLast();
     answerPing(other);
     assertThat(session.isOpen()).isTrue();
@@ -49,10 +49,21 @@ class MovingTest {
   @Test
   void aReferralToANodeOutOfReachCostsNoSession() {
     answerSync();
-    tell(new Reply.Redirect("b:1"));
+    tell(new Reply.Redirect("b:1", false));
     links.getLast().listener().onClosed("refused", false);
     assertThat(session.isOpen()).isTrue();
     assertThat(links).hasSize(2);
+  }
+
+  @Test
+  void aSecondReferralWithinAMinuteIsFollowedOnlyIfUrgent() {
+    answerSync();
+    tell(new Reply.Redirect("b:1", false));
+    links.getLast().listener().onClosed("refused", false);
+    tell(new Reply.Redirect("b:1", false));
+    assertThat(links).hasSize(2);
+    tell(new Reply.Redirect("b:1", true));
+    assertThat(links).hasSize(3);
   }
 
   @Test

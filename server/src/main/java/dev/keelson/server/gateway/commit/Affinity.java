@@ -1,40 +1,33 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.gateway.commit.Stager.Part;
+import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.wire.HomeTable;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Comparator;
+import dev.keelson.server.wire.WriterLoad;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Refers a workstation that keeps writing to a shard elsewhere to one of its replicas. There its
- * neighbours' values are at hand, and its writes share their messages with the others'. Without
- * this every gateway talks to every node, and the larger the cluster, the less a message carries.
- *
- * <p>No node is referred more than an even share, so a shard that everyone writes does not attract
- * every session. The exception is that the leader, whose core every commit waits for, sends all its
- * writers away.
+ * Refers a workstation to the {@linkplain HomeTable home} of the pages that it writes. There its
+ * neighbours' values are at hand, and its writes share their messages with theirs.
  *
  * <p>A workstation that mostly changes hot objects is referred to the leader instead. Such changes
  * go one after another, and there each takes four hops instead of six.
+ *
+ * <p>Where every node is a replica of everything, no writer is referred.
  */
 public final class Affinity {
-  /**
-   * The score at which a session is redirected. A commit to its home shard adds one, and any other
-   * subtracts {@link #AGAINST}.
-   */
-  private static final int CONVINCING = 8;
-
-  private static final int AGAINST = 3;
-
-  /** What a change of a hot object adds to its own score. Any other commit subtracts as much. */
-  private static final int HOT_WRITE = 3;
+  /** A session's score rises with each change of a hot object, and falls with any other commit. */
+  private static final int HOT_WRITER_SCORE = 3;
 
   /** Leaving the leader takes so many other commits in a row that chance will not bring it back. */
   private static final int HOT_WRITER_COMMITS = 64;
@@ -45,29 +38,36 @@ public final class Affinity {
   private static final long HOT_WRITERS_PERIOD_MICROS = 60_000_000;
   private static final int NODES_TO_SPARE_LEADER = 6;
 
+  /** Between two referrals to one home, which pays a handshake and a cache's check for each. */
+  private static final long REFERRAL_GAP_MICROS = 100_000;
+
+  /** A session that has not followed its referral may get another after this long. */
+  private static final long REPEAT_MICROS = 20_000_000;
+
+  /** An older table may name a node that has died, or that now leads. */
+  private static final long TABLE_LIFE_MICROS = 2_000_000;
+
   /** What one session's commits have shown. */
   static final class Evidence {
-    /** The shard that it seems to work in or -1, and how strongly so. */
-    int homeShard = -1;
+    private final RecentWrites writes = new RecentWrites();
+    private int hotScore;
 
-    private int homeEvidence;
-
-    /** How strongly it seems to be one that keeps changing hot objects. */
-    private int hotEvidence;
-
-    /** Counts down from its last such change, in commits. Until 0 it stays where it is. */
+    /** Counts down from its last change of a hot object, in commits. Until 0 it is a hot writer. */
     private int hotWriterCommits;
 
-    private boolean referred;
+    private long referableMicros = Long.MIN_VALUE;
   }
 
   private final AgentContext context;
   private final LogView log;
   private final LedgerView feed;
   private final Supplier<List<Writer>> writers;
-  private final Int2IntOpenHashMap referredTo = new Int2IntOpenHashMap();
+  private final Int2ObjectOpenHashMap<Period> referrals = new Int2ObjectOpenHashMap<>();
   private final Period hotWritersPeriod = new Period(HOT_WRITERS_PERIOD_MICROS);
-  private int referred;
+  private final Period measuring = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
+  private List<WriterLoad> loads = List.of();
+  private HomeTable table = HomeTable.EMPTY;
+  private long tableEndMicros = Long.MIN_VALUE;
   private int referredToLeader;
 
   public Affinity(
@@ -78,118 +78,110 @@ public final class Affinity {
     this.writers = writers;
   }
 
+  /** Whether the leader is nobody's home. In a small cluster that would overload the rest. */
+  public static boolean sparesLeader(Topology topology) {
+    return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
+  }
+
+  /** The sessions that need a home, as lately measured. */
+  public List<WriterLoad> loads() {
+    if (measuring.isDue(context.now())) {
+      loads = new ArrayList<>();
+      for (Writer writer : writers.get()) {
+        if (!staysAtLeader(writer)
+            && writer.affinity.writes.load(context.now()) instanceof WriterLoad load) {
+          loads.add(load);
+        }
+      }
+    }
+    return loads;
+  }
+
+  /** The shard that the session mostly writes, or -1. */
+  public int shardOf(Writer writer) {
+    return writer.affinity.writes.load(context.now()) instanceof WriterLoad load
+        ? Ids.shardOfPage(load.page())
+        : -1;
+  }
+
+  public void onHomes(PeerMessage.Homes homes) {
+    table = homes.table();
+    tableEndMicros = context.now() + TABLE_LIFE_MICROS;
+    if (homes.emptiest() != 0) {
+      List<Writer> all = writers.get();
+      all.stream()
+          .filter(writer -> isReferable(writer) && writer.affinity.hotWriterCommits == 0)
+          .filter(writer -> writer.affinity.writes.isIdle(context.now()))
+          .limit(Math.ceilDiv(all.size() * homes.permille(), 1000))
+          .forEach(writer -> refer(writer, homes.emptiest(), false));
+    }
+  }
+
   /**
    * Learns from a commit.
    *
    * @param hot whether it queued to change a hot object
    */
-  void onCommitted(Writer writer, List<Part> parts, boolean hot) {
-    writer.affinity.hotEvidence =
-        Math.clamp(writer.affinity.hotEvidence + (hot ? HOT_WRITE : -HOT_WRITE), 0, CONVINCING);
-    writer.affinity.hotWriterCommits =
-        hot ? HOT_WRITER_COMMITS : Math.max(0, writer.affinity.hotWriterCommits - 1);
-    if (writer.affinity.referred || parts.isEmpty()) {
-      return;
-    } else if (writer.affinity.hotEvidence == CONVINCING) {
-      referToLeader(writer);
-      return;
-    } else if (staysAtLeader(writer)) {
-      return;
-    }
-    if (writer.affinity.homeEvidence == 0) {
-      writer.affinity.homeShard = parts.getFirst().shard();
-    }
-    Part home = null;
-    for (Part part : parts) {
-      if (part.isOn(context.node()) && !sendsWritersAway()) {
-        home = null;
-        break;
-      } else if (part.shard() == writer.affinity.homeShard) {
-        home = part;
-      }
-    }
-    writer.affinity.homeEvidence =
-        Math.clamp(writer.affinity.homeEvidence + (home == null ? -AGAINST : 1), 0, CONVINCING);
-    if (home != null && writer.affinity.homeEvidence == CONVINCING) {
-      refer(writer, home);
-    }
-  }
-
-  /** Refers workstations to a node that has too few, unless that takes them from their shard. */
-  public void shed(int toNode, int count) {
+  void onCommitted(Writer writer, List<Write> writes, boolean hot) {
+    Evidence evidence = writer.affinity;
+    evidence.hotScore = Math.clamp(evidence.hotScore + (hot ? 1L : -1L), 0, HOT_WRITER_SCORE);
+    evidence.hotWriterCommits =
+        hot ? HOT_WRITER_COMMITS : Math.max(0, evidence.hotWriterCommits - 1);
     Topology topology = feed.ledger().topology();
-    topology
-        .node(toNode)
-        .ifPresent(
-            node ->
-                writers.get().stream()
-                    .filter(
-                        writer ->
-                            !writer.affinity.referred && writer.affinity.hotWriterCommits == 0)
-                    .filter(
-                        writer ->
-                            !topology.hasShard(writer.affinity.homeShard)
-                                || topology.shards().get(writer.affinity.homeShard).isOn(toNode))
-                    .limit(count)
-                    .toList()
-                    .forEach(writer -> referTo(node, writer)));
+    if (topology.nodes().size() <= topology.copies()) {
+      return;
+    } else if (!hot) {
+      evidence.writes.add(Ids.page(writes.get(writes.size() / 2).id()), context.now());
+    }
+    if (!isReferable(writer) || staysAtLeader(writer)) {
+      return;
+    } else if (evidence.hotScore == HOT_WRITER_SCORE) {
+      referToLeader(writer);
+    } else if (context.now() < tableEndMicros) {
+      referHome(writer, sparesLeader(topology) ? log.leader() : 0);
+    }
   }
 
-  /** Whether the leader sends its writers away. In a small cluster that would overload the rest. */
-  public static boolean sparesLeader(Topology topology) {
-    return topology.nodes().size() >= NODES_TO_SPARE_LEADER;
+  private boolean isReferable(Writer writer) {
+    return context.now() >= writer.affinity.referableMicros;
   }
 
   private boolean staysAtLeader(Writer writer) {
     return writer.affinity.hotWriterCommits > 0 && log.leader() == context.node();
   }
 
-  private boolean sendsWritersAway() {
-    return log.leader() == context.node() && sparesLeader(feed.ledger().topology());
-  }
-
-  /** Only to a replica that answers, and not to the leader, which has enough to do. */
-  private void refer(Writer writer, Part home) {
-    Topology topology = feed.ledger().topology();
-    int share = 1 + (writers.get().size() + referred) / topology.nodes().size();
-    home.answering()
-        .filter(node -> node != log.leader() && !context.avoids(node))
-        .filter(node -> sendsWritersAway() || referredTo.get(node) < share)
-        .boxed()
-        .flatMap(node -> topology.node(node).stream())
-        .filter(node -> !node.draining())
-        .min(Comparator.comparingInt(node -> referredTo.get(node.id())))
-        .ifPresent(
-            node -> {
-              referred++;
-              referredTo.addTo(node.id(), 1);
-              referTo(node, writer);
-            });
+  private void referHome(Writer writer, int spared) {
+    int home = writer.affinity.writes.homeAwayFrom(context.node(), table);
+    if (home != 0
+        && home != spared
+        && referrals
+            .computeIfAbsent(home, _ -> new Period(REFERRAL_GAP_MICROS))
+            .isDue(context.now())) {
+      refer(writer, home, context.node() == spared);
+    }
   }
 
   private void referToLeader(Writer writer) {
-    Topology topology = feed.ledger().topology();
     if (hotWritersPeriod.isDue(context.now())) {
       referredToLeader = 0;
     }
-    int share = MAX_HOT_WRITERS / (topology.nodes().size() * context.tuning().gateways()) + 1;
-    if (log.leader() != context.node()
-        && !context.avoids(log.leader())
-        && referredToLeader < share) {
-      topology
-          .node(log.leader())
-          .filter(node -> !node.draining())
-          .ifPresent(
-              node -> {
-                referredToLeader++;
-                referTo(node, writer);
-              });
+    int gateways = feed.ledger().topology().nodes().size() * context.tuning().gateways();
+    if (referredToLeader <= MAX_HOT_WRITERS / gateways) {
+      refer(writer, log.leader(), true);
+      referredToLeader += isReferable(writer) ? 0 : 1;
     }
   }
 
-  private void referTo(Topology.Node node, Writer writer) {
-    writer.affinity.referred = true;
-    context.count(Counter.SESSIONS_REFERRED);
-    writer.tell(new Reply.Redirect(node.address()));
+  private void refer(Writer writer, int to, boolean isUrgent) {
+    feed.ledger()
+        .topology()
+        .node(to)
+        .filter(node -> !node.draining() && !context.avoids(to))
+        .ifPresent(
+            node -> {
+              writer.affinity.referableMicros = context.now() + REPEAT_MICROS;
+              context.count(Counter.SESSIONS_REFERRED);
+              writer.tell(new Reply.Redirect(node.address(), isUrgent));
+            });
   }
 }

@@ -716,10 +716,7 @@ public final class Commits {
       if (reply instanceof Reply.Committed(long number)) {
         check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
 
-        affinity.onCommitted(
-            writer,
-            parts.isEmpty() ? stager.logged(request.writes(), feed.ledger()) : parts,
-            queuedAsHot);
+        affinity.onCommitted(writer, request.writes(), queuedAsHot);
         context.count(Counter.COMMITS);
         context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
         long micros = context.now() - arrivedMicros;

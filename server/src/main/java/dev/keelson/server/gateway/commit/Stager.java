@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,17 +93,6 @@ final class Stager {
         check(count(Status.OK) == 0, "acknowledgements are newer than their placement (I1)");
         placement = present;
       }
-    }
-
-    boolean isOn(int node) {
-      return placement.isOn(node);
-    }
-
-    /**
-     * Its replicas that answer. Not only the quickest, or one of them would be given all the work.
-     */
-    IntStream answering() {
-      return Arrays.stream(replicas).filter(node -> !window(node).isSilent(context.now()));
     }
 
     boolean isDurable() {
@@ -232,14 +220,6 @@ final class Stager {
               ledger.topology().shards().get(staged.shard())));
     }
     return parts;
-  }
-
-  /** The parts of writes that went in the log, or none if every node is a replica of them all. */
-  List<Part> logged(List<Write> writes, Ledger ledger) {
-    if (ledger.topology().nodes().size() <= ledger.topology().copies()) {
-      return List.of();
-    }
-    return split(0, 0, writes, null, ledger);
   }
 
   void onResult(int from, StageResult result) {

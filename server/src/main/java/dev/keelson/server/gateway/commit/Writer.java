@@ -10,11 +10,6 @@ public abstract class Writer {
   final Admission.Standing admission = new Admission.Standing();
   final Affinity.Evidence affinity = new Affinity.Evidence();
 
-  /** The shard that it seems to work in, or -1. */
-  public final int homeShard() {
-    return affinity.homeShard;
-  }
-
   /** The name on its certificate. */
   protected abstract String name();
 
