@@ -13,6 +13,8 @@ public enum Counter implements Metric {
   COMMIT_MICROS("Microseconds from the arrival of commits to their acknowledgement, summed."),
   DELTA_WRITES("Writes that clients sent as differences from an earlier value."),
   CONFLICTS("Commits that were answered with a conflict, or told to reserve their objects first."),
+  COMMITS_WAITED("Commits that waited, before staging, for one that writes what they read."),
+  STAGED_CONFLICTS("Commits that lost a conflict after their writes had been staged."),
   REFUSALS("Calls of clients that were answered with a refusal."),
   UPDATES_DEFERRED(
       "Reads and updates that had to wait their turn because the gateway was crowded."),

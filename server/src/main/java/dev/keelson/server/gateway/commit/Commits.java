@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * The life of a commit at its gateway.
  *
  * <pre>
+ * WAITING --the commit that writes what it read has ended, or takes too long--> QUEUED
  * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
  * STAGING --a majority of every shard--> STAGED
@@ -70,6 +71,7 @@ public final class Commits {
   private static final int MAX_REPORTED_CONFLICTS = 1 << 12;
 
   private enum Phase {
+    WAITING,
     QUEUED,
     STAGING,
     STAGED,
@@ -100,6 +102,7 @@ public final class Commits {
   private final SequencedSet<Commit> queued = new LinkedHashSet<>();
 
   private final QueueOrder order = new QueueOrder();
+  private final Intents intents = new Intents();
   private final BusyObjects busyObjects = new BusyObjects();
 
   /** Those and the bulk commits that wait for credit, oldest first. */
@@ -242,7 +245,11 @@ public final class Commits {
       }
       due.add(commit);
     }
-    due.forEach(commit -> commit.tick(now));
+    for (Commit commit : due) {
+      if (inFlight.containsKey(commit.key)) {
+        commit.tick(now);
+      }
+    }
   }
 
   private @Nullable Reply checkAgainstFeed(Request.Commit request, ObjectSet blind) {
@@ -309,8 +316,9 @@ public final class Commits {
     private List<Part> parts = List.of();
     private long weight;
     private BulkStager.@Nullable Upload upload;
-    private Phase phase = Phase.QUEUED;
+    private Phase phase = Phase.WAITING;
     private Room room;
+    private Intents.@Nullable Intent intent;
     private long stagingMicros;
     private long resendMicros;
     private long deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
@@ -353,9 +361,16 @@ public final class Commits {
         giveUp(objection);
         return;
       }
+      if (phase == Phase.WAITING && waitsForWinner()) {
+        return;
+      }
+      phase = Phase.QUEUED;
       checkedThrough = feed.ledger().commitNumber();
       expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
       weight = Staged.weightOf(request.writes());
+      if (!queuedAsHot && !Limits.isBulk(weight)) {
+        intent = intents.new Intent(request.writes());
+      }
       if (route.goesInLog(request.writes(), weight, queuedAsHot)) {
         route.onSentToLog(key, weight);
         phase = Phase.STAGED;
@@ -365,6 +380,30 @@ public final class Commits {
         stageInPieces();
       } else {
         stage();
+      }
+    }
+
+    /** One with a reservation does not wait, since the other may be waiting for it. */
+    private boolean waitsForWinner() {
+      if (request.reservation() == 0
+          && context.now() < arrivedMicros + RESEND_MICROS
+          && intents.writing(request.reads()) instanceof Intents.Intent winner) {
+        winner.whenEnded(this::stopWaiting);
+        context.count(Counter.COMMITS_WAITED);
+        return true;
+      }
+      return false;
+    }
+
+    private void stopWaiting() {
+      if (phase == Phase.WAITING && inFlight.containsKey(key)) {
+        proceed();
+      }
+    }
+
+    private void endIntent() {
+      if (intent != null) {
+        intent.end();
       }
     }
 
@@ -412,7 +451,9 @@ public final class Commits {
     }
 
     void tick(long now) {
-      if (phase == Phase.ASKED) {
+      if (phase == Phase.WAITING) {
+        stopWaiting();
+      } else if (phase == Phase.ASKED) {
         boolean isBulk = request.reads().pageCount() > PeerMessage.BULK_PAGES;
         if ((isBulk ? context.linkNow(askedNode) : now) >= deadlineMicros
             || (log.leader() != 0 && log.term() != askedTerm)) {
@@ -456,6 +497,7 @@ public final class Commits {
     /** A new key keeps the refusals that are still on their way from counting. */
     private void beginAgain(Savings.@Nullable Proof proof, ObjectSet nowBusy) {
       parts.forEach(part -> part.unstage(upload != null));
+      endIntent();
       new Commit(writer, call, request, bytes, proof, nowBusy, shardsWithRoom()).begin();
     }
 
@@ -723,6 +765,8 @@ public final class Commits {
         context.count(Counter.COMMIT_MICROS, micros);
         context.time(Latency.COMMIT, micros);
       } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
+        context.count(
+            Counter.STAGED_CONFLICTS, reply instanceof Reply.Conflict && !parts.isEmpty() ? 1 : 0);
         parts.forEach(part -> part.unstage(upload != null));
       }
       answer(
@@ -731,6 +775,7 @@ public final class Commits {
           reply instanceof Reply.Fenced
               ? new Refused(Reason.UNAVAILABLE, "The sequencer did not decide in time")
               : reply);
+      endIntent();
     }
 
     private void end() {
