@@ -104,11 +104,13 @@ final class LargerClusterTest {
     while (scene.leader().measure("sessions") < 4) {
       users.add(scene.connect(scene.leader(), _ -> ClientOptions.of(all).withCacheBytes(1 << 22)));
     }
-    for (Scene.User user : users) {
-      long id = user.create(1)[0];
-      IntStream.range(0, 12).forEach(_ -> user.increment(id));
+    // The leader hands out the first homes after 3 s.
+    for (int round = 0; round < 12; round++) {
+      for (Scene.User user : users) {
+        user.create(1);
+        scene.world.run(World.SECONDS / 8);
+      }
     }
-    scene.world.run(World.SECONDS);
     assertThat(scene.leader().measure("sessions")).isZero();
   }
 }

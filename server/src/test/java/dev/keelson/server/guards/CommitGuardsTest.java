@@ -18,6 +18,7 @@ import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Append;
 import dev.keelson.server.wire.PeerMessage.Appended;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
@@ -119,6 +120,29 @@ class CommitGuardsTest {
     answers.release();
 
     assertThat(ann.await(commit)).isInstanceOf(Reply.Conflict.class);
+  }
+
+  @Test
+  void aCommitThatOneInFlightDoomsIsNeverStaged() {
+    Client bob = cluster.connect(2);
+    var answers = cluster.hold(StageResult.class, ANY, 2);
+    var first = ann.send(ann.transaction(put(a, "1")));
+    var second = bob.send(bob.transaction(put(a, "2")));
+    answers.release();
+
+    assertThat(ann.await(first)).isInstanceOf(Reply.Committed.class);
+    assertThat(bob.await(second)).isInstanceOf(Reply.Conflict.class);
+    assertThat(cluster.sent(Stage.class, 2, 1)).hasSize(1);
+  }
+
+  @Test
+  void aCommitOvertakesOneThatIsStuck() {
+    Client bob = cluster.connect(2);
+    cluster.hold(e -> e.message() instanceof Stage s && s.staged().shard() == 1);
+    var _ = ann.send(ann.transaction(put(a, "1"), put(cluster.z, "1")));
+
+    assertThat(bob.ask(bob.transaction(put(a, "2")))).isInstanceOf(Reply.Committed.class);
+    assertThat(cluster.sent(PeerMessage.Unstage.class, 2, ANY)).isEmpty();
   }
 
   @Test

@@ -404,6 +404,7 @@ public final class Commits {
     private void endIntent() {
       if (intent != null) {
         intent.end();
+        intent = null;
       }
     }
 
@@ -731,6 +732,7 @@ public final class Commits {
 
     private void resolve() {
       end();
+      endIntent();
       context.count(Counter.COMMITS_RESOLVED);
       writer.release(request.reservation());
       // Even if the client has left, staged writes that were fenced would be in its retry's way.
