@@ -16,8 +16,10 @@ module keelson.client {
       keelson.objects;
   exports dev.keelson.client.internal.txn to
       keelson.objects;
-  // For the codec of its records.
+  // For the codecs of their records.
   exports dev.keelson.client.internal.cachefile to
+      keelson.protocol;
+  exports dev.keelson.client.internal.work to
       keelson.protocol;
 
   uses dev.keelson.client.internal.index.StoredForms;

@@ -79,7 +79,8 @@ class ArchitectureTest {
     "view, platform cache session ahead",
     "index, index",
     "txn, platform cache session view index",
-    "editing, platform cache session view index txn",
+    "work, platform cache cachefile session view txn",
+    "editing, platform cache session view index txn work",
   })
   void clientPackagesAreLayered(String part, String below) {
     String prefix = "client.internal.";

@@ -1,6 +1,7 @@
 package dev.keelson.client;
 
 import dev.keelson.client.internal.Client;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,52 @@ public interface Database extends AutoCloseable {
 
   /** Starts an editing session that finds out for itself which objects a value refers to. */
   EditingSession edit(EditingSession.References references);
+
+  /**
+   * Opens the editing session in a file, or starts one if there is no such file. Each edit is on
+   * the disk when it returns, and is saved at most once.
+   *
+   * @throws KeelsonException if the file is in use, damaged, or not a session's. It is left as it
+   *     is.
+   */
+  default EditingSession edit(Path file) {
+    return edit(file, (value, id) -> {});
+  }
+
+  /** Like {@link #edit(Path)}, and finds out for itself which objects a value refers to. */
+  EditingSession edit(Path file, EditingSession.References references);
+
+  /**
+   * Opens a design alternative for writing, or starts one. Each edit is committed to the
+   * alternative, and {@link EditingSession#save} merges and ends it. An earlier session that a
+   * client of this name has on it can no longer write.
+   *
+   * @throws LockedException if a client of another name has it open
+   */
+  default EditingSession alternative(String name) {
+    return alternative(name, (value, id) -> {});
+  }
+
+  /** Like {@link #alternative(String)}, and finds out which objects a value refers to. */
+  EditingSession alternative(String name, EditingSession.References references);
+
+  /**
+   * The edits that an alternative has now, in a session that can display and list but not change
+   * them.
+   *
+   * @throws NoSuchObjectException if there is none of this name
+   */
+  EditingSession viewAlternative(String name);
+
+  /** All design alternatives, sorted by name. */
+  List<Alternative> alternatives();
+
+  /**
+   * Deletes an alternative with its edits, and tells whether there was one.
+   *
+   * @throws LockedException if a client of another name has it open
+   */
+  boolean dropAlternative(String name);
 
   /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */
   Snapshot snapshot();

@@ -8,4 +8,8 @@ public final class DatabaseReplacedException extends KeelsonException {
   public DatabaseReplacedException() {
     super("The database was restored or replaced, so what was read before is void. Begin again.");
   }
+
+  public DatabaseReplacedException(String message) {
+    super(message);
+  }
 }

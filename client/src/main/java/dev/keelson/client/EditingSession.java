@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * #save} commits as one transaction. What is only displayed, through {@link #read}, never makes the
  * save fail. But an edit clashes if it replaces a later version than the display last showed.
  *
- * <p>A session lives in the client's memory and holds nothing at the servers. It outlasts any time
- * offline, and needs no closing. Threads may share it: reads never wait for an edit or a save.
+ * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
+ * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
+ * save.
  */
-public interface EditingSession {
+public interface EditingSession extends AutoCloseable {
   /** One unsaved step. */
   interface Edit {
     /** What the application called it. */
@@ -53,6 +54,14 @@ public interface EditingSession {
       long versionRead,
       long currentVersion,
       Optional<String> author) {
+    /** The type of a clash for which {@link #isSavedCopy} holds. */
+    public static final String SAVED_COPY = "Saved copy";
+
+    /** Whether a copy of the session's file has been saved. The edit can then only be discarded. */
+    public boolean isSavedCopy() {
+      return type.equals(SAVED_COPY);
+    }
+
     /** The key, if it is about an entry. That of a set is the member's id. */
     public Optional<Object> key() {
       return entry.map(EntryChange::key);
@@ -61,6 +70,10 @@ public interface EditingSession {
     /** A sentence for the user. */
     @Override
     public String toString() {
+      if (isSavedCopy()) {
+        return "\"%s\" is in a file of which %s has saved a copy"
+            .formatted(edit.label(), ConflictException.commit(currentVersion, author));
+      }
       return "\"%s\" rests on %s, which %s has changed"
           .formatted(
               edit.label(),
@@ -78,6 +91,19 @@ public interface EditingSession {
    */
   record EntryChange(Object key, long readId, long currentId) {}
 
+  /** Decides a clash by value. Null stands for an object or an entry that does not exist. */
+  @FunctionalInterface
+  interface Merge<T> {
+    /**
+     * The value to save.
+     *
+     * @param base what the session's value was made from. It is also null if no longer known.
+     * @param mine what the session shows. If it has only read the object or key, that is theirs.
+     * @param theirs what the database holds
+     */
+    @Nullable T apply(@Nullable T base, @Nullable T mine, @Nullable T theirs);
+  }
+
   /** Finds the ids in an object's bytes, so that a session knows which edits need which. */
   @FunctionalInterface
   interface References {
@@ -86,7 +112,8 @@ public interface EditingSession {
 
   /**
    * Makes an edit. The body runs once, on the present database with the earlier edits laid over it.
-   * If it throws, the session stays as it was.
+   * If it throws, the session stays as it was. While no node can be reached, it runs on what {@link
+   * #offline} shows, except in an alternative.
    *
    * @throws LimitExceededException if the session would outgrow one transaction
    * @throws InDoubtException if a save was in doubt, and {@link #resolve} has not returned since
@@ -135,6 +162,8 @@ public interface EditingSession {
    * @return the edits that have taken their places
    * @throws ConflictException if an edit clashes with a version that is neither in that list nor
    *     has been displayed
+   * @throws KeelsonException if one of those edits has no body, since it was reopened or resolves a
+   *     clash
    */
   List<Edit> redo(List<Clash> accepted);
 
@@ -169,4 +198,29 @@ public interface EditingSession {
    * @throws IllegalStateException if no save of this session has been in doubt
    */
   Outcome resolve();
+
+  /**
+   * Resolves a clash over an object by value, for all the edits so far. Whatever else they computed
+   * from the object stays as it is.
+   *
+   * @return a new edit that holds the merged value. Discarding it brings the clash back.
+   * @throws ConflictException if the object has changed again since the clash was listed
+   */
+  Edit resolve(Clash clash, Merge<byte[]> merge);
+
+  /**
+   * The same for a clash over an entry or over roots, whose values are ids. Of roots, it asks only
+   * about those that both sides have changed.
+   */
+  Edit resolveEntry(Clash clash, Merge<Long> merge);
+
+  /** Resolves a clash of either kind in favour of what the session shows. */
+  Edit keepMine(Clash clash);
+
+  /**
+   * Lets go of the session's file or alternative, which keeps its edits. Closing the client does
+   * the same. It does nothing to a session in memory.
+   */
+  @Override
+  void close();
 }

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -9,6 +10,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.editing.Culprits;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -83,7 +85,40 @@ public final class Keelson implements AutoCloseable {
 
   /** Starts an editing session: unsaved edits, laid over a display that keeps moving. */
   public ObjectEditingSession edit() {
-    return new ObjectEditingSession(database);
+    return new ObjectEditingSession(database.edit(ObjectEditingSession::references));
+  }
+
+  /**
+   * Opens the editing session in a file, or starts one there. It survives a crash.
+   *
+   * @see Database#edit(Path)
+   */
+  public ObjectEditingSession edit(Path file) {
+    return new ObjectEditingSession(database.edit(file, ObjectEditingSession::references));
+  }
+
+  /**
+   * Opens a design alternative for writing, or starts one. Saving merges it.
+   *
+   * @see Database#alternative(String)
+   */
+  public ObjectEditingSession alternative(String name) {
+    return new ObjectEditingSession(database.alternative(name, ObjectEditingSession::references));
+  }
+
+  /** The edits that an alternative has now, in a session that cannot change them. */
+  public ObjectEditingSession viewAlternative(String name) {
+    return new ObjectEditingSession(database.viewAlternative(name));
+  }
+
+  /** All design alternatives, sorted by name. */
+  public List<Alternative> alternatives() {
+    return database.alternatives();
+  }
+
+  /** Deletes an alternative that no other name has open, and tells whether there was one. */
+  public boolean dropAlternative(String name) {
+    return database.dropAlternative(name);
   }
 
   /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Alternative;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
@@ -22,6 +23,7 @@ import dev.keelson.client.Watch;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cachefile.CacheFile;
 import dev.keelson.client.internal.editing.Editor;
+import dev.keelson.client.internal.editing.KeptSessions;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Deadline;
@@ -40,6 +42,7 @@ import dev.keelson.client.internal.view.PinnedView;
 import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
+import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -71,6 +74,7 @@ public final class Client implements Database {
 
   private final Locks locks;
   private final Watches watches;
+  private final KeptSessions keptSessions;
   private final Revalidator revalidator;
   private final Refiller refiller;
   private final @Nullable CacheFile cacheFile;
@@ -89,6 +93,7 @@ public final class Client implements Database {
     transactions = new Transactions(session, fetcher, refiller, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
+    keptSessions = new KeptSessions(transactions, this::history);
     bodies = transactions.bodies;
     runner = transactions.runner;
     session.addTenant(locks);
@@ -179,6 +184,35 @@ public final class Client implements Database {
   @Override
   public EditingSession edit(EditingSession.References references) {
     return new Editor(transactions, history(), references);
+  }
+
+  @Override
+  public EditingSession edit(Path file, EditingSession.References references) {
+    bodies.checkOutside("edit");
+    return keptSessions.openFile(file, references);
+  }
+
+  @Override
+  public EditingSession alternative(String name, EditingSession.References references) {
+    bodies.checkOutside("alternative");
+    return inOneHistory(cache -> keptSessions.openAlternative(name, references));
+  }
+
+  @Override
+  public EditingSession viewAlternative(String name) {
+    bodies.checkOutside("viewAlternative");
+    return inOneHistory(cache -> keptSessions.viewAlternative(name));
+  }
+
+  @Override
+  public List<Alternative> alternatives() {
+    return inOneHistory(cache -> new Alternatives(transactions, cache).list());
+  }
+
+  @Override
+  public boolean dropAlternative(String name) {
+    bodies.checkOutside("dropAlternative");
+    return inOneHistory(cache -> new Alternatives(transactions, cache).drop(name));
   }
 
   @Override
@@ -281,6 +315,7 @@ public final class Client implements Database {
 
   @Override
   public void close() {
+    keptSessions.close();
     watches.close();
     long patienceNanos = Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS);
     locks.close(patienceNanos);

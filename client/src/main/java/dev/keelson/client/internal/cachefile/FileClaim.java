@@ -10,10 +10,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 
 /**
- * One client's exclusive use of a cache file's name. It locks an empty file beside it, since
- * compaction replaces the cache file itself. That lock file is never written or deleted.
+ * One client's exclusive use of a file's name. It locks an empty file beside it, since compaction
+ * replaces the file itself. That lock file is never written or deleted.
  */
-final class FileClaim implements AutoCloseable {
+public final class FileClaim implements AutoCloseable {
   /**
    * Closing any channel of a file releases all of the process's locks on it. So a process must know
    * its own claims without opening the file, also those of another class loader's copy of this
@@ -21,8 +21,13 @@ final class FileClaim implements AutoCloseable {
    */
   private static final String PROPERTY_PREFIX = "dev.keelson.claimed:";
 
-  /** The cache file, with symbolic links resolved. */
-  final Path path;
+  /** Refuses a file before anything is put beside it. */
+  public interface Check {
+    void accept(Path path) throws IOException;
+  }
+
+  /** The file, with symbolic links resolved. */
+  public final Path path;
 
   private final FileChannel lock;
 
@@ -33,17 +38,27 @@ final class FileClaim implements AutoCloseable {
 
   /** Refuses a file that is in use, or is not a cache file. */
   static FileClaim take(Path given) throws IOException {
+    return take(given, "cache file", RecordFile::checkOurs);
+  }
+
+  /** Refuses a file that is in use. Its kind is for the message. */
+  public static FileClaim take(Path given, String kind, Check check) throws IOException {
     Path path = realPath(given);
     if (System.getProperties().putIfAbsent(PROPERTY_PREFIX + path, "true") != null) {
-      throw inUse(path);
+      throw inUse(path, kind);
     }
     try {
-      RecordFile.checkOurs(path);
-      return new FileClaim(path, lock(path));
+      check.accept(path);
+      return new FileClaim(path, lock(path, kind));
     } catch (IOException | RuntimeException | Error e) {
       System.clearProperty(PROPERTY_PREFIX + path);
       throw e;
     }
+  }
+
+  /** Makes a file that only its owner can read, unless the name is taken. */
+  public static void createPrivate(Path path) throws IOException {
+    RecordFile.createPrivate(path);
   }
 
   /** Whether a client has ever had its cache file here. */
@@ -60,7 +75,7 @@ final class FileClaim implements AutoCloseable {
     }
   }
 
-  private static FileChannel lock(Path path) throws IOException {
+  private static FileChannel lock(Path path, String kind) throws IOException {
     Path lockFile = lockFileOf(path);
     RecordFile.createPrivate(lockFile);
     if (!Files.isRegularFile(lockFile)) {
@@ -69,12 +84,12 @@ final class FileClaim implements AutoCloseable {
     FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
     try {
       if (channel.tryLock() == null) {
-        throw inUse(path);
+        throw inUse(path, kind);
       }
       return channel;
     } catch (OverlappingFileLockException e) {
       channel.close();
-      throw inUse(path);
+      throw inUse(path, kind);
     } catch (IOException | RuntimeException | Error e) {
       channel.close();
       throw e;
@@ -96,8 +111,8 @@ final class FileClaim implements AutoCloseable {
     return path.resolveSibling(path.getFileName() + ".lock");
   }
 
-  private static KeelsonException inUse(Path path) {
+  private static KeelsonException inUse(Path path, String kind) {
     return new KeelsonException(
-        "Another client is using the cache file " + path + ". Give each client its own.");
+        "Another client is using the " + kind + " " + path + ". Give each client its own.");
   }
 }

@@ -81,11 +81,18 @@ final class ClashFinder {
   }
 
   private void check(RecordedEdit edit) {
+    long seal = edit.evidence.seal();
+    long saved = seal == 0 ? 0 : now.committedVersion(seal);
+    if (saved != 0) {
+      found.add(
+          new Clash(edit, seal, Clash.SAVED_COPY, Optional.empty(), 0, saved, Optional.empty()));
+      return;
+    }
     PageMasks stale = new PageMasks();
     long[] versions = edit.objects.versions();
     for (int i = 0; i < versions.length; i += 2) {
       long current = now.committedVersion(versions[i]);
-      if (current > versions[i + 1]) {
+      if (current > versions[i + 1] && !log.isResolved(edit, versions[i])) {
         stale.add(versions[i]);
         onObject(edit, versions[i], versions[i + 1], current);
       }
@@ -99,7 +106,7 @@ final class ClashFinder {
           && !stale.contains(id)
           && !edit.objects.readUnsaved().contains(id)) {
         now.locate(id, need);
-        if (!now.at.exists()) {
+        if (!now.at.exists() && !log.isResolved(edit, id)) {
           onDeleted(edit, id);
         }
       }
@@ -138,6 +145,7 @@ final class ClashFinder {
             });
     use.scanned().forEach(read -> compare(read, tree.scan(read.range(), true), changed));
     use.unseen().forEach((key, sight) -> changed.put(key, sight.id()));
+    changed.keySet().removeIf(key -> log.isResolved(edit, index, key));
     changed.forEach(
         (key, id) -> {
           Tree.Stored leaf = tree.leafFor(key);

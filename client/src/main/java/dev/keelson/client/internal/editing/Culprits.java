@@ -95,6 +95,8 @@ public final class Culprits implements AutoCloseable {
     if (search != null) {
       commit = search.found() == 0 ? commit : search.found();
       author = search.found() == 0 ? Optional.empty() : authorOf(commit);
+    } else if (clash.isSavedCopy()) {
+      author = authorOf(commit);
     } else {
       type = types.get(clash.id()) instanceof String known ? known : typeAround(clash.id(), commit);
       author = authorOf(commit);

@@ -1,7 +1,9 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.index.IndexId;
@@ -84,6 +86,8 @@ final class Displays {
   }
 
   <T extends @Nullable Object> T read(Function<View, T> body) {
+    state.keeper.checkOpen();
+    state.keeper.verify(true);
     while (true) {
       Cache cache = cacheOf(state.log);
       try {
@@ -101,6 +105,9 @@ final class Displays {
 
   private <T extends @Nullable Object> Run<T> display(Attempt attempt, Function<View, T> body) {
     Unsaved unsaved = unsavedAt(attempt);
+    if (unsaved.edits.size() > 0) {
+      state.keeper.checkUnsavedIn(attempt, unsaved.edits.log());
+    }
     RunNotes notes = new RunNotes(new ShownVersions(), new ShownEntries());
     Display display = new Display(attempt, unsaved.edits, state, notes);
     try {
@@ -156,6 +163,8 @@ final class Displays {
   }
 
   View offline() {
+    state.keeper.checkOpen();
+    state.keeper.verify(false);
     Platform platform = shared.session.platform;
     long giveUpNanos = platform.nanoTime() + OUTCOME_PATIENCE_NANOS;
     while (true) {
@@ -173,9 +182,28 @@ final class Displays {
           continue;
         }
       }
+      KeelsonException savedElsewhere = undecided ? null : savedElsewhere(shown);
       if (save.equals(state.lastSave)) {
+        if (savedElsewhere != null) {
+          throw savedElsewhere;
+        }
         return new Display(cached, edits, state, new OfflineNotes(state, save));
       }
+    }
+  }
+
+  /** What to throw if the cache knows that somebody else has saved these edits. */
+  private @Nullable KeelsonException savedElsewhere(EditLog shown) {
+    try {
+      if (!shown.isEmpty() && !state.keeper.equals(Keeper.MEMORY)) {
+        state.keeper.checkUnsavedIn(
+            new OfflineView(shared.session, shown.cache, 0, () -> {}), shown);
+      }
+      return null;
+    } catch (UnavailableException notCached) {
+      return null;
+    } catch (KeelsonException e) {
+      return e;
     }
   }
 

@@ -5,7 +5,6 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.txn.Draft;
-import dev.keelson.client.internal.txn.Transactions;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,14 +19,16 @@ final class DraftHost implements Draft.Host, Structures {
 
   private final EditLog.Prefix earlier;
   private final NewIds ids;
+  private final SpareIds spareIds;
   private final UnseenEntries unseen;
   private final Map<IndexId, DraftEntries> indexes = new LinkedHashMap<>();
 
-  DraftHost(Transactions shared, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
+  DraftHost(SessionState state, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
     this.earlier = earlier.soFar();
     this.ids = ids;
+    spareIds = state.spareIds;
     this.unseen = unseen;
-    draft = new Draft(shared, earlier.cache, present, this);
+    draft = new Draft(state.shared, earlier.cache, present, this);
   }
 
   /** What the body, which has ended, did with each index. */
@@ -64,6 +65,16 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public void onCreated(long id, byte[] value) {
     ids.onCreated(id, value);
+  }
+
+  @Override
+  public long spareId() {
+    return spareIds.take();
+  }
+
+  @Override
+  public long newestRead() {
+    return earlier.log().newestRead();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
@@ -9,6 +10,7 @@ import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.work.Step;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs the bodies of edits, and records them. The caller holds the session's lock. */
 final class Drafter {
   private final SessionState state;
-  private long lastSerial;
 
   Drafter(SessionState state) {
     this.state = state;
@@ -49,7 +50,8 @@ final class Drafter {
 
   /** Makes an edit on top of the session's log, and adds it. */
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
-    Run run = new Run(state.log, label, body, present, state.abandoned, null);
+    Run run =
+        new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
     return Objects.requireNonNull(run.append(new NewIds(List.of())));
   }
 
@@ -59,8 +61,14 @@ final class Drafter {
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
   RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
+    if (old.body == null) {
+      throw new KeelsonException(
+          ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
+                  + " clash. Resolve the clashes by value, or discard it.")
+              .formatted(old.label()));
+    }
     gone.addAll(old.objects.created());
-    Run run = new Run(to, old.label(), old.body, present, gone, accepted);
+    Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
     for (NewIds ids = new NewIds(old.creations); ; ids = ids.narrowed()) {
       if (run.append(ids) instanceof RecordedEdit edit) {
         return edit;
@@ -74,7 +82,7 @@ final class Drafter {
     private final Consumer<Transaction> body;
     private final long present;
     private final PageMasks gone;
-    private final boolean isRedo;
+    private final @Nullable RecordedEdit redone;
     private final Accepted accepted;
 
     Run(
@@ -83,21 +91,22 @@ final class Drafter {
         Consumer<Transaction> body,
         long present,
         PageMasks gone,
-        @Nullable Accepted accepted) {
+        @Nullable RecordedEdit redone,
+        Accepted accepted) {
       this.log = log;
       this.label = label;
       this.body = body;
       this.present = present;
       this.gone = gone;
-      this.isRedo = accepted != null;
-      this.accepted = accepted == null ? new Accepted(List.of()) : accepted;
+      this.redone = redone;
+      this.accepted = accepted;
     }
 
     /** Returns null if the body's objects must not have the ids that it was given. */
     @Nullable RecordedEdit append(NewIds ids) {
       try (Past past = new Past(state.history)) {
         var unseen = new UnseenEntries(state.shownEntries, accepted, past);
-        DraftHost host = new DraftHost(state.shared, log, present, ids, unseen);
+        DraftHost host = new DraftHost(state, log, present, ids, unseen);
         try (Draft draft = host.draft) {
           draft.run(body);
           if (!ids.isFaithful()) {
@@ -106,12 +115,16 @@ final class Drafter {
           RecordedEdit edit = record(host, ids.created());
           // A redo is not refused, since it takes the place of others and may be the only way to
           // save.
-          if (!isRedo) {
+          if (redone == null) {
             checkRoom(log.cache, edit.heapBytes());
           }
           state.shared.session.runInOrder(
               () -> log.cache.picture.onOwnWork(edit.objects.newestRead()));
-          log.add(edit);
+          if (redone == null) {
+            state.add(edit);
+          } else {
+            log.add(edit);
+          }
           draft.keep();
           return edit;
         }
@@ -121,7 +134,7 @@ final class Drafter {
     private RecordedEdit record(DraftHost host, List<NewIds.Created> creations) {
       Draft draft = host.draft;
       Map<IndexId, IndexUse> uses = host.uses();
-      if (isRedo) {
+      if (redone != null) {
         creations.forEach(created -> gone.remove(created.id()));
       }
       if (log.objects.hasCreated() || gone.pageCount() > 0) {
@@ -134,8 +147,9 @@ final class Drafter {
       }
       Footprint objects = draft.footprint();
       long[] replaced = restOnDisplay(objects);
+      long seal = redone == null ? state.keeper.seal() : redone.evidence.seal();
       return new RecordedEdit(
-          ++lastSerial,
+          redone == null ? ++state.lastSerial : redone.serial,
           label,
           body,
           objects,
@@ -144,7 +158,8 @@ final class Drafter {
           host.added,
           Set.copyOf(host.sumsRead),
           creations,
-          isRedo);
+          redone == null ? Step.Origin.MADE : Step.Origin.REDONE,
+          state.keeper.evidence(objects, log, seal));
     }
 
     private void onReference(Draft draft, long id) {

@@ -5,9 +5,15 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.OverlayView;
-import java.util.ArrayList;
+import dev.keelson.client.internal.work.Step;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +48,17 @@ final class EditLog {
   final UnsavedStructures structures = new UnsavedStructures();
   final SaveSize size = new SaveSize();
 
-  private final List<RecordedEdit> edits = new ArrayList<>();
+  /** See {@link Step.Evidence#seal}. */
+  final Set<Long> seals = new ConcurrentSkipListSet<>();
+
+  // By object, and by index and key, the serial number of the last edit that resolves a clash on
+  // it.
+  private final Map<Long, Long> resolvedObjects = new HashMap<>();
+  private final Map<IndexId, Map<Object, Long>> resolvedKeys = new HashMap<>();
+
+  /** By serial number, which ascends. */
+  private final Map<Long, RecordedEdit> edits = new LinkedHashMap<>();
+
   private long heapBytes;
   private volatile long newestRead;
 
@@ -51,7 +67,21 @@ final class EditLog {
   }
 
   synchronized List<RecordedEdit> edits() {
-    return List.copyOf(edits);
+    return List.copyOf(edits.values());
+  }
+
+  synchronized @Nullable RecordedEdit find(long serial) {
+    return edits.get(serial);
+  }
+
+  /** Whether a later edit stands in for what this one read of an object: see {@link Resolver}. */
+  synchronized boolean isResolved(RecordedEdit edit, long id) {
+    return resolvedObjects.getOrDefault(id, 0L) > edit.serial;
+  }
+
+  /** The same for a key. */
+  synchronized boolean isResolved(RecordedEdit edit, IndexId index, Object key) {
+    return resolvedKeys.getOrDefault(index, Map.of()).getOrDefault(key, 0L) > edit.serial;
   }
 
   synchronized boolean isEmpty() {
@@ -82,7 +112,18 @@ final class EditLog {
     structures.add(edit, position);
     synchronized (this) {
       newestRead = Math.max(newestRead, edit.objects.newestRead());
-      edits.add(edit);
+      if (edit.evidence.seal() != 0) {
+        seals.add(edit.evidence.seal());
+      }
+      if (edit.origin == Step.Origin.RESOLVED) {
+        edit.reads.forEach(id -> resolvedObjects.put(id, edit.serial));
+        edit.indexes.forEach(
+            (index, use) ->
+                resolvedKeys
+                    .computeIfAbsent(index, unused -> new TreeMap<>())
+                    .put(use.looked().firstKey(), edit.serial));
+      }
+      edits.put(edit.serial, edit);
     }
   }
 

@@ -8,7 +8,9 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Transactions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,18 +24,28 @@ import org.jspecify.annotations.Nullable;
 public final class Editor implements EditingSession {
   private final Transactions shared;
   private final SessionState state;
-  private final SaveOutcomes outcomes;
-  private final SessionLock lock;
+  final SaveOutcomes outcomes;
+  final SessionLock lock;
   private final Drafter drafter;
   private final Displays displays;
   private final Saver saver;
+  private final Presence presence;
+  private final Consumer<Editor> onClosed;
 
   /** What {@link #clashes} last returned. */
   private volatile List<Clash> listed = List.of();
 
+  /** A session in memory. */
   public Editor(Transactions shared, History history, References references) {
-    this.shared = shared;
-    state = new SessionState(shared, history, references);
+    this(new SessionState(shared, history, references), editor -> {});
+  }
+
+  /** The state has its keeper, and the edits that were stored. */
+  Editor(SessionState state, Consumer<Editor> onClosed) {
+    this.state = state;
+    this.onClosed = onClosed;
+    shared = state.shared;
+    presence = new Presence(state);
     outcomes = new SaveOutcomes(state);
     lock = new SessionLock(state, outcomes);
     drafter = new Drafter(state);
@@ -55,14 +67,18 @@ public final class Editor implements EditingSession {
     return lock.online(
         () -> {
           saver.checkNoDoubt();
+          state.keeper.checkWritable();
           Deadline deadline = shared.fetcher.newDeadline();
-          long present = shared.fetcher.readIndex(state.log.cache, deadline);
+          long present = presence.await(deadline);
+          boolean isOnline = present != Draft.OFFLINE;
+          state.keeper.prepareEdit(isOnline);
           try {
             Edit edit = deadline.excluding(() -> drafter.make(label, body, present));
             shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
-            throw state.explained(e, state.log.isEmpty() ? List.of() : state.findClashes());
+            throw state.explained(
+                e, state.log.isEmpty() || !isOnline ? List.of() : state.findClashes());
           }
         });
   }
@@ -70,11 +86,14 @@ public final class Editor implements EditingSession {
   @Override
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     shared.bodies.checkOutside("An editing session");
-    return displays.<T>read(body);
+    T result = displays.<T>read(body);
+    storeSights();
+    return result;
   }
 
   @Override
   public View offline() {
+    storeSights(); // Those of earlier offline views, which have no end.
     return displays.offline();
   }
 
@@ -96,6 +115,7 @@ public final class Editor implements EditingSession {
   public List<Edit> discard(Edit edit) {
     return lock.locally(
         () -> {
+          state.keeper.checkWritable();
           EditLog kept = new EditLog(state.log.cache);
           List<RecordedEdit> dropped = new ArrayList<>();
           Withdrawn withdrawn = new Withdrawn();
@@ -107,10 +127,12 @@ public final class Editor implements EditingSession {
               kept.add(each);
             }
           }
+          PageMasks gone = new PageMasks();
+          gone.addAll(state.abandoned);
           if (!state.lastSave.isUndecided()) {
-            dropped.forEach(each -> state.abandoned.addAll(each.objects.created()));
+            dropped.forEach(each -> gone.addAll(each.objects.created()));
           }
-          state.log = kept;
+          state.replace(kept, gone);
           if (kept.isEmpty() && !dropped.isEmpty()) {
             outcomes.dropDoubt();
           }
@@ -125,7 +147,11 @@ public final class Editor implements EditingSession {
 
   @Override
   public List<Edit> redo(List<Clash> accepted) {
-    return lock.online(() -> new Redo(state, drafter, accepted).run());
+    return lock.online(
+        () -> {
+          state.keeper.checkWritable();
+          return new Redo(state, drafter, accepted).run();
+        });
   }
 
   @Override
@@ -141,5 +167,53 @@ public final class Editor implements EditingSession {
   @Override
   public Outcome resolve() {
     return saver.resolve();
+  }
+
+  @Override
+  public Edit resolve(Clash clash, Merge<byte[]> merge) {
+    return resolveWith(clash, resolver -> resolver.mergeValues(merge));
+  }
+
+  @Override
+  public Edit resolveEntry(Clash clash, Merge<Long> merge) {
+    return resolveWith(clash, resolver -> resolver.mergeIds(merge));
+  }
+
+  @Override
+  public Edit keepMine(Clash clash) {
+    return resolveWith(
+        clash,
+        resolver ->
+            resolver.isAboutIds()
+                ? resolver.mergeIds((base, mine, theirs) -> mine)
+                : resolver.mergeValues((base, mine, theirs) -> mine));
+  }
+
+  @Override
+  public void close() {
+    lock.alone(state.keeper::close);
+    onClosed.accept(this);
+  }
+
+  private void storeSights() {
+    if (state.hasUnstoredSights()) {
+      lock.ifFree(state.keeper::onShown);
+    }
+  }
+
+  private Edit resolveWith(Clash clash, Function<Resolver, RecordedEdit> how) {
+    saver.checkNoDoubt();
+    return lock.online(
+        () -> {
+          saver.checkNoDoubt();
+          state.keeper.checkWritable();
+          state.keeper.prepareEdit(true);
+          RecordedEdit edit = how.apply(new Resolver(state, clash));
+          shared.session.runInOrder(
+              () -> state.log.cache.picture.onOwnWork(edit.objects.newestRead()));
+          state.add(edit);
+          shared.refiller.awaitPicture(shared.fetcher.newDeadline());
+          return edit;
+        });
   }
 }

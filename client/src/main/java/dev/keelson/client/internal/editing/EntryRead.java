@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
+import java.util.stream.IntStream;
 
 /**
  * A range of an index, and all the committed entries that were in it.
@@ -30,6 +31,14 @@ record EntryRead(KeyRange range, Node found) {
   EntryRead within(Cut from, Cut to) {
     return new EntryRead(
         new KeyRange(from, to), found.slice(found.positionOf(from), found.positionOf(to)));
+  }
+
+  boolean isSameAs(EntryRead other) {
+    return range.equals(other.range)
+        && found.size() == other.found.size()
+        && IntStream.range(0, found.size())
+            .allMatch(
+                i -> found.id(i) == other.found.id(i) && found.key(i).equals(other.found.key(i)));
   }
 
   long heapBytes() {

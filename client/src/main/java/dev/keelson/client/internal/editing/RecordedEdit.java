@@ -7,6 +7,7 @@ import dev.keelson.client.internal.heap.Layout;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of an edit's body read and changed. All but the body is plain, unchanging data. */
@@ -26,10 +28,12 @@ final class RecordedEdit implements Edit {
 
   private static final int PAGE_BYTES = 64;
 
-  /** Tells it from all other edits that the session has had. */
+  /** Tells it from the session's other edits. A redo keeps it. */
   final long serial;
 
-  final Consumer<Transaction> body;
+  /** Null if it was read from storage, or resolves a clash. */
+  final @Nullable Consumer<Transaction> body;
+
   final Footprint objects;
   final Map<IndexId, IndexUse> indexes;
 
@@ -48,22 +52,25 @@ final class RecordedEdit implements Edit {
   /** The committed objects that it read. */
   final ObjectSet reads;
 
-  /** Whether the user has accepted what it replaces, by a redo. */
-  final boolean isRedone;
+  /** Unless it was simply made, the user has accepted what it replaces. */
+  final Step.Origin origin;
+
+  final Step.Evidence evidence;
 
   private final String label;
 
   RecordedEdit(
       long serial,
       String label,
-      Consumer<Transaction> body,
+      @Nullable Consumer<Transaction> body,
       Footprint objects,
       long[] replaced,
       Map<IndexId, IndexUse> indexes,
       Map<Long, Long> added,
       Set<Long> sumsRead,
       List<NewIds.Created> creations,
-      boolean isRedone) {
+      Step.Origin origin,
+      Step.Evidence evidence) {
     this.serial = serial;
     this.label = label;
     this.body = body;
@@ -73,7 +80,8 @@ final class RecordedEdit implements Edit {
     this.added = added;
     this.sumsRead = sumsRead;
     this.creations = creations;
-    this.isRedone = isRedone;
+    this.origin = origin;
+    this.evidence = evidence;
     PageMasks read = new PageMasks();
     for (int i = 0; i < objects.versions().length; i += 2) {
       read.add(objects.versions()[i]);
@@ -91,13 +99,15 @@ final class RecordedEdit implements Edit {
   long heapBytes() {
     return EDIT_BYTES
         + 2L * (label.length() + objects.message().length())
-        + objects.writes().stream()
+        + Stream.concat(objects.writes().stream(), evidence.bases().stream())
             .mapToLong(write -> WRITE_BYTES + Layout.bytes(write.value().length))
             .sum()
         + (long) WRITE_BYTES * (added.size() + sumsRead.size())
         + indexes.values().stream().mapToLong(IndexUse::heapBytes).sum()
         + (long) Long.BYTES
-            * (objects.versions().length + 4L * (creations.size() + objects.restsOn().size()))
+            * (objects.versions().length
+                + evidence.digests().length
+                + 4L * (creations.size() + objects.restsOn().size()))
         + (long) PAGE_BYTES
             * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
   }

@@ -55,8 +55,7 @@ final class Redo {
       }
     }
     acceptedClashes(); // A colleague may have committed while the bodies ran.
-    state.abandoned.addAll(gone);
-    state.log = next;
+    state.replace(next, gone);
     return List.copyOf(redone);
   }
 
@@ -85,7 +84,7 @@ final class Redo {
     Accepted accepted = new Accepted(listed);
     List<Clash> clashes = state.findClashes();
     for (Clash clash : clashes) {
-      if (!isKnown(clash, accepted)) {
+      if (clash.isSavedCopy() || !isKnown(clash, accepted)) {
         throw state.conflict(
             clash,
             "Nothing was redone, because this clash of \"%s\" has been neither listed nor"

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.ObjectSet;
 import java.util.Arrays;
 import java.util.Map;
@@ -15,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * the session's lock, since edits must never be shown over a snapshot that has their own save.
  */
 final class SaveAttempt {
-  /** It goes from {@link Sent} to any other, and from {@link InDoubt} to one of the last three. */
+  /** It goes from {@link Sent} to any other, and from the next two to one of the last three. */
   sealed interface State {}
 
   record Sent() implements State {}
 
   record InDoubt(String transactionId) implements State {}
+
+  /** An earlier run may have sent it. Its {@linkplain Receipts receipt} will tell. */
+  record Interrupted() implements State {}
 
   record Lost() implements State {}
 
@@ -82,6 +86,18 @@ final class SaveAttempt {
     state = new Sent();
   }
 
+  static SaveAttempt interrupted(EditLog log, Step.Saving saving) {
+    SaveAttempt save =
+        new SaveAttempt(
+            saving.after(),
+            ObjectSet.of(Receipts.receipt(saving)),
+            log.witness(),
+            log.objects.replacedAsRead(),
+            log.structures.keys());
+    save.state = new Interrupted();
+    return save;
+  }
+
   /**
    * The version that counts as shown, given one that was. The session's own saves, from this one
    * on, are no news to its display, unless a colleague's version came between.
@@ -135,12 +151,18 @@ final class SaveAttempt {
     return outcome;
   }
 
+  /** Whether only the cluster can tell its outcome. */
+  boolean isInDoubt() {
+    State now = state;
+    return now instanceof InDoubt || now instanceof Interrupted;
+  }
+
   boolean mayHaveWritten() {
     return witness != 0 && isUndecided();
   }
 
   boolean isUndecided() {
     State now = state;
-    return now instanceof Sent || now instanceof InDoubt;
+    return now instanceof Sent || now instanceof InDoubt || now instanceof Interrupted;
   }
 }

@@ -42,22 +42,31 @@ final class SaveOutcomes {
 
   /** Asks the cluster, if the attempt is in doubt. */
   void ask(SaveAttempt save) {
-    if (save.state instanceof SaveAttempt.InDoubt(String id)) {
-      Cache cache = state.log.cache;
-      switch (shared.committer.resolve(cache, Doubt.parse(id))) {
-        case Outcome.Committed(long number) -> {
-          if (cache.through() < number) {
-            state.readIndex(); // Without its edits, a display needs a snapshot that has them.
-          }
-          onSaved(save, number);
+    SaveAttempt.State asked = save.state;
+    if (!save.isInDoubt()) {
+      return;
+    }
+    Cache cache = state.log.cache;
+    Outcome outcome =
+        asked instanceof SaveAttempt.InDoubt(String id)
+            ? shared.committer.resolve(cache, Doubt.parse(id))
+            : new Outcome.Unknown();
+    switch (outcome instanceof Outcome.Unknown ? state.keeper.decide(save) : outcome) {
+      case Outcome.Committed(long number) -> {
+        if (cache.through() < number) {
+          state.readIndex(); // Without its edits, a display needs a snapshot that has them.
         }
-        case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
-        case Outcome.Unknown unknown -> {
-          if (shared.runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
-            save.state = new SaveAttempt.Lost();
-          } else if (save.isUndecided()) {
-            throw new InDoubtException(id, forgotten(id), false);
-          }
+        shared.session.runInOrder(() -> cache.picture.onOwnCommit(number));
+        onSaved(save, number);
+      }
+      case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
+      case Outcome.Unknown unknown -> {
+        if (!(asked instanceof SaveAttempt.InDoubt(String id))) {
+          return; // It was sent to another database.
+        } else if (shared.runner.read(cache, view -> save.isMissingFrom((Attempt) view))) {
+          save.state = new SaveAttempt.Lost();
+        } else if (save.isUndecided()) {
+          throw new InDoubtException(id, forgotten(id), false);
         }
       }
     }
@@ -73,10 +82,11 @@ final class SaveOutcomes {
   /** Edits of a database that was replaced can never be saved, so no doubt about them matters. */
   void settle() {
     if (!state.log.cache.isVoid()) {
-      if (state.lastSave.state instanceof SaveAttempt.InDoubt) {
+      if (state.lastSave.isInDoubt()) {
         ask(state.lastSave);
         shared.refiller.awaitPicture(shared.fetcher.newDeadline());
       }
+      state.keeper.noteOutcome();
     } else if (state.log.isEmpty()) {
       state.lastSave = new SaveAttempt();
       state.log = new EditLog(shared.session.cache());

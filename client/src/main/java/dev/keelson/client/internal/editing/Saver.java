@@ -33,6 +33,7 @@ final class Saver {
     this.state = state;
     this.outcomes = outcomes;
     this.lock = lock;
+    lastDoubted = state.lastSave.isInDoubt() ? state.lastSave : null;
   }
 
   long save(@Nullable Consumer<Transaction> last) {
@@ -99,6 +100,8 @@ final class Saver {
   }
 
   private long commit(@Nullable Consumer<Transaction> last) {
+    state.keeper.checkWritable();
+    state.keeper.verify(true);
     EditLog log = state.log;
     Changes changes = log.structures.changes(log.objects);
     try {
@@ -122,12 +125,14 @@ final class Saver {
       throw e;
     } finally {
       outcomes.onLost();
+      state.keeper.noteOutcome();
     }
   }
 
   private boolean attempt(
       Tx tx, EditLog log, Changes changes, @Nullable Consumer<Transaction> last) {
     outcomes.onLost();
+    state.keeper.beginSave(tx);
     List<Clash> clashes = ClashFinder.find(log, tx);
     if (!clashes.isEmpty()) {
       throw state.conflict(clashes);
@@ -142,6 +147,7 @@ final class Saver {
         tx.forEachReference(state.references, id -> Drafter.checkNotGone(state.abandoned, id));
       }
     }
+    state.keeper.completeSave(tx);
     tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
     SaveAttempt save =
         new SaveAttempt(

@@ -41,12 +41,34 @@ final class SessionLock {
     return holding(false, work);
   }
 
+  /** Does work that leaves the last save as it is. */
+  void alone(Runnable work) {
+    lock();
+    try {
+      work.run();
+    } finally {
+      unlock();
+    }
+  }
+
+  /** Does work that can as well be left to a later call, unless that would mean waiting. */
+  void ifFree(Runnable work) {
+    if (!lock.isLocked() && lock.tryLock()) {
+      try {
+        work.run();
+      } finally {
+        unlock();
+      }
+    }
+  }
+
   private <T> T holding(boolean isOnline, Supplier<T> work) {
     shared.bodies.checkOutside("An editing session");
     Deadline deadline = shared.fetcher.newDeadline();
     int timeoutsBefore = timeouts.get();
     lock();
     try {
+      state.keeper.checkOpen();
       // Waiting behind a call that timed out was waiting for the cluster, unlike behind a body.
       if (timeouts.get() != timeoutsBefore && (isOnline || state.lastSave.isUndecided())) {
         new Caller(shared.session, deadline).checkTime();

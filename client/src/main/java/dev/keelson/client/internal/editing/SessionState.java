@@ -6,13 +6,18 @@ import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.work.Step;
 import java.util.List;
 
 /** What the parts of one session share. Displays read it without the session's lock. */
 final class SessionState {
+  static final String SAVED_FROM_A_COPY =
+      "A copy of this session's file has been saved. Discard the edits that clash with that save.";
+
   final Transactions shared;
   final History history;
   final EditingSession.References references;
@@ -23,7 +28,14 @@ final class SessionState {
   final ShownVersions shownVersions = new ShownVersions();
   final ShownEntries shownEntries = new ShownEntries();
 
+  final SpareIds spareIds = new SpareIds(this);
   volatile EditLog log;
+
+  /** Is set once, while the session is opened. */
+  volatile Keeper keeper = Keeper.MEMORY;
+
+  /** Guarded by the session's lock. */
+  long lastSerial;
 
   /** While it is undecided, {@link #log} holds the edits that it saves. */
   volatile SaveAttempt lastSave = new SaveAttempt();
@@ -35,12 +47,40 @@ final class SessionState {
     log = new EditLog(shared.session.cache());
   }
 
+  /** Where the log's cache stands. */
+  Step.Position position() {
+    Cache cache = log.cache;
+    return shared.session.callInOrder(
+        () -> new Step.Position(cache.identity(), cache.epoch(), cache.through()));
+  }
+
+  /** Adds an edit and stores it, or else throws and changes nothing. */
+  void add(RecordedEdit edit) {
+    log.add(edit);
+    try {
+      keeper.onAdded(edit);
+    } catch (RuntimeException | Error e) {
+      EditLog without = new EditLog(log.cache);
+      log.edits().stream().filter(each -> !each.equals(edit)).forEach(without::add);
+      log = without;
+      throw e;
+    }
+  }
+
+  /** Takes another log and stores it, or else throws and changes nothing. */
+  void replace(EditLog next, PageMasks gone) {
+    keeper.onReplacing(next, gone);
+    abandoned.addAll(gone);
+    log = next;
+  }
+
   long readIndex() {
     return shared.fetcher.readIndex(log.cache, shared.fetcher.newDeadline());
   }
 
   /** The clashes with the present database, without their types and authors. */
   List<Clash> findClashes() {
+    keeper.verify(true);
     EditLog edits = log;
     return shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
   }
@@ -52,7 +92,7 @@ final class SessionState {
             named.id(),
             named.versionRead(),
             named.currentVersion(),
-            advice.formatted(named.edit().label()))
+            named.isSavedCopy() ? SAVED_FROM_A_COPY : advice.formatted(named.edit().label()))
         .naming(named.type(), named.key(), named.author());
   }
 
@@ -72,6 +112,10 @@ final class SessionState {
     ConflictException conflict = conflict(clashes);
     conflict.initCause(missing);
     return conflict;
+  }
+
+  boolean hasUnstoredSights() {
+    return shownVersions.hasChanges() || shownEntries.hasChanges();
   }
 
   long heapBytes() {

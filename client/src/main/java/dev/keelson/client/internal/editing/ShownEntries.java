@@ -4,6 +4,9 @@ import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.work.Step;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +41,7 @@ final class ShownEntries {
   private static final class Segment {
     final IndexId index;
     final EntryRead read;
-    final long asOf;
+    long asOf;
     final long bytes;
 
     Segment(IndexId index, EntryRead read, long asOf) {
@@ -66,6 +70,11 @@ final class ShownEntries {
   private final SequencedSet<Segment> oldestFirst = new LinkedHashSet<>();
   private final Map<IndexId, Forgotten> forgotten = new HashMap<>();
   private long bytes;
+
+  /** The segments that are new since the last were stored. Null unless the session has a file. */
+  private @Nullable Set<Segment> unstored;
+
+  private boolean hasForgottenMore;
 
   ShownEntries() {
     this(MOST_BYTES);
@@ -101,11 +110,20 @@ final class ShownEntries {
 
   /** Notes a range that was shown as it was at a commit. */
   synchronized void put(IndexId index, EntryRead read, long asOf) {
+    // Most of a redraw shows what the last one did.
+    if (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
+        && shown.get(read.range().from()) instanceof Segment same
+        && same.read.isSameAs(read)) {
+      same.asOf = asOf;
+      oldestFirst.addLast(same);
+      return;
+    }
     clear(index, read.range());
     add(new Segment(index, read, asOf));
     while (bytes > mostBytes) {
       Segment oldest = oldestFirst.getFirst();
       remove(oldest);
+      hasForgottenMore = true;
       forgotten.merge(
           oldest.index, new Forgotten(oldest.read.range(), oldest.asOf), Forgotten::and);
     }
@@ -123,6 +141,7 @@ final class ShownEntries {
 
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
   synchronized void putAll(ShownEntries display, long snapshot, SaveAttempt since) {
+    hasForgottenMore |= !display.forgotten.isEmpty();
     display.forgotten.forEach(
         (index, vague) ->
             forgotten.merge(index, new Forgotten(vague.range, snapshot), Forgotten::and));
@@ -151,6 +170,51 @@ final class ShownEntries {
       }
       rest = rest.beyond(next.getKey(), true);
     }
+  }
+
+  synchronized boolean hasChanges() {
+    return unstored != null && (hasForgottenMore || !unstored.isEmpty());
+  }
+
+  synchronized void trackChanges() {
+    unstored = new LinkedHashSet<>();
+    hasForgottenMore = false;
+  }
+
+  /** The stored form of what has changed since the last call, or of all. */
+  synchronized List<Step.ShownRange> takeChanges(boolean all) {
+    List<Step.ShownRange> ranges = new ArrayList<>();
+    if (all || hasForgottenMore) {
+      forgotten.forEach(
+          (index, vague) ->
+              ranges.add(stored(index, new EntryRead(vague.range, Node.EMPTY), vague.asOf, true)));
+    }
+    for (Segment segment : all ? oldestFirst : Objects.requireNonNull(unstored)) {
+      ranges.add(stored(segment.index, segment.read, segment.asOf, false));
+    }
+    trackChanges();
+    return ranges;
+  }
+
+  synchronized void load(Step.ShownRange stored) {
+    IndexId index = new IndexId(stored.root(), stored.type().intern());
+    EntryRead read = new StoredKeys(index.type()).load(stored.range());
+    if (stored.isForgotten()) {
+      forgotten.merge(index, new Forgotten(read.range(), stored.asOf()), Forgotten::and);
+    } else {
+      put(index, read, stored.asOf());
+    }
+  }
+
+  synchronized void clear() {
+    List.copyOf(oldestFirst).forEach(this::remove);
+    forgotten.clear();
+  }
+
+  private static Step.ShownRange stored(
+      IndexId index, EntryRead read, long asOf, boolean isForgotten) {
+    return new Step.ShownRange(
+        index.root(), index.type(), new StoredKeys(index.type()).store(read), asOf, isForgotten);
   }
 
   private @Nullable Segment segmentWith(IndexId index, Object key) {
@@ -183,6 +247,9 @@ final class ShownEntries {
         .computeIfAbsent(segment.index, unused -> new TreeMap<>())
         .put(segment.read.range().from(), segment);
     oldestFirst.add(segment);
+    if (unstored != null) {
+      unstored.add(segment);
+    }
     bytes += segment.bytes;
   }
 
@@ -193,6 +260,9 @@ final class ShownEntries {
       segments.remove(segment.index);
     }
     oldestFirst.remove(segment);
+    if (unstored != null) {
+      unstored.remove(segment);
+    }
     bytes -= segment.bytes;
   }
 }

@@ -1,10 +1,17 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +50,11 @@ final class ShownVersions {
   /** All that was shown was current at this commit, or at a later one. */
   private long earliest = Long.MAX_VALUE;
 
+  /**
+   * The pages that have changed since they were last stored. Null unless the session has a file.
+   */
+  private @Nullable Set<Long> unstored;
+
   ShownVersions() {
     this(MOST_BYTES);
   }
@@ -75,7 +87,11 @@ final class ShownVersions {
       bytes -= page.bytes();
     }
     int index = page.indexOf(Ids.bit(id));
-    if ((page.slots & Ids.bit(id)) == 0) {
+    boolean isNew = (page.slots & Ids.bit(id)) == 0;
+    if (unstored != null && (isNew || page.numbers[index] != version)) {
+      unstored.add(Ids.page(id));
+    }
+    if (isNew) {
       int size = Long.bitCount(page.slots);
       if (size == page.numbers.length) {
         page.numbers = Arrays.copyOf(page.numbers, 2 * size);
@@ -86,7 +102,11 @@ final class ShownVersions {
     page.numbers[index] = version;
     bytes += page.bytes();
     while (bytes > mostBytes) {
-      bytes -= pages.pollFirstEntry().getValue().bytes();
+      Map.Entry<Long, Page> oldest = pages.pollFirstEntry();
+      bytes -= oldest.getValue().bytes();
+      if (unstored != null) {
+        unstored.remove(oldest.getKey());
+      }
       hasForgotten = true;
     }
   }
@@ -124,6 +144,47 @@ final class ShownVersions {
     for (long id : save.replaced.ids()) {
       of(id).ifPresent(version -> put(id, version, commit, save));
     }
+  }
+
+  synchronized boolean hasChanges() {
+    return unstored != null && !unstored.isEmpty();
+  }
+
+  synchronized void trackChanges() {
+    unstored = new LinkedHashSet<>();
+  }
+
+  /** The stored form of what has changed since the last call, or of all. */
+  synchronized Step.Versions takeChanges(boolean all) {
+    LongStream.Builder ids = LongStream.builder();
+    LongStream.Builder numbers = LongStream.builder();
+    for (long pageId : List.copyOf(all ? pages.keySet() : Objects.requireNonNull(unstored))) {
+      Page page = Objects.requireNonNull(pages.get(pageId));
+      int index = 0;
+      for (long rest = page.slots; rest != 0; rest &= rest - 1) {
+        ids.add(Ids.of(pageId, Long.numberOfTrailingZeros(rest)));
+        numbers.add(page.numbers[index++]);
+      }
+    }
+    trackChanges();
+    return new Step.Versions(
+        ids.build().toArray(), numbers.build().toArray(), earliest, hasForgotten);
+  }
+
+  synchronized void load(Step.Versions stored) {
+    hasForgotten |= stored.hasForgotten();
+    earliest = Math.min(earliest, stored.earliest());
+    for (int i = 0; i < stored.ids().length; i++) {
+      put(stored.ids()[i], stored.numbers()[i], earliest);
+    }
+  }
+
+  synchronized void clear() {
+    pages.clear();
+    bytes = 0;
+    hasForgotten = false;
+    earliest = Long.MAX_VALUE;
+    trackChanges();
   }
 
   private @Nullable Page pageWith(long id) {

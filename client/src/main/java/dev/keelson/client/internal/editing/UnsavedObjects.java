@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +76,12 @@ final class UnsavedObjects {
       Write.Kind kind = write.kind();
       long replaces = edit.replaced[i];
       boolean created = edit.objects.created().contains(write.id());
-      boolean restsOnDisplay = !created && !edit.isRedone && edit.reads.contains(write.id());
+      boolean restsOnDisplay =
+          !created && edit.origin == Step.Origin.MADE && edit.reads.contains(write.id());
       if (previous != null) {
         previous.state.dropDecoded();
+      }
+      if (previous != null && edit.origin != Step.Origin.RESOLVED) {
         kind = kind == Write.Kind.BLIND ? previous.kind : kind;
         replaces = previous.state.replaces;
         created = previous.created;
@@ -116,6 +120,20 @@ final class UnsavedObjects {
     } finally {
       tx.viewLock.holder = outer;
     }
+  }
+
+  /** The same for a save that an earlier run has sent. */
+  SaveAttempt.Replaced replacedAsRead() {
+    long[] ids = ids().sorted().toArray();
+    return new SaveAttempt.Replaced(
+        ids,
+        LongStream.of(ids)
+            .map(
+                id ->
+                    latest.get(id) instanceof State state && state.restsOnDisplay
+                        ? state.state.replaces
+                        : 0)
+            .toArray());
   }
 
   void writeIn(Tx tx) {

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.work.Step;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -77,11 +78,12 @@ final class UnsavedStructures {
                       var keys =
                           indexes.computeIfAbsent(index, unused -> new ConcurrentSkipListMap<>());
                       KeyState previous = keys.get(key);
-                      long replaced = previous == null ? use.replaced(key) : previous.replaced;
+                      KeyState first = edit.origin == Step.Origin.RESOLVED ? null : previous;
+                      long replaced = first == null ? use.replaced(key) : first.replaced;
                       boolean restsOnDisplay =
-                          previous == null
-                              ? !edit.isRedone && replaced != EntryRead.UNKNOWN
-                              : previous.restsOnDisplay;
+                          first == null
+                              ? edit.origin == Step.Origin.MADE && replaced != EntryRead.UNKNOWN
+                              : first.restsOnDisplay;
                       keys.put(
                           key,
                           new KeyState(

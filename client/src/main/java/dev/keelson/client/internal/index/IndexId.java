@@ -7,6 +7,9 @@ package dev.keelson.client.internal.index;
  * @param type the stored type of its nodes, which gives the type of its keys
  */
 public record IndexId(long root, String type) {
+  /** The type of a set, whose keys are its members' ids. */
+  public static final String SET = "Index<Ref>";
+
   @Override
   public String toString() {
     return type + " " + root;

@@ -6,6 +6,7 @@ import dev.keelson.client.ClientStats;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.Platform.Link;
@@ -187,6 +188,19 @@ public final class Session {
     try (var held = lock()) {
       return history.identity();
     }
+  }
+
+  /** Asks the gateway whether its database descends from this commit (I10). */
+  public boolean historyContains(long identity, long epoch, long number, Deadline deadline) {
+    Request open = new Request.Open(identity, epoch, number, operator, wanted);
+    Call call = new Call(callInOrder(this::takeCallId), open);
+    if (connection instanceof Connection current
+        && HistoryProbe.ask(platform, current.address, hello, call, deadline.endNanos())
+            instanceof Reply.Welcome welcome) {
+      return welcome.trusted();
+    }
+    throw new UnavailableException(
+        "No node has said whether its database is the one of these edits");
   }
 
   /** Starts a reader where the cache stands, and returns the cache's clock. */

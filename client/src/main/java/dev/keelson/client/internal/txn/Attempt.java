@@ -98,14 +98,19 @@ public class Attempt extends OnlineView {
       indexedPage = Ids.page(id);
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
+    pointAtCommitted(id, need, first);
+    if (first) {
+      onFirstRead(id);
+      reads.addAt(pageIndex, Ids.bit(id));
+    }
+  }
+
+  /** Points the cursor at an object of the page at hand, which may be read for the first time. */
+  void pointAtCommitted(long id, Need need, boolean first) {
     if (isCached(id, need) && !(first && (hotSlots & Ids.bit(id)) != 0)) {
       countHit(id);
     } else {
       locateSlowly(id, need, first);
-    }
-    if (first) {
-      onFirstRead(id);
-      reads.addAt(pageIndex, Ids.bit(id));
     }
   }
 

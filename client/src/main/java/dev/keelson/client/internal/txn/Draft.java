@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * version of all else that it reads, and is never committed: its {@link Footprint} is kept.
  */
 public final class Draft extends Tx {
+  /** In place of a read index: the draft reads what an offline view would. */
+  public static final long OFFLINE = -1;
+
   /** An object as an earlier edit has left it. */
   public interface Unsaved {
     /** That edit's serial number. */
@@ -46,6 +51,12 @@ public final class Draft extends Tx {
     long formerId(byte[] value);
 
     void onCreated(long id, byte[] value);
+
+    /** An id for an object that is created offline. */
+    long spareId();
+
+    /** See {@link Footprint#newestRead}, for the earlier edits. */
+    long newestRead();
   }
 
   /** What a nested read saw as of a commit to which the draft could not move. */
@@ -53,6 +64,7 @@ public final class Draft extends Tx {
 
   private final Transactions shared;
   private final Host host;
+  private final @Nullable OfflineView cached;
 
   /** An id and then its version, for each committed object that was read. */
   private final LongStream.Builder versions = LongStream.builder();
@@ -72,6 +84,11 @@ public final class Draft extends Tx {
     super(shared, cache, present, Start.FRESH, false);
     this.shared = shared;
     this.host = host;
+    cached =
+        present == OFFLINE ? new OfflineView(session, cache, host.newestRead(), () -> {}) : null;
+    if (cached != null) {
+      moveTo(cached.latest());
+    }
   }
 
   /** Runs the body, and ends the reading. */
@@ -141,7 +158,10 @@ public final class Draft extends Tx {
     long outer = viewLock.acquire();
     try {
       long id = host.formerId(value);
-      if (id == 0) {
+      if (cached != null) {
+        id = host.spareId();
+        createAtSpare(id, value);
+      } else if (id == 0) {
         id = fresh.getAsLong();
       } else {
         createAt(id, value);
@@ -165,6 +185,36 @@ public final class Draft extends Tx {
   void locateCommitted(long id, Need need) {
     super.locateCommitted(id, need);
     restOnNode(id);
+  }
+
+  @Override
+  protected boolean isOffline() {
+    return cached != null;
+  }
+
+  @Override
+  void pointAtCommitted(long id, Need need, boolean first) {
+    if (cached == null) {
+      super.pointAtCommitted(id, need, first);
+    } else {
+      at.pointAt(cached.copyOf(id, need));
+      moveTo(cached.latest());
+    }
+  }
+
+  @Override
+  void beforeShowingNumber() {
+    super.beforeShowingNumber();
+    if (cached != null) {
+      moveTo(cached.commitNumber());
+    }
+  }
+
+  @Override
+  public void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {
+    if (cached == null) {
+      super.prefetchReachable(id, depth, references);
+    }
   }
 
   private void locateOverEdits(long id, Need need) {

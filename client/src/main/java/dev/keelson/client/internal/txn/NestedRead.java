@@ -32,6 +32,9 @@ final class NestedRead extends OverlayView {
     try {
       run.checkOpen();
       run.checkIntact();
+      if (run instanceof Draft edit && edit.isOffline()) {
+        return false;
+      }
       boolean isLost = !run.renewPresent();
       if (run instanceof Draft) {
         return !isLost && run.isConfirmed();

@@ -80,7 +80,7 @@ final class Space {
     return allocated.firstPage();
   }
 
-  private synchronized @Nullable Long pollEmpty() {
+  synchronized @Nullable Long pollEmpty() {
     return empty.pollFirst();
   }
 
@@ -104,7 +104,7 @@ final class Space {
     return false;
   }
 
-  private Reply.Allocated allocate(Request.Allocate request) {
+  Reply.Allocated allocate(Request.Allocate request) {
     Reply.Allocated allocated =
         new Caller(session, timeoutNanos).call(cache, request, Reply.Allocated.class);
     offeredAt.put(shardOf(allocated.firstPage()), session.platform.nanoTime());

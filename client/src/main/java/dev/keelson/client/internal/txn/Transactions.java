@@ -5,6 +5,9 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.Refiller;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What all the transactions of one client share. */
@@ -35,6 +38,21 @@ public final class Transactions {
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
     runner = new Runner(this);
+  }
+
+  /** A page that is empty and that nobody else will ever be given. */
+  public long takeEmptyPage(Cache cache) {
+    return spaceIn(cache).takeEmptyPage();
+  }
+
+  /** The same if the client has one at hand, and otherwise 0. */
+  public long pollEmptyPage(Cache cache) {
+    return Objects.requireNonNullElse(spaceIn(cache).pollEmpty(), 0L);
+  }
+
+  /** Up to so many such pages, in a row. */
+  public Reply.Allocated allocate(Cache cache, int pages) {
+    return spaceIn(cache).allocate(new Request.Allocate(0, pages));
   }
 
   synchronized Space spaceIn(Cache cache) {

@@ -224,6 +224,16 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
         });
   }
 
+  /** The same without asking the cluster, for an id that nobody else has been given. */
+  void createAtSpare(long id, byte[] value) {
+    change(
+        () -> {
+          checkOpen();
+          readAsUnused(id);
+          add(id, value);
+        });
+  }
+
   @Override
   public void put(long id, byte[] value) {
     change(

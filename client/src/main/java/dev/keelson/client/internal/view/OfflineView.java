@@ -36,9 +36,14 @@ public final class OfflineView extends BaseView {
 
   @Override
   public void locate(long id, Need need) {
+    at.pointAt(copyOf(id, need));
+  }
+
+  /** Reads an object, for this view or for one that reads through it. */
+  public Copy copyOf(long id, Need need) {
     checkCaller.run();
     cache.unloaded.load(Ids.page(id));
-    session.runInOrder(() -> find(id, need));
+    return session.callInOrder(() -> find(id, need));
   }
 
   /** The cache does not count this view as open, so it may look at a head only under the lock. */
@@ -60,6 +65,11 @@ public final class OfflineView extends BaseView {
         });
   }
 
+  /** The last commit at which all that was read so far was current. Later reads may lower it. */
+  public long latest() {
+    return latest;
+  }
+
   /** Whether the view must stay before a commit that it may not hide, and so refuses everything. */
   public boolean showsNothing() {
     return latest < earliest;
@@ -71,7 +81,7 @@ public final class OfflineView extends BaseView {
     cache.offlinePins.renew(latest);
   }
 
-  private void find(long id, Need need) {
+  private Copy find(long id, Need need) {
     session.checkNotClosed();
     page = cache.page(Ids.page(id));
     long number = page == null ? latest : Math.min(latest, page.verified());
@@ -83,7 +93,7 @@ public final class OfflineView extends BaseView {
     earliest = Math.max(earliest, copy.number());
     latest = number;
     cache.offlinePins.renew(latest);
-    at.pointAt(copy);
+    return copy;
   }
 
   /** Does nothing, since there is nowhere to fetch from. */

@@ -216,6 +216,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     session.announcePins();
   }
 
+  /** Whether it reads the cache alone, so that a prefetch does nothing. */
+  protected boolean isOffline() {
+    return false;
+  }
+
   /** What has been read, if this view keeps a record. */
   protected @Nullable PageMasks readSet() {
     return null;
@@ -304,6 +309,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private void follow(long[] ids, long limitBytes) {
     checkOpen();
+    if (isOffline()) {
+      return;
+    }
     Hint hint = new Hint(cache, ids, limitBytes);
     if (hint.start(stretch -> prefetch(stretch, hint::admit))) {
       unfinished = hint;
@@ -312,6 +320,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private void prefetch(PageMasks wanted, IntUnaryOperator largeValues) {
     checkOpen();
+    if (isOffline()) {
+      return;
+    }
     long start = session.platform.nanoTime();
     persist(() -> tryToPrefetch(wanted, largeValues));
     awaitPicture();

@@ -1,0 +1,128 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.client.internal.work.StoredAlternative;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Keeps a session in the database. The save deletes the alternative in the same transaction, so it
+ * is merged exactly once, and no backup has it half merged.
+ */
+final class AlternativeKeeper implements Keeper {
+  private final SessionState state;
+  private final StoredAlternative stored;
+  private final StoredSteps steps;
+  private volatile boolean isClosed;
+  private boolean isMerged;
+
+  AlternativeKeeper(SessionState state, Function<Replay, StoredAlternative> open) {
+    this.state = state;
+    Replay replay = new Replay(state);
+    stored = open.apply(replay);
+    steps =
+        new StoredSteps(
+            state,
+            stored,
+            change -> change.toStep(List.of(state.position()), 0, 0, null, Step.Shown.NOTHING));
+    long identity = state.position().identity();
+    renumber(
+        replay.edits().stream()
+            .filter(found -> found.identity() != identity)
+            .map(Replay.Found::edit)
+            .toList());
+    replay.edits().forEach(found -> state.log.add(StoredEdits.load(found.edit())));
+  }
+
+  @Override
+  public void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException(
+          "This session of the alternative \"" + stored.name() + "\" is closed");
+    }
+  }
+
+  @Override
+  public void checkWritable() {
+    checkOpen();
+    if (!stored.isWriter()) {
+      throw new IllegalStateException(
+          "This is only a view of the alternative \"" + stored.name() + "\"");
+    } else if (isMerged) {
+      throw new IllegalStateException("The alternative \"" + stored.name() + "\" has been merged");
+    }
+  }
+
+  @Override
+  public void checkUnsavedIn(View view, EditLog log) {
+    stored.checkExists(view);
+  }
+
+  @Override
+  public boolean takesEditsOffline() {
+    return false;
+  }
+
+  @Override
+  public Step.Evidence evidence(Footprint objects, EditLog log, long seal) {
+    Session session = state.shared.session;
+    return new Step.Evidence(
+        0, Evidences.bases(session, objects, log), Evidences.digests(session, log.cache, objects));
+  }
+
+  @Override
+  public void onAdded(RecordedEdit edit) {
+    steps.write(StoredSteps.Change.adding(List.of(edit)));
+  }
+
+  @Override
+  public void onReplacing(EditLog next, PageMasks abandoned) {
+    steps.replace(next, abandoned);
+  }
+
+  @Override
+  public void beginSave(Tx tx) {
+    stored.checkOwn(tx);
+  }
+
+  @Override
+  public void completeSave(Tx tx) {
+    stored.deleteIn(tx);
+  }
+
+  @Override
+  public void noteOutcome() {
+    if (!isMerged && state.lastSave.state instanceof SaveAttempt.Committed) {
+      isMerged = true;
+      stored.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed && stored.isWriter() && !isMerged) {
+      stored.release();
+    }
+    isClosed = true;
+  }
+
+  private void renumber(List<Step.Edit> restored) {
+    if (!restored.isEmpty()) {
+      long[] ids = restored.stream().flatMapToLong(edit -> Arrays.stream(edit.readIds())).toArray();
+      state.shared.runner.read(
+          state.log.cache,
+          view -> {
+            view.prefetch(ids);
+            restored.forEach(edit -> Evidences.renumber(edit, (BaseView) view));
+            return true;
+          });
+    }
+  }
+}

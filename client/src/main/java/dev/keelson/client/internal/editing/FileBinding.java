@@ -1,0 +1,68 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.work.Step;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Ties a session's file to the history of the database in which its edits were made (I10). */
+final class FileBinding {
+  private final SessionState state;
+
+  /** The file's commits that the cluster has not vouched for yet. */
+  private volatile List<Step.Position> unverified;
+
+  private volatile boolean isForeign;
+  private volatile Cache cache;
+
+  FileBinding(SessionState state, List<Step.Position> stored) {
+    this.state = state;
+    unverified = stored;
+    cache = state.log.cache;
+  }
+
+  /** Whether the file belongs to another history than the session's log. */
+  boolean isForeign(boolean mayAsk) {
+    List<Step.Position> stored = unverified;
+    if (!cache.equals(state.log.cache)
+        || (!stored.isEmpty() && stored.getFirst().identity() != state.position().identity())) {
+      return true;
+    } else if (mayAsk && !isForeign && !stored.isEmpty()) {
+      if (stored.stream().allMatch(this::isInHistory)) {
+        unverified = List.of();
+      } else {
+        isForeign = true;
+      }
+    }
+    return isForeign;
+  }
+
+  /** For a file without edits, which may move to any database. */
+  void moveToPresent() {
+    unverified = List.of();
+    cache = state.log.cache;
+    isForeign = false;
+  }
+
+  /** See {@link Step#basis}. */
+  List<Step.Position> basis() {
+    if (isForeign(false) && !unverified.isEmpty()) {
+      return unverified;
+    }
+    Step.Position now = state.position();
+    return Stream.concat(
+            unverified.stream()
+                .filter(old -> old.epoch() != now.epoch() || old.number() > now.number()),
+            Stream.of(now))
+        .toList();
+  }
+
+  private boolean isInHistory(Step.Position stored) {
+    state.readIndex();
+    Step.Position now = state.position();
+    return stored.epoch() == now.epoch()
+        ? stored.number() <= now.number()
+        : state.shared.session.historyContains(
+            stored.identity(), stored.epoch(), stored.number(), state.shared.fetcher.newDeadline());
+  }
+}

@@ -1,0 +1,261 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.StoredSteps.Change;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.client.internal.work.WorkFile;
+import dev.keelson.protocol.Reply;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a session in a file. {@link Receipts} and seals see to it that no edit is saved twice. */
+final class FileKeeper implements Keeper {
+  private static final System.Logger LOG = System.getLogger(FileKeeper.class.getName());
+
+  /** For the ids of objects that are created offline. */
+  private static final int SPARE_PAGES = 512;
+
+  private final SessionState state;
+  private final Transactions shared;
+  private final WorkFile file;
+  private final StoredSteps steps;
+  private final FileBinding binding;
+  private long sparePage;
+  private long spareEnd;
+
+  /** False while a copy of the file from an earlier run may have the same spare pages. */
+  private boolean ownsSpares;
+
+  /** For new edits, or 0 if the next one needs another. */
+  private long seal;
+
+  private boolean hasStoredEdits;
+  private volatile Step.@Nullable Saving saving;
+  private volatile boolean isClosed;
+
+  FileKeeper(SessionState state, Path path) {
+    this.state = state;
+    shared = state.shared;
+    Replay replay = new Replay(state);
+    file = WorkFile.open(path, replay);
+    steps = new StoredSteps(state, file, this::toStep);
+    Step last = replay.last();
+    binding = new FileBinding(state, last == null ? List.of() : last.basis());
+    try {
+      replay.edits().forEach(found -> state.log.add(StoredEdits.load(found.edit())));
+    } catch (RuntimeException | Error e) {
+      file.close();
+      throw e;
+    }
+    hasStoredEdits = !state.log.isEmpty();
+    state.shownVersions.trackChanges();
+    state.shownEntries.trackChanges();
+    if (last != null) {
+      sparePage = last.sparePage();
+      spareEnd = last.spareEnd();
+      if (last.saving() instanceof Step.Saving interrupted) {
+        saving = interrupted;
+        state.lastSave = SaveAttempt.interrupted(state.log, interrupted);
+      }
+    }
+  }
+
+  /** Makes a new file, and gets what working offline will need if the cluster can be reached. */
+  void start(SaveOutcomes outcomes) {
+    try {
+      if (shared.session.isOpen()) {
+        outcomes.settle();
+        prepareEdit(true);
+      }
+    } catch (UnavailableException | OverloadedException | DatabaseReplacedException e) {
+      LOG.log(System.Logger.Level.DEBUG, "The next call that needs the cluster will try again", e);
+    }
+    if (file.isUncertain()) {
+      steps.rewrite();
+    }
+  }
+
+  @Override
+  public void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("The session in " + file.path() + " is closed");
+    }
+  }
+
+  @Override
+  public void verify(boolean mayAsk) {
+    if (!state.log.isEmpty() && binding.isForeign(mayAsk)) {
+      throw new DatabaseReplacedException(
+          ("The edits in %s were made in another database, or before this one was restored. Here"
+                  + " they can only be listed and discarded.")
+              .formatted(file.path()));
+    }
+  }
+
+  @Override
+  public void checkUnsavedIn(View view, EditLog log) {
+    for (long id : log.seals) {
+      long saved = view.version(id);
+      if (saved != 0) {
+        throw new ConflictException(id, 0, saved, SessionState.SAVED_FROM_A_COPY);
+      }
+    }
+  }
+
+  @Override
+  public void prepareEdit(boolean isOnline) {
+    moveIfEmpty(isOnline);
+    if (isOnline && (!ownsSpares || spareEnd - sparePage < SPARE_PAGES / 2)) {
+      Reply.Allocated pages = shared.allocate(state.log.cache, SPARE_PAGES);
+      sparePage = pages.firstPage();
+      spareEnd = sparePage + pages.pages();
+      ownsSpares = true;
+      steps.write(Change.NONE);
+    }
+  }
+
+  /** The file says first that the page is used, so that no later run gives out its ids again. */
+  @Override
+  public long takeSparePage() {
+    if (sparePage == spareEnd) {
+      return 0;
+    }
+    long page = sparePage++;
+    steps.write(Change.NONE);
+    return page;
+  }
+
+  @Override
+  public long seal() {
+    seal = seal == 0 ? state.spareIds.take() : seal;
+    return seal;
+  }
+
+  @Override
+  public Step.Evidence evidence(Footprint objects, EditLog log, long editSeal) {
+    return new Step.Evidence(editSeal, Evidences.bases(shared.session, objects, log), new long[0]);
+  }
+
+  @Override
+  public void onAdded(RecordedEdit edit) {
+    steps.write(Change.adding(List.of(edit)));
+    hasStoredEdits = true;
+  }
+
+  @Override
+  public void onReplacing(EditLog next, PageMasks abandoned) {
+    steps.replace(next, abandoned);
+    hasStoredEdits = !next.isEmpty();
+    seal = next.seals.contains(seal) ? seal : 0;
+  }
+
+  @Override
+  public void onShown() {
+    if (!isClosed && state.hasUnstoredSights() && !binding.isForeign(false)) {
+      tryTo(steps::writeShown);
+    }
+  }
+
+  @Override
+  public void beginSave(Tx tx) {
+    moveIfEmpty(true);
+  }
+
+  @Override
+  public void completeSave(Tx tx) {
+    if (tx.writtenIds().pageCount() == 0) {
+      return;
+    }
+    Step.Saving noted = saving;
+    if (noted == null) {
+      noted = new Step.Saving(shared.takeEmptyPage(tx.cache), tx.snapshot());
+      saving = noted;
+      steps.write(Change.NONE);
+    } else if (file.isUncertain()) {
+      steps.rewrite();
+    }
+    Receipts.sign(tx, noted);
+    state.log.seals.forEach(id -> Receipts.useUp(tx, id));
+  }
+
+  /** A save in another history is nothing to this one. */
+  @Override
+  public Outcome decide(SaveAttempt save) {
+    Step.Saving asked = saving;
+    // Once another thread has decided it, the page may be that of a later save.
+    return asked == null || !save.isUndecided() || binding.isForeign(true)
+        ? new Outcome.Unknown()
+        : Receipts.decide(shared, state.log.cache, asked);
+  }
+
+  @Override
+  public void noteOutcome() {
+    if (isClosed || state.lastSave.isUndecided()) {
+      return;
+    }
+    boolean isSaved = hasStoredEdits && state.log.isEmpty();
+    if (saving != null || isSaved) {
+      saving = null;
+      hasStoredEdits &= !isSaved;
+      seal = isSaved ? 0 : seal;
+      tryTo(() -> steps.write(isSaved ? Change.CLEARING : Change.NONE));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      try (file) {
+        noteOutcome();
+        onShown();
+      } finally {
+        isClosed = true;
+      }
+    }
+  }
+
+  /** For a step without which the file is still right. */
+  private void tryTo(Runnable write) {
+    try {
+      write.run();
+    } catch (KeelsonException e) {
+      LOG.log(System.Logger.Level.WARNING, "Cannot bring " + file.path() + " up to date", e);
+    }
+  }
+
+  /** A file without edits forgets the ids and versions of any other history. */
+  private void moveIfEmpty(boolean mayAsk) {
+    verify(mayAsk);
+    if (state.log.isEmpty() && binding.isForeign(mayAsk)) {
+      binding.moveToPresent();
+      sparePage = spareEnd;
+      seal = 0;
+      saving = null;
+      state.lastSave = new SaveAttempt();
+      state.spareIds.clear();
+      state.abandoned.clear();
+      state.shownVersions.clear();
+      state.shownEntries.clear();
+      steps.rewrite();
+    }
+  }
+
+  private Step toStep(Change change) {
+    Step.Shown shown =
+        new Step.Shown(
+            state.shownVersions.takeChanges(change.isWhole()),
+            state.shownEntries.takeChanges(change.isWhole()));
+    return change.toStep(binding.basis(), sparePage, spareEnd, saving, shown);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.Outcome;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.work.Step;
+
+/**
+ * Keeps a session beyond its process. The defaults are for one that lives in memory alone. Callers
+ * hold the session's lock, except for {@link #checkOpen}, {@link #verify}, {@link #checkUnsavedIn}
+ * and {@link #decide}, which displays use.
+ */
+interface Keeper {
+  Keeper MEMORY = new Keeper() {};
+
+  /** Throws if the session has been closed. */
+  default void checkOpen() {}
+
+  /** Throws if the session may not be changed. */
+  default void checkWritable() {
+    checkOpen();
+  }
+
+  /**
+   * Throws if the edits belong to another database or history.
+   *
+   * @param mayAsk whether it may wait for the cluster. If not, it goes by what the cache knows.
+   */
+  default void verify(boolean mayAsk) {}
+
+  /** Throws if the view has the edits already, since somebody else has saved them. */
+  default void checkUnsavedIn(View view, EditLog log) {}
+
+  default boolean takesEditsOffline() {
+    return true;
+  }
+
+  /** Comes before each new edit. */
+  default void prepareEdit(boolean isOnline) {}
+
+  /** An empty page for new ids that needs no cluster, or 0. */
+  default long takeSparePage() {
+    return 0;
+  }
+
+  /** See {@link Step.Evidence#seal}. */
+  default long seal() {
+    return 0;
+  }
+
+  /** For an edit that is about to join this log. */
+  default Step.Evidence evidence(Footprint objects, EditLog log, long seal) {
+    return Step.Evidence.NONE;
+  }
+
+  /** Stores an edit that has just joined the session's log, or throws. */
+  default void onAdded(RecordedEdit edit) {}
+
+  /** Stores a log that is about to replace the session's, or throws. */
+  default void onReplacing(EditLog next, PageMasks abandoned) {}
+
+  /** Stores what a display has shown. Does not throw. */
+  default void onShown() {}
+
+  /** Begins each attempt to save. */
+  default void beginSave(Tx tx) {}
+
+  /** Ends the body of each attempt to save. */
+  default void completeSave(Tx tx) {}
+
+  /** What became of a save, without the cluster's memory of its transaction. */
+  default Outcome decide(SaveAttempt save) {
+    return new Outcome.Unknown();
+  }
+
+  /** Stores the outcome of the last save, if that is known and not stored yet. Does not throw. */
+  default void noteOutcome() {}
+
+  default void close() {}
+}

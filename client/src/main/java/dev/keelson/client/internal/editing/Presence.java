@@ -1,0 +1,54 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.view.Fetcher;
+
+/** Decides whether an edit runs on the present database or on the cache. */
+final class Presence {
+  /** A lost connection is usually replaced within this time. */
+  private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+  private final SessionState state;
+  private boolean wasOffline;
+
+  Presence(SessionState state) {
+    this.state = state;
+  }
+
+  /** A read index, or {@link Draft#OFFLINE}. Only the first edit of an outage waits. */
+  long await(Deadline deadline) {
+    Session session = state.shared.session;
+    Fetcher fetcher = state.shared.fetcher;
+    Cache cache = state.log.cache;
+    if (!state.keeper.takesEditsOffline() || cache.isVoid()) {
+      return fetcher.readIndex(cache, deadline);
+    }
+    session.checkNotClosed();
+    wasOffline &= !session.isOpen();
+    while (!wasOffline) {
+      long leftNanos = deadline.endNanos() - session.platform.nanoTime();
+      boolean isLast = leftNanos <= PATIENCE_NANOS;
+      try {
+        return fetcher.readIndex(
+            cache, isLast ? deadline : new Deadline(session.platform, PATIENCE_NANOS));
+      } catch (UnavailableException | OverloadedException e) {
+        if (Thread.currentThread().isInterrupted() || (isLast && session.isOpen())) {
+          throw e;
+        }
+        wasOffline = !session.isOpen();
+      } catch (AccessDeniedException e) {
+        if (!session.meetsOnlyStrangers()) {
+          throw e;
+        }
+        wasOffline = true;
+      }
+    }
+    return Draft.OFFLINE;
+  }
+}

@@ -1,0 +1,359 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.EditingSession.Merge;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves one clash by value. The result is one more edit, which reads the colleague's version and
+ * writes the merged value. It stands in for all earlier reads of that object or key, so discarding
+ * it brings the clash back, and a further change clashes with it alone.
+ */
+final class Resolver {
+  private static final byte[] NO_VALUE = {};
+
+  private final SessionState state;
+  private final EditLog log;
+  private final Clash clash;
+  private final long id;
+  private final RecordedEdit clashing;
+  private final Set<Long> restsOn = new HashSet<>();
+  private final PageMasks readUnsaved = new PageMasks();
+  private long snapshot;
+
+  Resolver(SessionState state, Clash clash) {
+    this.state = state;
+    this.log = state.log;
+    this.clash = clash;
+    id = clash.id();
+    if (!(clash.edit() instanceof RecordedEdit edit) || !edit.equals(log.find(edit.serial))) {
+      throw new IllegalArgumentException(
+          "\"" + clash.edit().label() + "\" is not among this session's edits");
+    } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {
+      throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
+    }
+    clashing = edit;
+    restsOn.add(edit.serial);
+  }
+
+  boolean isAboutIds() {
+    return clash.entry().isPresent() || !BaseView.isObject(id);
+  }
+
+  RecordedEdit mergeValues(Merge<byte[]> merge) {
+    if (isAboutIds()) {
+      throw new IllegalArgumentException(
+          "This clash is about an entry or a root. Use resolveEntry.");
+    }
+    return mergeObject(merge);
+  }
+
+  RecordedEdit mergeIds(Merge<Long> merge) {
+    if (!isAboutIds()) {
+      throw new IllegalArgumentException("This clash is about an object. Use resolve.");
+    }
+    return clash.entry().isPresent()
+        ? mergeEntry(clash.entry().orElseThrow(), merge)
+        : mergeObject((base, mine, theirs) -> mergeRoots(base, roots(mine), roots(theirs), merge));
+  }
+
+  private RecordedEdit mergeObject(Merge<byte[]> merge) {
+    Copy present =
+        read(
+            view -> {
+              view.locate(id, BaseView.Need.VALUE);
+              return Copy.of(
+                  view.at.number(),
+                  view.at.exists(),
+                  view.at.exists() ? view.at.copyOfValue() : null);
+            });
+    checkAsListed(present.number() == clash.currentVersion(), present.number());
+    byte[] theirs = present.value();
+    if (IndexNodes.isNode(theirs) || (theirs == null && changesStructure())) {
+      throw new KeelsonException(
+          "A clash over deleting an index, a set or a sum has no value to merge. Discard \""
+              + clashing.label()
+              + "\".");
+    }
+    UnsavedObjects.State unsaved = log.objects.latest(id);
+    byte[] mine = unsaved == null ? theirs : log.objects.isDeleted(id) ? null : unsaved.value();
+    byte[] merged = copy(apply(merge, copy(base(unsaved)), copy(mine), copy(theirs)));
+    List<Write> writes = List.of();
+    if (unsaved != null || !Arrays.equals(merged, theirs)) {
+      writes = List.of(write(merged));
+      restOn(id);
+      if (merged != null && merged.length > Limits.OBJECT_BYTES) {
+        throw new LimitExceededException(
+            "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
+      } else if (merged != null && BaseView.isObject(id)) {
+        state.references.forEach(merged.clone(), this::onReference);
+      }
+    }
+    Footprint objects = footprint(writes, new long[] {id, present.number()}, present.number());
+    return record(objects, Map.of(), writes.isEmpty() ? List.of() : List.of(write(theirs)));
+  }
+
+  /**
+   * Unrelated names share an object, so only those that both sides have changed are asked about.
+   */
+  private byte[] mergeRoots(
+      byte @Nullable [] stored,
+      Map<String, Long> mine,
+      Map<String, Long> theirs,
+      Merge<Long> merge) {
+    Map<String, Long> base = roots(stored);
+    boolean knowsBase = stored != null || versionRead(firstWriter(log.objects.latest(id))) == 0;
+    Map<String, Long> merged = new TreeMap<>(mine);
+    merged.putAll(theirs);
+    for (String name : List.copyOf(merged.keySet())) {
+      Long own = mine.get(name);
+      if (!Objects.equals(own, theirs.get(name))
+          && !(knowsBase && Objects.equals(own, base.get(name)))) {
+        Long target =
+            knowsBase && Objects.equals(theirs.get(name), base.get(name))
+                ? own
+                : merge.apply(base.get(name), own, theirs.get(name));
+        if (target == null) {
+          merged.remove(name);
+        } else {
+          merged.put(name, checkedTarget(target));
+        }
+      }
+    }
+    return Roots.encode(merged);
+  }
+
+  private RecordedEdit mergeEntry(EditingSession.EntryChange entry, Merge<Long> merge) {
+    record Leaf(long id, int bytes, long version, long target) {}
+    IndexId index = new IndexId(id, clash.type());
+    Object key = entry.key();
+    Leaf leaf =
+        read(
+            view -> {
+              Tree tree = new Tree(view, index);
+              Tree.Stored found = tree.leafFor(key);
+              return new Leaf(
+                  found.id(),
+                  tree.storedBytes(found.id()),
+                  tree.version(found.id()),
+                  found.node().idOf(key));
+            });
+    checkAsListed(leaf.target == entry.currentId(), leaf.version);
+    UnsavedStructures.KeyState unsaved = log.soFar().find(index, key);
+    long base =
+        unsaved == null || unsaved.replaced() == EntryRead.UNKNOWN
+            ? entry.readId()
+            : unsaved.replaced();
+    Long merged =
+        apply(
+            merge,
+            orNull(base),
+            orNull(unsaved == null ? leaf.target : unsaved.id()),
+            orNull(leaf.target));
+    if (merged != null && index.type().equals(IndexId.SET) && !merged.equals(key)) {
+      throw new IllegalArgumentException("A member of a set can only stay or go");
+    }
+    long target = merged == null ? Entry.NONE : checkedTarget(merged);
+    IndexUse use = new IndexUse();
+    use.looked().put(key, leaf.target);
+    if (unsaved != null || target != leaf.target) {
+      use.changed().put(key, target);
+      use.leaves().put(leaf.id, leaf.bytes);
+    }
+    if (unsaved != null) {
+      restsOn.add(unsaved.edit());
+    }
+    return record(footprint(List.of(), new long[0], leaf.version), Map.of(index, use), List.of());
+  }
+
+  /** The committed value that the session's own was made from, or null if that is not known. */
+  private byte @Nullable [] base(UnsavedObjects.@Nullable State unsaved) {
+    RecordedEdit first = firstWriter(unsaved);
+    List<Write> bases = first.evidence.bases();
+    int stored = RecordedEdit.indexOf(bases, id);
+    if (stored >= 0) {
+      return bases.get(stored).kind() == Write.Kind.DELETE ? null : bases.get(stored).value();
+    }
+    long version = versionRead(first);
+    for (long commit : new long[] {clash.currentVersion() - 1, first.objects.snapshot(), version}) {
+      if (version > 0 && commit >= version) {
+        try (Snapshot then = state.history.asOf(commit)) {
+          if (then.version(id) <= version) {
+            return then.get(id);
+          }
+        } catch (SnapshotTooOldException expired) {
+          return null;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The last edit that wrote the object with a committed value in view, or else the clashing one.
+   */
+  private RecordedEdit firstWriter(UnsavedObjects.@Nullable State latest) {
+    RecordedEdit edit = clashing;
+    for (UnsavedObjects.State each = latest; each != null; each = each.previous()) {
+      edit = Objects.requireNonNull(log.find(each.edit()));
+      if (edit.origin == Step.Origin.RESOLVED) {
+        break;
+      }
+    }
+    return edit;
+  }
+
+  private long versionRead(RecordedEdit edit) {
+    long[] versions = edit.objects.versions();
+    for (int i = 0; i < versions.length; i += 2) {
+      if (versions[i] == id) {
+        return versions[i + 1];
+      }
+    }
+    return edit.objects.snapshot();
+  }
+
+  private boolean changesStructure() {
+    return log.soFar().sum(id) != null
+        || log.structures.keys().keySet().stream().anyMatch(index -> index.root() == id);
+  }
+
+  /** Runs the application's function, which must leave the session alone. */
+  private <T> @Nullable T apply(
+      Merge<T> merge, @Nullable T base, @Nullable T mine, @Nullable T theirs) {
+    EditLog.Prefix before = log.soFar();
+    T merged = merge.apply(base, mine, theirs);
+    if (!before.equals(state.log.soFar())) {
+      throw new IllegalStateException("The function that merges must not change the session");
+    }
+    return merged;
+  }
+
+  private <T> T read(Function<Attempt, T> body) {
+    return state.shared.runner.read(
+        log.cache,
+        view -> {
+          Attempt attempt = (Attempt) view;
+          long outer = attempt.viewLock.acquire();
+          try {
+            T result = body.apply(attempt);
+            snapshot = attempt.snapshot();
+            return result;
+          } finally {
+            attempt.viewLock.holder = outer;
+          }
+        });
+  }
+
+  private void checkAsListed(boolean isAsListed, long version) {
+    if (!isAsListed) {
+      throw new ConflictException(
+          id,
+          clash.currentVersion(),
+          version,
+          "Nothing was resolved, because it has changed again. List the clashes anew.");
+    }
+  }
+
+  private long checkedTarget(long target) {
+    if (!Ids.isValid(target)) {
+      throw new IllegalArgumentException(target + " is not an object's id");
+    }
+    onReference(target);
+    return target;
+  }
+
+  private void onReference(long target) {
+    Drafter.checkNotGone(state.abandoned, target);
+    if (log.objects.isCreated(target)) {
+      restOn(target);
+    }
+  }
+
+  private void restOn(long object) {
+    if (log.objects.latest(object) instanceof UnsavedObjects.State unsaved) {
+      readUnsaved.add(object);
+      restsOn.add(unsaved.edit());
+    }
+  }
+
+  private Footprint footprint(List<Write> writes, long[] versions, long newestRead) {
+    return new Footprint(
+        snapshot,
+        writes,
+        ObjectSet.EMPTY,
+        versions,
+        readUnsaved.toSet(),
+        ObjectSet.EMPTY,
+        Set.copyOf(restsOn),
+        newestRead,
+        "");
+  }
+
+  private RecordedEdit record(
+      Footprint objects, Map<IndexId, IndexUse> indexes, List<Write> bases) {
+    Step.Evidence kept = state.keeper.evidence(objects, log, state.keeper.seal());
+    long[] replaced = objects.writes().stream().mapToLong(write -> objects.newestRead()).toArray();
+    String label =
+        clashing.origin == Step.Origin.RESOLVED ? clashing.label() : "resolve " + clashing.label();
+    return new RecordedEdit(
+        ++state.lastSerial,
+        label,
+        null,
+        objects,
+        replaced,
+        indexes,
+        Map.of(),
+        Set.of(),
+        List.of(),
+        Step.Origin.RESOLVED,
+        new Step.Evidence(kept.seal(), bases, kept.digests()));
+  }
+
+  private Write write(byte @Nullable [] value) {
+    return value == null
+        ? new Write(id, Write.Kind.DELETE, NO_VALUE)
+        : new Write(id, Write.Kind.PUT, value);
+  }
+
+  private static Map<String, Long> roots(byte @Nullable [] bucket) {
+    return bucket == null ? Map.of() : Roots.DECODER.decode(bucket);
+  }
+
+  private static @Nullable Long orNull(long target) {
+    return target > 0 ? target : null;
+  }
+
+  private static byte @Nullable [] copy(byte @Nullable [] value) {
+    return value == null ? null : value.clone();
+  }
+}

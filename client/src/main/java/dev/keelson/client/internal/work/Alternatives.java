@@ -1,0 +1,208 @@
+package dev.keelson.client.internal.work;
+
+import dev.keelson.client.Alternative;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The alternatives of one database. One root leads to a {@link Directory}, and that to each one's
+ * {@link Head}. A root for each would clash with every session that has read a root in its bucket.
+ *
+ * <p>They are plain bytes, in which an import cannot renumber ids. So the directory lies alone in
+ * the last slot of a page, and holds its own id. A restore keeps that, and no import does.
+ */
+public final class Alternatives {
+  public static final String ROOT = "keelson.alternatives";
+  private static final long IMPORTED = 0;
+  private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
+  private static final Codec<Head> HEAD = Codec.of(Head.class);
+
+  /** A merge deletes only the head, so an entry without one counts for nothing. */
+  public record Directory(long ownId, List<Named> entries) {}
+
+  /** An entry of the directory. */
+  public record Named(String name, long head) {}
+
+  /**
+   * The object that every change of an alternative replaces.
+   *
+   * @param token chosen by the one session that may write
+   * @param chunks the objects that together hold the steps
+   * @param loose how many of the last chunks hold one small step each
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record Head(long token, String writer, int edits, long[] chunks, int loose) {
+    byte[] encode() {
+      Output out = WorkFormat.begin();
+      HEAD.write(this, out);
+      return out.toArray();
+    }
+  }
+
+  final Transactions shared;
+  final Cache cache;
+
+  public Alternatives(Transactions shared, Cache cache) {
+    this.shared = shared;
+    this.cache = cache;
+  }
+
+  public List<Alternative> list() {
+    return shared.runner.read(
+        cache,
+        view -> {
+          List<Alternative> all = new ArrayList<>();
+          heads(view)
+              .forEach(
+                  (name, id) ->
+                      all.add(
+                          head(view, id) instanceof Head head
+                              ? new Alternative(
+                                  name, head.writer, head.edits, view.version(id), false)
+                              : new Alternative(name, "", 0, 0, true)));
+          return List.copyOf(all);
+        });
+  }
+
+  /** Makes the alternative if there is none, becomes its writer, and reads its steps. */
+  public StoredAlternative take(String name, Consumer<Step> steps) {
+    Roots.checkName("An alternative's", name);
+    long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
+    StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
+    taken.becomeWriter();
+    decode(name, shared.runner.read(cache, taken::content), steps);
+    return taken;
+  }
+
+  /** Reads an alternative's steps. */
+  public StoredAlternative view(String name, Consumer<Step> steps) {
+    Long head = shared.runner.read(cache, Alternatives::heads).get(name);
+    if (head == null) {
+      throw new NoSuchObjectException("There is no alternative \"" + name + "\"");
+    }
+    StoredAlternative viewed = new StoredAlternative(this, name, checked(name, head));
+    decode(name, shared.runner.read(cache, viewed::content), steps);
+    return viewed;
+  }
+
+  /** Tells whether there was one. */
+  public boolean drop(String name) {
+    Long head = shared.runner.read(cache, Alternatives::heads).get(name);
+    if (head == null) {
+      return false;
+    } else if (head == IMPORTED) {
+      return shared
+          .runner
+          .update(
+              cache,
+              tx -> {
+                Map<String, Long> heads = heads(tx);
+                boolean wasThere = heads.remove(name, IMPORTED);
+                store(tx, heads);
+                return wasThere;
+              })
+          .value();
+    }
+    new StoredAlternative(this, name, head).drop();
+    return true;
+  }
+
+  static @Nullable Head head(View view, long id) {
+    return view.get(id) instanceof byte[] stored ? decode(HEAD, stored) : null;
+  }
+
+  private long findOrCreate(Tx tx, String name) {
+    Map<String, Long> heads = heads(tx);
+    if (heads.get(name) instanceof Long found) {
+      return found;
+    }
+    long head = tx.createApart(new Head(0, "", 0, new long[0], 0).encode());
+    heads.put(name, head);
+    store(tx, heads);
+    tx.setMessage("Begin the alternative \"" + name + "\"");
+    return head;
+  }
+
+  private void store(Tx tx, Map<String, Long> heads) {
+    long id = tx.root(ROOT).orElse(0);
+    if (!(tx.get(id) instanceof byte[] stored) || !isOriginal(tx, id, decode(DIRECTORY, stored))) {
+      id = Ids.of(shared.takeEmptyPage(cache), Ids.SLOTS - 1);
+      tx.createAt(id, new byte[0]);
+      tx.setRoot(ROOT, id);
+    }
+    List<Named> entries = new ArrayList<>();
+    heads.forEach((name, head) -> entries.add(new Named(name, head)));
+    Output out = WorkFormat.begin();
+    DIRECTORY.write(new Directory(id, entries), out);
+    tx.put(id, out.toArray());
+  }
+
+  /** By name, the id of each head that exists, or {@link #IMPORTED}. */
+  private static Map<String, Long> heads(View view) {
+    Map<String, Long> heads = new TreeMap<>();
+    long id = view.root(ROOT).orElse(0);
+    if (view.get(id) instanceof byte[] stored) {
+      Directory directory = decode(DIRECTORY, stored);
+      boolean isOriginal = isOriginal(view, id, directory);
+      directory.entries.forEach(entry -> heads.put(entry.name, isOriginal ? entry.head : IMPORTED));
+      if (isOriginal) {
+        view.prefetch(heads.values().stream().mapToLong(head -> head).toArray());
+        heads.values().removeIf(head -> head != IMPORTED && view.get(head) == null);
+      }
+    }
+    return heads;
+  }
+
+  private static boolean isOriginal(View view, long id, Directory directory) {
+    return id == directory.ownId
+        && LongStream.range(Ids.of(Ids.page(id), 0), id)
+            .allMatch(other -> view.version(other) == 0);
+  }
+
+  private static long checked(String name, long head) {
+    if (head == IMPORTED) {
+      throw new KeelsonException(
+          ("The alternative \"%s\" came with an import, which gave its objects other ids. It can only"
+                  + " be dropped. Merge it in the database that it came from, and export that.")
+              .formatted(name));
+    }
+    return head;
+  }
+
+  private static void decode(String name, byte[] content, Consumer<Step> steps) {
+    try {
+      for (Input in = Input.ofOwn(content, 0, content.length); in.remaining() > 0; ) {
+        steps.accept(Step.CODEC.read(in));
+      }
+    } catch (MalformedException e) {
+      throw new KeelsonException(
+          "Cannot read the alternative \"" + name + "\": " + e.getMessage(), e);
+    }
+  }
+
+  private static <T> T decode(Codec<T> codec, byte[] stored) {
+    try {
+      return codec.decode(WorkFormat.skip(stored));
+    } catch (MalformedException e) {
+      throw new KeelsonException(
+          "Cannot read what the root " + ROOT + " leads to: " + e.getMessage(), e);
+    }
+  }
+}

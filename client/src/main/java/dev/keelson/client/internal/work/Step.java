@@ -1,0 +1,115 @@
+package dev.keelson.client.internal.work;
+
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a stored session, which is stored whole or not at all. A session is the sum of its
+ * steps. A change to any of these records needs a new {@link WorkFormat#VERSION}.
+ *
+ * @param basis the commits that the database's history must contain for the edits to fit it
+ * @param clears whether all earlier edits are gone
+ * @param dropped the serial numbers of edits that are gone
+ * @param edits each replaces the one with its serial number, or else comes last
+ * @param abandoned further objects that will never exist
+ * @param sparePage the first page that has never been used for ids, up to {@code spareEnd}
+ * @param saving the save that may have been sent, if any
+ */
+@SuppressWarnings("ArrayRecordComponent") // They are never compared.
+public record Step(
+    List<Position> basis,
+    boolean clears,
+    long[] dropped,
+    List<Edit> edits,
+    ObjectSet abandoned,
+    long sparePage,
+    long spareEnd,
+    @Nullable Saving saving,
+    Shown shown) {
+  static final Codec<Step> CODEC = Codec.of(Step.class);
+
+  /** A commit in one history of one database (I10). */
+  public record Position(long identity, long epoch, long number) {}
+
+  /**
+   * A save whose outcome is not stored yet.
+   *
+   * @param page holds the receipt of this save, and the mark that cancels it
+   * @param after if it commits, its number is higher than this
+   */
+  public record Saving(long page, long after) {}
+
+  /** How an edit came about. */
+  public enum Origin {
+    MADE,
+    REDONE,
+    RESOLVED
+  }
+
+  /** An edit without its body. {@code RecordedEdit} and {@code Footprint} explain the fields. */
+  public record Edit(
+      long serial,
+      String label,
+      String message,
+      Origin origin,
+      long snapshot,
+      long newestRead,
+      List<Write> writes,
+      long[] replaced,
+      ObjectSet created,
+      long[] readIds,
+      long[] readVersions,
+      ObjectSet readUnsaved,
+      ObjectSet nodes,
+      long[] restsOn,
+      List<IndexUse> indexes,
+      long[] sums,
+      long[] amounts,
+      long[] sumsRead,
+      Evidence evidence) {}
+
+  /**
+   * What only a stored edit needs.
+   *
+   * @param seal an unused id that a save of this edit uses up, from whichever copy of the file; or
+   *     0
+   * @param bases the committed values that it is the first to replace, in order of id
+   * @param digests in an alternative, one for the value of each object that was read
+   */
+  public record Evidence(long seal, List<Write> bases, long[] digests) {
+    public static final Evidence NONE = new Evidence(0, List.of(), new long[0]);
+  }
+
+  /** What an edit read and changed of one index. */
+  public record IndexUse(
+      long root,
+      String type,
+      Entries looked,
+      List<Range> scanned,
+      Entries unseen,
+      long[] unseenAsOf,
+      Entries changed,
+      long[] leaves,
+      long[] leafBytes) {}
+
+  /** Encoded keys, each with an id. */
+  public record Entries(byte[] keys, long[] ids) {}
+
+  /** A range of an index and the entries in it. An open end has no bytes. */
+  public record Range(byte[] from, boolean fromAbove, byte[] to, boolean toAbove, Entries found) {}
+
+  /** What the display has shown since the step before. */
+  public record Shown(Versions objects, List<ShownRange> ranges) {
+    public static final Shown NOTHING =
+        new Shown(new Versions(new long[0], new long[0], Long.MAX_VALUE, false), List.of());
+  }
+
+  /** See {@code ShownVersions}. */
+  public record Versions(long[] ids, long[] numbers, long earliest, boolean hasForgotten) {}
+
+  /** See {@code ShownEntries}. */
+  public record ShownRange(long root, String type, Range range, long asOf, boolean isForgotten) {}
+}

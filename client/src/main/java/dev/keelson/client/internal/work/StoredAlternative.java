@@ -1,0 +1,231 @@
+package dev.keelson.client.internal.work;
+
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.work.Alternatives.Head;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Output;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The objects of one alternative. A claim on its head keeps other names out. The head's token keeps
+ * out an earlier session of the same name, and one whose claim has ended.
+ */
+public final class StoredAlternative implements StepStore {
+  private static final System.Logger LOG = System.getLogger(StoredAlternative.class.getName());
+  private static final Duration CLAIM_LIFE = Duration.ofDays(30);
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** So many small steps are joined into one chunk, which keeps the head short. */
+  private static final int MOST_LOOSE = 128;
+
+  private final Transactions shared;
+  private final Cache cache;
+  private final String name;
+  private final long id;
+
+  /** Is 0 unless this is the writer. */
+  private long token;
+
+  private long bytes;
+  private boolean isUncertain;
+
+  StoredAlternative(Alternatives all, String name, long id) {
+    this.shared = all.shared;
+    this.cache = all.cache;
+    this.name = name;
+    this.id = id;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public boolean isWriter() {
+    return token != 0;
+  }
+
+  @Override
+  public void append(Step step, int editsAfter) {
+    byte[] added = Step.CODEC.encode(step);
+    change(
+        tx -> {
+          Head head = ownHead(tx);
+          boolean joins = head.loose() == MOST_LOOSE || added.length > Limits.SMALL_OBJECT_BYTES;
+          int kept = head.chunks().length - (joins ? head.loose() : 0);
+          Output tail = read(tx, Arrays.copyOfRange(head.chunks(), kept, head.chunks().length));
+          tail.append(added, 0, added.length);
+          long[] chunks = replaceFrom(tx, head, kept, tail.toArray());
+          tx.put(
+              id,
+              new Head(token, head.writer(), editsAfter, chunks, joins ? 0 : head.loose() + 1)
+                  .encode());
+        });
+    bytes += added.length;
+  }
+
+  @Override
+  public void rewrite(Step whole) {
+    byte[] content = Step.CODEC.encode(whole);
+    change(
+        tx -> {
+          Head head = ownHead(tx);
+          long[] chunks = replaceFrom(tx, head, 0, content);
+          tx.put(id, new Head(token, head.writer(), whole.edits().size(), chunks, 0).encode());
+        });
+    bytes = content.length;
+    isUncertain = false;
+  }
+
+  @Override
+  public boolean isUncertain() {
+    return isUncertain;
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Throws if it has been merged or dropped. */
+  public void checkExists(View view) {
+    if (view.read(id, new byte[0]) < 0) {
+      throw gone();
+    }
+  }
+
+  /** Throws unless this is still its writer. */
+  public void checkOwn(View view) {
+    ownHead(view);
+  }
+
+  public void deleteIn(Transaction tx) {
+    replaceFrom(tx, head(tx), 0, new byte[0]);
+    tx.delete(id);
+  }
+
+  /** Lets another name write, if the cluster can be reached. Otherwise the claim stands. */
+  public void release() {
+    try {
+      if (shared.session.isOpen()
+          && shared.runner.read(
+              cache,
+              view ->
+                  !(Alternatives.head(view, id) instanceof Head head) || head.token() == token)) {
+        shared.claims.release(cache, claimName());
+      }
+    } catch (KeelsonException e) {
+      LOG.log(System.Logger.Level.WARNING, "The claim \"" + claimName() + "\" still stands", e);
+    }
+  }
+
+  void becomeWriter() {
+    String writer = shared.claims.take(cache, claimName(), CLAIM_LIFE, ObjectSet.of(id)).holder();
+    token = shared.session.platform.randomLong() | 1;
+    change(
+        tx -> {
+          Head head = head(tx);
+          tx.put(id, new Head(token, writer, head.edits(), head.chunks(), head.loose()).encode());
+        });
+  }
+
+  void drop() {
+    shared.runner.update(
+        cache,
+        tx -> {
+          deleteIn(tx);
+          tx.setMessage("Drop the alternative \"" + name + "\"");
+          return true;
+        });
+    release();
+  }
+
+  /** The encoded steps, one after another. */
+  byte[] content(View view) {
+    byte[] content = read(view, head(view).chunks()).toArray();
+    bytes = content.length;
+    return content;
+  }
+
+  private Output read(View view, long[] chunks) {
+    Output content = new Output();
+    for (byte[] chunk : view.getMany(chunks)) {
+      if (chunk == null || chunk.length < WorkFormat.BYTES) {
+        throw new KeelsonException("A part of the alternative \"" + name + "\" has been deleted");
+      }
+      content.append(chunk, WorkFormat.BYTES, chunk.length - WorkFormat.BYTES);
+    }
+    return content;
+  }
+
+  /** Replaces all but the first chunks by this content, and returns the new list. */
+  private long[] replaceFrom(Transaction tx, Head head, int kept, byte[] content) {
+    long[] replaced = Arrays.copyOfRange(head.chunks(), kept, head.chunks().length);
+    tx.prefetch(replaced);
+    Arrays.stream(replaced).forEach(tx::delete);
+    LongStream.Builder chunks = LongStream.builder();
+    Arrays.stream(head.chunks(), 0, kept).forEach(chunks);
+    for (int at = 0; at < content.length; at += CHUNK_BYTES) {
+      Output chunk = WorkFormat.begin();
+      chunk.append(content, at, Math.min(CHUNK_BYTES, content.length - at));
+      chunks.add(tx.create(chunk.toArray(), id));
+    }
+    return chunks.build().toArray();
+  }
+
+  private void change(Consumer<Transaction> body) {
+    try {
+      shared.runner.update(
+          cache,
+          tx -> {
+            body.accept(tx);
+            tx.setMessage("Work on the alternative \"" + name + "\"");
+            return true;
+          });
+    } catch (InDoubtException e) {
+      isUncertain = true; // The rewrite replaces the head, so this commit cannot land after it.
+      KeelsonException failed =
+          new UnavailableException(
+              ("The cluster did not confirm a change of the alternative \"%s\". This session goes on without"
+                      + " it. Until its next change, whoever opens the alternative may find it.")
+                  .formatted(name));
+      failed.initCause(e);
+      throw failed;
+    }
+  }
+
+  private Head ownHead(View view) {
+    Head head = head(view);
+    if (head.token() != token) {
+      throw new LockedException(
+          "Another session of \"%s\" has opened the alternative \"%s\" for writing"
+              .formatted(head.writer(), name));
+    }
+    return head;
+  }
+
+  private Head head(View view) {
+    if (Alternatives.head(view, id) instanceof Head head) {
+      return head;
+    }
+    throw gone();
+  }
+
+  private KeelsonException gone() {
+    return new KeelsonException("The alternative \"" + name + "\" has been merged or dropped");
+  }
+
+  private String claimName() {
+    return "alternative " + id;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.keelson.client.internal.work;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.cachefile.FileClaim;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Output;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's file. It holds the only copy of the work, so it is read whole or refused.
+ *
+ * <p>The header has the format, the confirmed length and its complement. Each record has its
+ * length, a checksum of that and its bytes, and the bytes. The confirmed length is raised only
+ * after a sync. So a bad record below it is damage, and one beyond it is a write that never
+ * returned.
+ */
+public final class WorkFile implements StepStore, AutoCloseable {
+  private static final int HEADER_BYTES = WorkFormat.BYTES + 2 * Long.BYTES;
+  private static final int RECORD_HEAD_BYTES = 2 * Integer.BYTES;
+
+  private final FileClaim claim;
+  private final Path path;
+  private @Nullable RandomAccessFile file;
+  private long size;
+  private boolean isUncertain = true;
+
+  private WorkFile(FileClaim claim) {
+    this.claim = claim;
+    this.path = claim.path;
+  }
+
+  /** Takes a file and reads its steps. One that does not exist is made by the first rewrite. */
+  public static WorkFile open(Path given, Consumer<Step> steps) {
+    try {
+      WorkFile opened = new WorkFile(FileClaim.take(given, "session's file", path -> {}));
+      try {
+        if (!Files.notExists(opened.path)) {
+          opened.read(steps);
+        }
+        return opened;
+      } catch (IOException | RuntimeException | Error e) {
+        opened.close();
+        throw e;
+      }
+    } catch (MalformedException e) {
+      throw new KeelsonException(
+          "Cannot open %s: %s. The file is unchanged.".formatted(given, e.getMessage()), e);
+    } catch (IOException e) {
+      throw new KeelsonException("Cannot open the session's file " + given + ": " + e, e);
+    }
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  @Override
+  public void append(Step step, int editsAfter) {
+    add(step, true);
+  }
+
+  @Override
+  public void appendUnsynced(Step step, int editsAfter) {
+    add(step, false);
+  }
+
+  private void add(Step step, boolean syncs) {
+    RandomAccessFile to = Objects.requireNonNull(file);
+    isUncertain = true;
+    try {
+      long end = writeRecord(to, size, step);
+      if (syncs) {
+        to.getFD().sync();
+        writeHeader(to, end);
+      }
+      size = end;
+      isUncertain = false;
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
+  }
+
+  @Override
+  public void rewrite(Step whole) {
+    Path next = path.resolveSibling(path.getFileName() + ".rewriting");
+    isUncertain = true;
+    try {
+      Files.deleteIfExists(next);
+      FileClaim.createPrivate(next);
+      long end;
+      try (RandomAccessFile to = new RandomAccessFile(next.toFile(), "rw")) {
+        end = writeRecord(to, HEADER_BYTES, whole);
+        writeHeader(to, end);
+        to.getFD().sync();
+      }
+      if (file != null) {
+        file.close(); // Windows replaces no open file.
+      }
+      Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
+      syncFolder();
+      file = new RandomAccessFile(path.toFile(), "rw");
+      size = end;
+      isUncertain = false;
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
+  }
+
+  @Override
+  public boolean isUncertain() {
+    return isUncertain || !Files.isRegularFile(path); // Steps in a deleted file would not last.
+  }
+
+  @Override
+  public long bytes() {
+    return size;
+  }
+
+  @Override
+  public void close() {
+    try (claim) {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException e) {
+      throw new KeelsonException("Cannot close the session's file " + path + ": " + e, e);
+    }
+  }
+
+  private void read(Consumer<Step> steps) throws IOException {
+    RandomAccessFile from = new RandomAccessFile(path.toFile(), "rw");
+    file = from;
+    long length = from.length();
+    byte[] header = new byte[HEADER_BYTES];
+    from.readFully(header, 0, (int) Math.min(length, HEADER_BYTES));
+    Input in = WorkFormat.skip(header);
+    long confirmed = in.readFixedLong();
+    if (confirmed != ~in.readFixedLong()) {
+      throw new MalformedException("its header is damaged");
+    }
+    size = HEADER_BYTES;
+    while (readRecord(from, length - size) instanceof byte[] record) {
+      steps.accept(Step.CODEC.decodeOwn(record, 0, record.length));
+      size += RECORD_HEAD_BYTES + record.length;
+    }
+    if (size < confirmed) {
+      throw new MalformedException(
+          "it is damaged or cut short at byte %d of %d".formatted(size, confirmed));
+    }
+    isUncertain = size < length;
+  }
+
+  /** The next record, or null if it is not whole. */
+  private static byte @Nullable [] readRecord(RandomAccessFile from, long left) throws IOException {
+    if (left < RECORD_HEAD_BYTES) {
+      return null;
+    }
+    byte[] head = new byte[RECORD_HEAD_BYTES];
+    from.readFully(head);
+    int length = ByteBuffer.wrap(head).getInt();
+    if (length <= 0 || length > left - RECORD_HEAD_BYTES) {
+      return null;
+    }
+    byte[] record = new byte[length];
+    from.readFully(record);
+    return Arrays.equals(head, headOf(record)) ? record : null;
+  }
+
+  private static long writeRecord(RandomAccessFile to, long at, Step step) throws IOException {
+    byte[] record = Step.CODEC.encode(step);
+    to.seek(at);
+    to.write(headOf(record));
+    to.write(record);
+    return at + RECORD_HEAD_BYTES + record.length;
+  }
+
+  private static byte[] headOf(byte[] record) {
+    ByteBuffer head = ByteBuffer.allocate(RECORD_HEAD_BYTES).putInt(record.length);
+    CRC32C checksum = new CRC32C();
+    checksum.update(head.array(), 0, Integer.BYTES);
+    checksum.update(record);
+    return head.putInt((int) checksum.getValue()).array();
+  }
+
+  private static void writeHeader(RandomAccessFile to, long confirmed) throws IOException {
+    Output header = WorkFormat.begin();
+    header.writeFixedLong(confirmed);
+    header.writeFixedLong(~confirmed);
+    to.seek(0);
+    to.write(header.toArray());
+  }
+
+  private void syncFolder() throws IOException {
+    if (!path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      return; // Windows cannot open a folder.
+    }
+    boolean wasInterrupted = Thread.interrupted(); // That would close the channel.
+    try (FileChannel folder = FileChannel.open(Objects.requireNonNull(path.getParent()))) {
+      folder.force(true);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private KeelsonException cannotWrite(IOException cause) {
+    return new KeelsonException(
+        "Cannot write the session's file %s: %s. This call did nothing, and the earlier edits are kept."
+            .formatted(path, cause),
+        cause);
+  }
+}

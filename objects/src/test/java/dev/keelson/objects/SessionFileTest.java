@@ -1,0 +1,269 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.History;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sessions in files: reopening, damage, copies, other databases and working offline. */
+class SessionFileTest {
+  record Pipe(int bore) {}
+
+  record Zone(
+      Ref<Pipe> main,
+      Index<String, Pipe> tags,
+      Index<Integer, Pipe> frames,
+      RefSet<Pipe> pipes,
+      Sum weight) {
+    static Zone create(ObjectTransaction tx) {
+      return new Zone(
+          tx.create(new Pipe(1)),
+          tx.createIndex(String.class, Pipe.class),
+          tx.createIndex(Integer.class, Pipe.class),
+          tx.createSet(Pipe.class),
+          tx.createSum());
+    }
+
+    Ref<Pipe> route(ObjectTransaction tx, int bore) {
+      Ref<Pipe> pipe = tx.create(new Pipe(bore));
+      tags.put(tx, "P-" + bore, pipe);
+      frames.put(tx, bore, pipe);
+      pipes.add(tx, pipe);
+      weight.add(tx, bore);
+      return pipe;
+    }
+
+    /** The bores, once all four structures agree on them. */
+    List<Integer> bores(ObjectView view) {
+      List<Ref<Pipe>> all = frames.entries(view).map(Map.Entry::getValue).toList();
+      List<Integer> bores = all.stream().map(pipe -> view.get(pipe).bore).toList();
+      assertThat(tags.entries(view).map(Map.Entry::getValue))
+          .containsExactlyInAnyOrderElementsOf(all);
+      assertThat(pipes.stream(view)).containsExactlyInAnyOrderElementsOf(all);
+      assertThat(weight.get(view)).isEqualTo(bores.stream().mapToLong(bore -> bore).sum());
+      return bores;
+    }
+  }
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+
+  @AutoClose final Keelson ann = Keelson.connect(DATABASE.options().withName("ann"));
+  @AutoClose final Keelson bob = Keelson.connect(DATABASE.options().withName("bob"));
+  final Zone zone = bob.update(Zone::create);
+  final Path folder;
+  final Path file;
+
+  SessionFileTest(@TempDir Path folder) {
+    this.folder = folder;
+    file = folder.resolve("ann.work");
+  }
+
+  @Test
+  void aCopyIsNeitherSavedNorShownTwiceAndKeepsItsOwnEdits() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("weigh", tx -> zone.weight.add(tx, 5));
+    ObjectEditingSession copy = bob.edit(Files.copy(file, folder.resolve("copy")));
+    copy.write("weigh more", tx -> zone.weight.add(tx, 100));
+    session.save();
+
+    assertThatThrownBy(copy::save)
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("copy");
+    assertThatThrownBy(() -> copy.read(zone.weight::get)).isInstanceOf(ConflictException.class);
+    Clash clash = copy.clashes().getFirst();
+    assertThat(clash.author()).contains("ann");
+    assertThatThrownBy(() -> copy.keepMine(clash)).hasMessageContaining("copy");
+    assertThatThrownBy(copy::redo).hasMessageContaining("copy");
+    copy.discard(clash.edit());
+    copy.save();
+    assertThat(bob.<Long>read(zone.weight::get)).isEqualTo(105);
+  }
+
+  @Test
+  void aSaveLeavesNoObjectOfItsOwnAndCanBeUndone() {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    long saved = session.save();
+
+    assertThat(ann.raw().history().changes(saved))
+        .extracting(History.Change::id)
+        .containsExactly(zone.main.id());
+    bob.history().undo(saved);
+    assertThat(bob.<Pipe>read(view -> view.get(zone.main)).bore).isEqualTo(1);
+  }
+
+  @Test
+  void whatWasShownProtectsColleaguesAfterACrash() throws IOException {
+    bob.write(tx -> zone.tags.put(tx, "A", zone.main));
+    try (ObjectEditingSession session = ann.edit(folder.resolve("running"))) {
+      session.read(view -> view.get(zone.tags.get(view, "A").orElseThrow()));
+      Files.copy(folder.resolve("running"), file);
+    }
+    bob.write(tx -> tx.put(zone.main, new Pipe(9)));
+    bob.write(tx -> zone.tags.put(tx, "A", tx.create(new Pipe(8))));
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+      session.write("untag", tx -> zone.tags.remove(tx, "A"));
+    }
+
+    ObjectEditingSession session = ann.edit(file);
+    assertThat(session.clashes())
+        .extracting(clash -> clash.edit().label())
+        .containsExactly("widen", "untag");
+    assertThatThrownBy(session::redo).hasMessageContaining("no body");
+  }
+
+  @Test
+  void anyChangedOrMissingByteIsRefusedAndLeftAlone() throws IOException {
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("one", tx -> zone.weight.add(tx, 1));
+      session.write("two", tx -> zone.weight.add(tx, 2));
+    }
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] changed = whole.clone();
+      changed[at] ^= 2;
+      for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
+        Files.write(file, damaged);
+        assertThatThrownBy(() -> ann.edit(file)).hasMessageContaining("The file is unchanged");
+        assertThat(file).hasBinaryContent(damaged);
+      }
+    }
+  }
+
+  @Test
+  void aFileHasOneUser() {
+    ObjectEditingSession session = ann.edit(file);
+    assertThatThrownBy(() -> bob.edit(file)).hasMessageContaining("Another client");
+    ann.close();
+    assertThatThrownBy(() -> session.write("late", _ -> {}))
+        .isInstanceOf(IllegalStateException.class);
+    assertThat(bob.edit(file).edits()).isEmpty();
+  }
+
+  @Test
+  void anEditThatCannotBeWrittenIsNotMade() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("first", tx -> zone.route(tx, 1));
+    Files.delete(file);
+    Path obstacle = Files.createDirectories(file.resolve("in the way"));
+    assertThatThrownBy(() -> session.write("lost", tx -> zone.route(tx, 2)))
+        .hasMessageContaining("Cannot write");
+    assertThatThrownBy(session::save).hasMessageContaining("Cannot write");
+    Files.delete(obstacle);
+    Files.delete(file);
+    session.write("third", tx -> zone.route(tx, 3));
+    session.close();
+
+    assertThat(ann.edit(file).<List<Integer>>read(zone::bores)).containsExactly(1, 3);
+  }
+
+  @Test
+  void theFileShrinksAfterALargeSave() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("scan", tx -> tx.raw().create(new byte[3 << 20]));
+    session.save();
+    assertThat(Files.size(file)).isLessThan(1000);
+  }
+
+  @Test
+  void editsStayWithTheirDatabase() {
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("route", tx -> zone.route(tx, 1));
+    }
+    try (TestDatabase other = TestDatabase.start();
+        ObjectEditingSession session = Keelson.of(other.connect()).edit(file)) {
+      assertThat(session.edits()).hasSize(1);
+      assertThatThrownBy(session::save).isInstanceOf(DatabaseReplacedException.class);
+      assertThatThrownBy(session::offline).isInstanceOf(DatabaseReplacedException.class);
+      assertThatThrownBy(() -> session.read(_ -> 0)).isInstanceOf(DatabaseReplacedException.class);
+      assertThatThrownBy(() -> session.write("more", _ -> {}))
+          .isInstanceOf(DatabaseReplacedException.class);
+    }
+    ann.edit(file).save();
+    assertThat(bob.<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+
+  @Test
+  void takesEditsOfflineAlsoAfterARestart() {
+    try (TestDatabase yard = TestDatabase.start()) {
+      ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+      Zone tank = Keelson.of(yard.connect()).update(Zone::create);
+      try (Keelson db = Keelson.connect(laptop)) {
+        db.read(view -> List.of(view.get(tank.main), tank.bores(view)));
+        db.edit(file).write("ashore", tx -> tank.route(tx, 1));
+      }
+      yard.stopNode(1);
+      Set<Ref<Pipe>> created = new HashSet<>();
+      for (int day = 2; day <= 3; day++) {
+        int bore = day;
+        try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
+          ObjectEditingSession session = db.edit(file);
+          session.discard(session.write("mistake", tx -> created.add(tank.route(tx, 99))));
+          created.add(session.update("at sea", tx -> tank.route(tx, bore)));
+          session.write("widen", tx -> tx.modify(tank.main, pipe -> new Pipe(pipe.bore + 1)));
+          assertThatThrownBy(() -> session.write("far", tx -> tx.raw().get(1 << 30)))
+              .isInstanceOf(UnavailableException.class);
+          assertThat(tank.bores(session.offline())).hasSize(day);
+        }
+      }
+      yard.startNode(1);
+      Keelson db = Keelson.of(yard.connect());
+      db.edit(file).save();
+
+      assertThat(created).hasSize(4);
+      assertThat(db.<List<Integer>>read(tank::bores)).containsExactly(1, 2, 3);
+      assertThat(db.<Pipe>read(view -> view.get(tank.main)).bore).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aRangeMayEndAtAnyText() {
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("look", tx -> assertThat(zone.tags.range(tx, "", "P\udbff")).isEmpty());
+    }
+    bob.write(
+        tx -> zone.tags.putAll(tx, Map.of("", zone.main, "P\u20ac", zone.main, "Q", zone.main)));
+    assertThat(ann.edit(file).clashes())
+        .extracting(clash -> clash.key().orElseThrow())
+        .containsExactly("", "P\u20ac");
+  }
+
+  /** Never replace the sample: it stands for users' files. */
+  @Test
+  void opensAFileOfFormat1() throws IOException {
+    try (var sample = getClass().getResourceAsStream("/format-1.work")) {
+      Files.copy(sample, file);
+    }
+    ObjectEditingSession session = ann.edit(file);
+    assertThat(session.edits()).extracting(Edit::label).containsExactly("route", "count");
+    assertThat(session.edits())
+        .extracting(
+            edit -> session.valueIn(edit, Ref.of(Pipe.class, edit.written()[0])).orElseThrow().bore)
+        .containsExactly(40, 7);
+    assertThat(session.discard(session.edits().getFirst())).hasSize(2);
+
+    session.write("here", tx -> zone.route(tx, 1)); // Without edits it can move to this database.
+    session.save();
+    assertThat(bob.<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+}
