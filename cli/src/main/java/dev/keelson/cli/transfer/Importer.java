@@ -7,9 +7,11 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.work.Alternatives;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +57,10 @@ public final class Importer {
       journal.complete(
           tx -> {
             checkRootsAreFree(tx, graph);
+            // The file's alternatives are of no use, so they must not displace the database's own.
+            OptionalLong alternatives = tx.root(Alternatives.ROOT);
             graph.roots().forEach((name, object) -> tx.setRoot(name, loader.idOf(object)));
+            alternatives.ifPresent(id -> tx.setRoot(Alternatives.ROOT, id));
           });
     } catch (InDoubtException doubt) {
       Outcome outcome = settle(doubt);
@@ -126,7 +131,7 @@ public final class Importer {
 
   private void checkRootsAreFree(View view, Graph graph) {
     for (String name : graph.roots().keySet()) {
-      if (!replaceRoots && view.root(name).isPresent()) {
+      if (!replaceRoots && !name.equals(Alternatives.ROOT) && view.root(name).isPresent()) {
         throw new CommandException(
             "The root \"" + name + "\" exists. Rename it in the file, or give --replace-roots.");
       }
