@@ -85,7 +85,10 @@ final class ClientHistory implements History {
     return ChangeList.of(
         (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
         changedBy(new CommitLog(reads).record(commit)),
-        each -> BaseView.isObject(each.id()) && wanted.test(each),
+        each ->
+            BaseView.isObject(each.id())
+                && (each.before() != null || each.after() != null)
+                && wanted.test(each),
         reads.cache().budget.changesBytes);
   }
 
