@@ -31,6 +31,7 @@ public final class Simulation {
   public record Result(
       long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
 
+  private static final int SEEDS_A_LASTING_WORK = 32;
   private static final int LARGE_BALLAST_BYTES = 2 << 20;
   private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
@@ -61,6 +62,9 @@ public final class Simulation {
     Simulation simulation = new Simulation(world);
     try (simulation.workload) {
       simulation.run();
+      if (seed % SEEDS_A_LASTING_WORK == 0) {
+        LastingWork.run(seed, narrator).forEach(world.trace()::count);
+      }
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }

@@ -11,6 +11,7 @@ import dev.keelson.torture.fault.Rig;
 import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.HistoryFile;
+import dev.keelson.torture.lasting.Designers;
 import dev.keelson.torture.restore.RestoreDrill;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
@@ -142,7 +143,8 @@ public final class TortureMain implements Callable<Integer> {
       rig.start();
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
       try (Supervisor supervisor = new Supervisor(options, DATASET, history);
-          Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses())) {
+          Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses());
+          Designers designers = new Designers(root, rig.addresses(), workload.seed)) {
         try {
           var nemesis =
               new Nemesis(rig, fleet, supervisor, history, kinds, workload.seed, output.log());
@@ -155,6 +157,9 @@ public final class TortureMain implements Callable<Integer> {
           output.log().println(e);
           history.add(new Event.Incident(e.toString()));
         }
+        designers
+            .finish(output.log())
+            .forEach(violation -> history.add(new Event.Incident(violation)));
         fleet.finish();
         supervisor.audit(rig.addresses());
       }
