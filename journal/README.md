@@ -62,6 +62,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [Claims and editing sessions](claims-and-editing.md). Claims outlast a connection, and a session keeps its edits until they are saved.
 - [Sessions and undo go by entry](clashes-by-entry.md). Sessions and undo compare an index's entries, and not its nodes.
+- [Sessions in files, offline edits and alternatives](work-that-lasts.md). Unused ids that a save deletes tell whether a file was saved.
 - [A doubt ends when the program asks](a-doubt-ends-when-asked.md). After a save in doubt, a session waits for `resolve()`, and never guesses whether a call is a repeat.
 - [Keeping locks and snapshots](locks-and-snapshots.md). The ledger never forgets a lock's holder, and a snapshot that only silent replicas may have is out of reach, not too old.
 - [A lock's lease runs from the leader's stamp](leases-run-from-a-stamp.md). A lease runs from a stamp that the client repeats, and not from a heartbeat's arrival.
