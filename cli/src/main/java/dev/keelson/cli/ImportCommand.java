@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.transfer.GzipInput;
-import dev.keelson.cli.transfer.ImportJournal;
 import dev.keelson.cli.transfer.Importer;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,7 +15,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "import", description = "Add the objects and roots in a JSON Lines file.")
+@Command(
+    name = "import",
+    description = "Add the objects and roots in a JSON Lines file.",
+    footer = "%nIf it is killed or loses the cluster, run it again with the same file.")
 final class ImportCommand extends Subcommand {
   @Parameters(
       paramLabel = "FILE",
@@ -37,22 +40,20 @@ final class ImportCommand extends Subcommand {
     try (var job = new InterruptibleJob(progress());
         InputStream input = file == null ? System.in : Files.newInputStream(file);
         InputStream text = file != null && TransferOptions.isGzip(file) ? gunzip(input) : input;
-        Database database =
-            Database.connect(connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES))) {
-      for (ImportJournal other : ImportJournal.all(database)) {
-        err()
-            .printf(
-                "Another import is unfinished. Unless it is still running, run `keelson discard-import %s`.%n",
-                other.root());
-      }
+        Database database = Database.connect(options())) {
       Importer.Result result =
-          new Importer(database, replaceRoots, job).run(text, transfer.scratch);
+          new Importer(database, options(), replaceRoots, job, err()::println)
+              .run(text, transfer.scratch);
       out().printf("Imported %s.%n", TransferOptions.summary(result.objects(), result.roots()));
       if (result.roots() == 0 && result.objects() > 0) {
         out().println("The file names no root, so only an export will find these objects.");
       }
     }
     return 0;
+  }
+
+  private ClientOptions options() {
+    return connection.clientOptions().withCacheBytes(Importer.CACHE_BYTES);
   }
 
   private InputStream gunzip(InputStream input) throws IOException {

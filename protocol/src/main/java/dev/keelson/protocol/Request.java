@@ -345,9 +345,15 @@ public sealed interface Request {
    * Asks for pages that nobody has used. Answered {@link Reply.Allocated}.
    *
    * @param near an object on whose shard they should be if it has room, or 0
+   * @param bytes what they will hold, if many are taken long before they are filled. The shard then
+   *     counts as that much fuller at once.
    */
   @Tag(11)
-  record Allocate(long near, int pages) implements Sequenced {}
+  record Allocate(long near, int pages, long bytes) implements Sequenced {
+    public Allocate(long near, int pages) {
+      this(near, pages, 0);
+    }
+  }
 
   /**
    * Finds a commit's outcome, or makes sure that it never commits. Answered {@link

@@ -53,21 +53,6 @@ final class DiskLongs {
     set(size++, value);
   }
 
-  /** Whether an array in ascending order holds this value. */
-  boolean sortedContains(long value) {
-    long low = 0;
-    long high = size;
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      if (get(middle) < value) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low < size && get(low) == value;
-  }
-
   /** The number of the chunk that holds this index. */
   static int chunkNumber(long index) {
     return index < LARGEST_LONGS
@@ -88,10 +73,7 @@ final class DiskLongs {
     try {
       // Written out first, so that a full disk is an exception here and not a fault on access.
       long start = size * Long.BYTES;
-      ByteBuffer zeros = ByteBuffer.allocate(STEP_LONGS * Long.BYTES);
-      while (zeros.hasRemaining()) {
-        file.write(zeros, start + zeros.position());
-      }
+      Scratch.write(file, ByteBuffer.allocate(STEP_LONGS * Long.BYTES), start);
       if (chunkNumber(size) == chunks.size()) {
         chunks.add(
             file.map(FileChannel.MapMode.READ_WRITE, start, chunkLongs(size) * Long.BYTES, arena));

@@ -4,6 +4,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -22,15 +23,17 @@ public final class Exporter {
   private final Scratch scratch;
   private final Reporter reporter;
   private final SelectedObjects selected;
+  private long objects;
   private long plainObjects;
   private long leftOut;
 
-  private Exporter(Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
+  private Exporter(
+      Database database, Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
       throws IOException {
     this.snapshot = snapshot;
     this.scratch = scratch;
     this.reporter = reporter;
-    selected = new SelectedObjects(snapshot, selection, scratch, reporter);
+    selected = new SelectedObjects(database, snapshot, selection, scratch, reporter);
   }
 
   /** Exports all of the present, keeping lists of ids in the scratch folder. */
@@ -50,7 +53,7 @@ public final class Exporter {
       throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = database.snapshot()) {
-      return new Exporter(snapshot, selection, scratch, reporter).writeLines(output);
+      return new Exporter(database, snapshot, selection, scratch, reporter).writeLines(output);
     }
   }
 
@@ -65,29 +68,30 @@ public final class Exporter {
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = database.snapshot()) {
       long rows =
-          CsvTable.write(new SelectedObjects(snapshot, selection, scratch, reporter), output);
+          CsvTable.write(
+              new SelectedObjects(database, snapshot, selection, scratch, reporter), output);
       return new Result(rows, 0, 0, 0, snapshot.commitNumber());
     }
   }
 
   private Result writeLines(OutputStream output) throws IOException {
-    DiskLongs written = scratch.longs();
-    DiskLongs otherTypes = scratch.longs();
-    DiskLongs referenced = scratch.longs();
+    IdSet written = new IdSet(scratch);
+    IdSet otherTypes = new IdSet(scratch);
+    IdSet referenced = new IdSet(scratch);
     Map<String, Long> roots = selected.roots();
     try (LineWriter writer = new LineWriter(output, referenced::add)) {
       // The header waits for the first object, so that an unknown type writes nothing.
       selected.forEach(
           "Exported",
           (id, bytes) -> {
-            if (written.size() == 0) {
+            if (objects++ == 0) {
               writer.header(snapshot.commitNumber());
             }
             plainObjects += writer.object(id, bytes) ? 0 : 1;
             written.add(id);
           },
           otherTypes::add);
-      if (written.size() == 0) {
+      if (objects == 0) {
         writer.header(snapshot.commitNumber());
       }
       for (Map.Entry<String, Long> root : roots.entrySet()) {
@@ -96,27 +100,26 @@ public final class Exporter {
       writeDeleted(writer, written, otherTypes, referenced);
       writer.end();
     }
-    return new Result(written.size(), plainObjects, leftOut, roots.size(), snapshot.commitNumber());
+    return new Result(objects, plainObjects, leftOut, roots.size(), snapshot.commitNumber());
   }
 
   /**
    * Declares each deleted target once, so that import can tell it from a mistyped id. One that was
    * only left out is not declared, or an import would break the references to it without a word.
    */
-  private void writeDeleted(
-      LineWriter writer, DiskLongs written, DiskLongs otherTypes, DiskLongs referenced)
-      throws IOException {
-    Names missing = new Names(scratch);
-    for (long i = 0; i < referenced.size(); i++) {
-      long id = referenced.get(i);
-      if (!written.sortedContains(id) && missing.add(Long.toString(id))) {
-        if (otherTypes.sortedContains(id)) {
-          leftOut++;
-        } else {
-          writer.deleted(id);
-        }
-      }
-      reporter.report(() -> "Checking references");
-    }
+  private void writeDeleted(LineWriter writer, IdSet written, IdSet otherTypes, IdSet referenced) {
+    referenced.forEach(
+        id -> {
+          if (otherTypes.contains(id)) {
+            leftOut++;
+          } else if (!written.contains(id)) {
+            try {
+              writer.deleted(id);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+          reporter.report(() -> "Checking references");
+        });
   }
 }

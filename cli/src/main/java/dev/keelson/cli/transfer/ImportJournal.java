@@ -3,37 +3,46 @@ package dev.keelson.cli.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.objects.Document;
+import dev.keelson.protocol.Ids;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiFunction;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists in the database what an import has created, so that any process can delete it again.
+ * Lists in the database the pages of an import and how far it has filled them, so that any process
+ * can go on with it or delete it again.
  *
- * <p>A root names the head, which leads a chain of lists, one for each batch. Every transaction of
- * the import writes the head, and requires that it is as the last one left it. So a removal stops
- * an import that is still running, and so does a restore, which may lack any of the earlier
- * batches. The lists hold references and not numbers, so they stay true through an export and an
- * import.
+ * <p>A root names the head, which leads a chain of lists. A run changes the head only if that is as
+ * the run left it. Its batches do not touch the head, and read its token instead: an empty object,
+ * which is deleted when the import ends, is discarded or passes to another run. So no batch can
+ * commit after that. A restore gives both new versions, and so stops the run too.
  */
 public final class ImportJournal {
   private static final String ROOT_PREFIX = "keelson.unfinished-import.";
   private static final String HEAD_TYPE = "UnfinishedImport";
-  private static final String BATCH_TYPE = "ImportedBatch";
+  private static final String PAGES_TYPE = "keelson.ImportedPages";
+
+  /** The lists of 0.4.0 and earlier, which refer to each object. */
+  private static final String OBJECTS_TYPE = "ImportedBatch";
+
+  private static final int BATCHES_PER_LIST = 4096;
+  private static final int DELETIONS_AT_ONCE = 8;
 
   /**
    * What a removal did.
@@ -49,17 +58,40 @@ public final class ImportJournal {
     DISCARDED
   }
 
-  /** The latest batch is a reference, or null. */
-  private record Head(long id, State state, JsonNode latest) {}
+  /**
+   * The head or a list. A head has its {@code state}, the {@code latest} list, the fingerprint of
+   * its {@code input}, how many batches are {@code stored} without a gap, and the number of the
+   * {@code run} that has it, with that one's {@code token}.
+   */
+  private record Entry(long id, long version, ObjectNode fields) {
+    boolean isIn(State state) {
+      return fields.path("state").asText().equals(state.name());
+    }
+
+    /** The target of a reference, or 0 if it is null. */
+    long target(String field) {
+      JsonNode value = fields.path(field);
+      return Document.isReference(value) ? Document.target(value) : 0;
+    }
+
+    PageRuns pages() {
+      PageRuns pages = new PageRuns();
+      fields.path("pages").forEach(run -> pages.add(run.path(0).asLong(), run.path(1).asInt()));
+      return pages;
+    }
+  }
 
   private final Database database;
   private final String root;
+  private final long run = ThreadLocalRandom.current().nextLong();
 
-  /** The number of the import's last commit, which is the version of the head. */
+  /** The number of this run's last change to the head, which is its version. */
   private long lastCommit;
 
-  private ImportJournal(Database database, String root, long lastCommit) {
-    this.lastCommit = lastCommit;
+  private long token;
+  private long tokenVersion;
+
+  private ImportJournal(Database database, String root) {
     this.database = database;
     this.root = root;
   }
@@ -68,19 +100,27 @@ public final class ImportJournal {
   static ImportJournal fresh(Database database) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     int unique = ThreadLocalRandom.current().nextInt();
-    return new ImportJournal(database, ROOT_PREFIX + "%s.%08x".formatted(now, unique), 0);
+    return new ImportJournal(database, ROOT_PREFIX + "%s.%08x".formatted(now, unique));
   }
 
   /** Those of the imports that are running, or that ended without cleaning up. */
   public static List<ImportJournal> all(Database database) {
-    return database.read(
-        view ->
-            view.roots().entrySet().stream()
-                .filter(root -> root.getKey().startsWith(ROOT_PREFIX))
-                .map(
-                    root ->
-                        new ImportJournal(database, root.getKey(), view.version(root.getValue())))
-                .toList());
+    return database.read(view -> all(database, view));
+  }
+
+  static List<ImportJournal> all(Database database, View view) {
+    return view.roots().keySet().stream()
+        .filter(root -> root.startsWith(ROOT_PREFIX))
+        .map(root -> new ImportJournal(database, root))
+        .toList();
+  }
+
+  /** A list's page numbers would name other objects in a copy, and its removal delete those. */
+  static void checkMayCopy(Document document) {
+    if (document.type().equals(PAGES_TYPE)) {
+      throw new IllegalArgumentException(
+          "the type " + PAGES_TYPE + " is reserved for an import's own journal");
+    }
   }
 
   public String root() {
@@ -92,122 +132,287 @@ public final class ImportJournal {
     return "To clean up, run `keelson discard-import " + root + "`.";
   }
 
-  void begin() {
-    byte[] head = encodeHead(State.LOADING, NullNode.getInstance());
-    lastCommit = database.write(tx -> tx.setRoot(root, tx.createApart(head)));
-  }
-
-  /** Runs a transaction that creates objects, and lists the ids that it returns. */
-  void create(Function<Transaction, LongStream> body) {
-    step(
-        (tx, head) -> {
-          ObjectNode batch = JsonNodeFactory.instance.objectNode().set("earlier", head.latest);
-          ArrayNode objects = batch.putArray("objects");
-          body.apply(tx).forEach(id -> objects.add(Document.reference(id)));
-          long latest = tx.create(new Document(BATCH_TYPE, batch).encode(), head.id);
-          return encodeHead(State.LOADING, Document.reference(latest));
+  boolean isLoading(String input) {
+    return database.read(
+        view -> {
+          Entry head = head(view);
+          return head != null
+              && head.isIn(State.LOADING)
+              && head.fields.path("input").asText().equals(input);
         });
   }
 
-  /** Runs a transaction that changes objects which are listed already. */
+  /** Lists the pages of a new import. */
+  void begin(String input, PageRuns pages) {
+    ObjectNode first = JsonNodeFactory.instance.objectNode().put("state", State.LOADING.name());
+    first.putNull("latest").put("input", input).put("stored", 0).put("run", run);
+    lastCommit =
+        database.write(
+            tx -> tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode())));
+    for (int from = 0; from < pages.size(); from += BATCHES_PER_LIST) {
+      ObjectNode list = JsonNodeFactory.instance.objectNode();
+      ArrayNode runs = list.putArray("pages");
+      for (int i = from; i < Math.min(pages.size(), from + BATCHES_PER_LIST); i++) {
+        runs.addArray().add(pages.firsts().getLong(i)).add(pages.counts().getInt(i));
+      }
+      step(
+          (tx, head) -> {
+            list.set("earlier", head.fields.path("latest"));
+            long id = tx.create(new Document(PAGES_TYPE, list).encode(), head.id);
+            head.fields.set("latest", Document.reference(id));
+          });
+    }
+  }
+
+  /** The pages that are listed, in the order of their batches. */
+  PageRuns pages(View view) {
+    return pages(view, _ -> {});
+  }
+
+  /** The same, and tells of the journal's own objects. */
+  private PageRuns pages(View view, LongConsumer own) {
+    List<PageRuns> lists = new ArrayList<>();
+    Entry head = head(view);
+    if (head != null) {
+      own.accept(head.id);
+      own.accept(head.target("token"));
+      for (long id = head.target("latest"); id != 0; ) {
+        Entry list = entry(view, id, PAGES_TYPE);
+        own.accept(id);
+        lists.add(list.pages());
+        id = list.target("earlier");
+      }
+    }
+    PageRuns pages = new PageRuns();
+    lists.reversed().forEach(pages::addAll);
+    return pages;
+  }
+
+  /**
+   * Adds what an export leaves out: the journal, and the objects of an import that is not complete.
+   * Returns false for an earlier release's journal, whose references stay true in a copy.
+   */
+  boolean addUnfinished(View view, IdSet ids) {
+    OptionalLong id = view.root(root);
+    byte[] bytes = id.isPresent() ? view.get(id.getAsLong()) : null;
+    Document head = bytes == null ? null : SelectedObjects.documentIn(bytes);
+    if (head == null || !head.type().equals(HEAD_TYPE) || !head.fields().has("input")) {
+      return false;
+    }
+    PageRuns pages = pages(view, ids::add);
+    if (!entry(view, id.getAsLong(), HEAD_TYPE).isIn(State.COMPLETE)) {
+      for (int i = 0; i < pages.size(); i++) {
+        long first = pages.firsts().getLong(i);
+        LongStream.range(first, first + pages.counts().getInt(i)).forEach(ids::addPage);
+      }
+    }
+    return true;
+  }
+
+  /** Makes this the import's only run, and returns how many batches are stored. */
+  int takeOver() {
+    AtomicInteger stored = new AtomicInteger();
+    lastCommit =
+        database.write(
+            tx -> {
+              Entry head = head(tx);
+              if (head == null
+                  || !head.isIn(State.LOADING)
+                  || (lastCommit != 0 && head.version != lastCommit)) {
+                throw stopped();
+              }
+              stored.set(head.fields.path("stored").asInt());
+              deleteToken(tx, head);
+              token = tx.createApart(new byte[0]);
+              head.fields.put("run", run).set("token", Document.reference(token));
+              put(tx, head);
+            });
+    tokenVersion = lastCommit;
+    return stored.get();
+  }
+
+  /** Every batch calls this, on any thread and connection. */
+  void checkToken(View view) {
+    if (view.version(token) != tokenVersion) {
+      throw stopped();
+    }
+  }
+
+  /**
+   * Notes that so many batches are stored.
+   *
+   * @param samples an object of each new one, which is gone if all disks were rolled back since
+   */
+  void noteStored(int batches, long[] samples) {
+    step(
+        (tx, head) -> {
+          tx.prefetch(samples);
+          if (LongStream.of(samples).anyMatch(id -> tx.version(id) == 0)) {
+            throw stopped();
+          }
+          head.fields.put("stored", batches);
+        });
+  }
+
+  /** Runs a transaction that changes objects on the listed pages. */
   void change(Consumer<Transaction> body) {
-    step(State.LOADING, body);
+    step((tx, _) -> body.accept(tx));
   }
 
   /** Runs the last transaction. Once it commits, no removal deletes the import's objects. */
   void complete(Consumer<Transaction> body) {
-    step(State.COMPLETE, body);
-  }
-
-  private void step(State next, Consumer<Transaction> body) {
     step(
         (tx, head) -> {
           body.accept(tx);
-          return encodeHead(next, head.latest);
+          deleteToken(tx, head);
+          head.fields.put("state", State.COMPLETE.name());
         });
   }
 
-  /** The body returns the next head. */
-  private void step(BiFunction<Transaction, Head, byte[]> body) {
+  /** The body may change the head's fields. */
+  private void step(BiConsumer<Transaction, Entry> body) {
     lastCommit =
         database.write(
             tx -> {
-              Head head = loadingHead(tx);
-              tx.put(head.id, body.apply(tx, head));
+              Entry head = head(tx);
+              if (head == null || head.version != lastCommit) {
+                throw stopped();
+              }
+              body.accept(tx, head);
+              put(tx, head);
             });
   }
 
+  private static CommandException stopped() {
+    return new CommandException(
+        "Someone has discarded this import, or restored the database from a backup.");
+  }
+
+  /** Removes the import of a run that has failed, or returns false if another run has it now. */
+  boolean abandon() {
+    boolean isOwn =
+        database.update(
+            tx -> {
+              Entry head = head(tx);
+              if (head != null && head.fields.path("run").asLong() != run) {
+                return false;
+              }
+              var _ = stop(tx);
+              return true;
+            });
+    if (isOwn) {
+      remove(Reporter.SILENT);
+    }
+    return isOwn;
+  }
+
   /**
-   * Deletes the journal and, unless the import is complete, the objects that it lists. It goes a
-   * batch at a time, so a removal that is interrupted can be run again.
+   * Deletes the journal and, unless the import is complete, the objects that it lists. A list goes
+   * after its objects, so a removal that is interrupted can be run again.
    */
   public Removal remove(Reporter reporter) {
-    Removal total = new Removal(false, 0);
-    for (Removal step; (step = database.update(this::removeNewest)) != null; ) {
-      long deleted = total.deletedObjects + step.deletedObjects;
-      total = new Removal(step.wasComplete, deleted);
-      reporter.report(() -> "Deleted %,d objects".formatted(deleted));
+    boolean complete = false;
+    AtomicLong deleted = new AtomicLong();
+    Consumer<Integer> count =
+        more -> {
+          long total = deleted.addAndGet(more);
+          reporter.report(() -> "Deleted %,d objects".formatted(total));
+        };
+    for (Stopped next; (next = database.update(this::stop)) != null; ) {
+      complete = next.head.isIn(State.COMPLETE);
+      Entry list = next.latest;
+      if (list != null) {
+        if (!complete) {
+          deleteListed(list, count);
+        }
+        database.write(tx -> dropList(tx, list));
+      }
     }
-    return total;
+    return new Removal(complete, deleted.get());
   }
 
-  /** Removes the latest batch, or else the head. Returns null if nothing was left. */
-  private @Nullable Removal removeNewest(Transaction tx) {
-    Head head = head(tx);
+  private record Stopped(Entry head, @Nullable Entry latest) {}
+
+  /** Ends the loading, and removes a head that has no lists. Returns null if nothing was left. */
+  private @Nullable Stopped stop(Transaction tx) {
+    Entry head = head(tx);
     if (head == null) {
       return null;
+    } else if (head.isIn(State.LOADING)) {
+      deleteToken(tx, head);
+      head.fields.put("state", State.DISCARDED.name());
+      put(tx, head);
     }
-    boolean complete = head.state == State.COMPLETE;
-    if (head.latest.isNull()) {
+    if (head.target("latest") == 0) {
       tx.delete(head.id);
       tx.removeRoot(root);
-      return new Removal(complete, 0);
+      return new Stopped(head, null);
     }
-    long latest = Document.target(head.latest);
-    JsonNode batch = fields(tx, latest, BATCH_TYPE);
-    tx.delete(latest);
-    tx.put(head.id, encodeHead(complete ? State.COMPLETE : State.DISCARDED, batch.path("earlier")));
-    return new Removal(complete, complete ? 0 : deleteAll(tx, batch.path("objects")));
+    String type = head.fields.has("input") ? PAGES_TYPE : OBJECTS_TYPE;
+    return new Stopped(head, entry(tx, head.target("latest"), type));
   }
 
-  private static int deleteAll(Transaction tx, JsonNode references) {
-    long[] ids = references.valueStream().mapToLong(Document::target).toArray();
-    tx.prefetch(ids);
-    long[] live = LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).toArray();
-    LongStream.of(live).forEach(tx::delete);
-    return live.length;
-  }
-
-  private Head loadingHead(View view) {
-    Head head = head(view);
-    if (head == null || view.version(head.id) != lastCommit) {
-      throw new CommandException(
-          "Someone has discarded this import, or restored the database from a backup.");
+  private void deleteListed(Entry list, Consumer<Integer> count) {
+    int threads = Pipeline.affordable(DELETIONS_AT_ONCE);
+    try (Pipeline<Integer> deletions = new Pipeline<>(threads, 2 * threads, count)) {
+      PageRuns pages = list.pages();
+      for (int i = 0; i < pages.size(); i++) {
+        long first = Ids.of(pages.firsts().getLong(i), 0);
+        long end = first + (long) Ids.SLOTS * pages.counts().getInt(i);
+        deletions.submit(() -> delete(list, LongStream.range(first, end).toArray()));
+      }
+      long[] named =
+          list.fields.path("objects").valueStream().mapToLong(Document::target).toArray();
+      deletions.submit(() -> delete(list, named));
+      deletions.drain();
     }
-    return head;
   }
 
-  private @Nullable Head head(View view) {
+  /** Does nothing once another removal or a restore has come between. */
+  private int delete(Entry list, long[] ids) {
+    return database.update(
+        tx -> {
+          if (tx.version(list.id) != list.version) {
+            return 0;
+          }
+          tx.prefetch(ids);
+          long[] live = LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).toArray();
+          LongStream.of(live).forEach(tx::delete);
+          return live.length;
+        });
+  }
+
+  private void dropList(Transaction tx, Entry list) {
+    Entry head = head(tx);
+    if (head != null && !head.isIn(State.LOADING) && tx.version(list.id) == list.version) {
+      tx.delete(list.id);
+      head.fields.set("latest", list.fields.path("earlier"));
+      put(tx, head);
+    }
+  }
+
+  private static void deleteToken(Transaction tx, Entry head) {
+    if (head.target("token") != 0) {
+      tx.delete(head.target("token"));
+      head.fields.remove("token");
+    }
+  }
+
+  private static void put(Transaction tx, Entry head) {
+    tx.put(head.id, new Document(HEAD_TYPE, head.fields).encode());
+  }
+
+  private @Nullable Entry head(View view) {
     OptionalLong id = view.root(root);
-    if (id.isEmpty()) {
-      return null;
-    }
-    JsonNode head = fields(view, id.getAsLong(), HEAD_TYPE);
-    State state = State.valueOf(head.path("state").asText());
-    return new Head(id.getAsLong(), state, head.path("latest"));
+    return id.isEmpty() ? null : entry(view, id.getAsLong(), HEAD_TYPE);
   }
 
-  private JsonNode fields(View view, long id, String type) {
+  private Entry entry(View view, long id, String type) {
     byte[] bytes = view.get(id);
-    Document document = bytes == null ? null : Document.decode(bytes);
+    Document document = bytes == null ? null : SelectedObjects.documentIn(bytes);
     if (document == null || !document.type().equals(type)) {
       throw new CommandException(root + " is damaged: object " + id + " is no " + type + ".");
     }
-    return document.fields();
-  }
-
-  private static byte[] encodeHead(State state, JsonNode latest) {
-    ObjectNode head = JsonNodeFactory.instance.objectNode().put("state", state.name());
-    return new Document(HEAD_TYPE, head.set("latest", latest)).encode();
+    return new Entry(id, view.version(id), document.fields());
   }
 }

@@ -1,17 +1,24 @@
 package dev.keelson.cli.transfer;
 
 import dev.keelson.cli.CommandException;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.work.Alternatives;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,34 +32,74 @@ public final class Importer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Importer.class);
 
+  /** One gateway takes only so much, so a large import opens a connection for so many batches. */
+  private static final int BATCHES_PER_CONNECTION = 16;
+
   private final Database database;
+  private final @Nullable ClientOptions cluster;
   private final boolean replaceRoots;
   private final Reporter reporter;
+  private final Consumer<String> notes;
 
+  /** One that has only this connection. */
   public Importer(Database database, boolean replaceRoots, Reporter reporter) {
-    this.database = database;
-    this.replaceRoots = replaceRoots;
-    this.reporter = reporter;
+    this(database, null, replaceRoots, reporter, _ -> {});
   }
 
-  /** Checks the whole input before it writes anything, keeping it in the scratch folder. */
+  /**
+   * One that may open more connections.
+   *
+   * @param notes hears of unfinished imports
+   */
+  public Importer(
+      Database database,
+      @Nullable ClientOptions cluster,
+      boolean replaceRoots,
+      Reporter reporter,
+      Consumer<String> notes) {
+    this.database = database;
+    this.cluster = cluster;
+    this.replaceRoots = replaceRoots;
+    this.reporter = reporter;
+    this.notes = notes;
+  }
+
+  /**
+   * Checks the whole input before it writes anything, keeping it in the scratch folder. If an
+   * import of the very same text is unfinished, it goes on with that.
+   */
   public Result run(InputStream input, Path scratchFolder) throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder)) {
-      Graph graph = Graph.read(input, scratch, reporter);
+      Graph graph = GraphReader.read(input, scratch, reporter);
       database.write(tx -> checkRootsAreFree(tx, graph));
       checkRootsFit(graph);
-      ImportJournal journal = ImportJournal.fresh(database);
-      store(graph, new Loader(graph, journal, scratch, reporter), journal);
-      removeAfterSuccess(journal);
-      return new Result(graph.size() - graph.deletedCount(), graph.roots().size());
+      Layout layout = new Layout(graph, scratch, reporter);
+      removeAfterSuccess(store(graph, layout));
+      return new Result(layout.liveObjects(), graph.roots().size());
     }
   }
 
-  private void store(Graph graph, Loader loader, ImportJournal journal) {
+  private ImportJournal store(Graph graph, Layout layout) {
+    String input = graph.fingerprint() + "/" + layout.fingerprint();
+    ImportJournal earlier = findUnfinished(input, layout);
+    ImportJournal journal = earlier == null ? ImportJournal.fresh(database) : earlier;
+    PageRuns pages =
+        earlier == null
+            ? Loader.allocate(database, layout, reporter)
+            : database.read(earlier::pages);
     boolean complete = false;
     try {
-      journal.begin();
-      loader.storeObjects();
+      if (earlier == null) {
+        journal.begin(input, pages);
+      }
+      Loader loader = new Loader(graph, layout, pages, journal, reporter);
+      int stored = journal.takeOver();
+      if (earlier != null) {
+        notes.accept(
+            "Resuming the unfinished import of this file after %,d objects."
+                .formatted(layout.startOf(stored)));
+      }
+      load(loader, stored, layout.batches());
       complete = true;
       journal.complete(
           tx -> {
@@ -63,20 +110,52 @@ public final class Importer {
             alternatives.ifPresent(id -> tx.setRoot(Alternatives.ROOT, id));
           });
     } catch (InDoubtException doubt) {
-      Outcome outcome = settle(doubt);
+      Outcome outcome = complete ? settle(doubt) : new Outcome.Aborted();
       if (outcome instanceof Outcome.Unknown) {
-        String state =
-            complete
-                ? "All objects are stored, but the cluster did not say whether the roots were set:"
-                    + " they are all there, or none is. "
-                : "The cluster stopped answering. No root was set. ";
-        throw new CommandException(state + journal.advice());
+        throw new CommandException(
+            "All objects are stored, but the cluster did not say whether the roots were set:"
+                + " they are all there, or none is. "
+                + journal.advice());
+      } else if (outcome instanceof Outcome.Aborted) {
+        throw keep(journal, doubt, "The cluster did not confirm a commit in time.");
       }
-      if (!complete || outcome instanceof Outcome.Aborted) {
-        throw undo(journal, new CommandException("The cluster did not confirm a commit in time."));
-      }
+    } catch (UnavailableException | OverloadedException failure) {
+      throw keep(journal, failure, String.valueOf(failure.getMessage()));
     } catch (RuntimeException failure) {
       throw undo(journal, failure);
+    }
+    return journal;
+  }
+
+  /** One that was killed before it had listed its pages has stored nothing, and is removed. */
+  private @Nullable ImportJournal findUnfinished(String input, Layout layout) {
+    ImportJournal found = null;
+    for (ImportJournal other : ImportJournal.all(database)) {
+      if (found != null || !other.isLoading(input)) {
+        notes.accept(
+            "Another import is unfinished. Unless it is still running, run it again, or run `keelson discard-import %s`."
+                .formatted(other.root()));
+      } else if (database.<PageRuns>read(other::pages).size() == layout.batches()) {
+        found = other;
+      } else {
+        other.remove(reporter);
+      }
+    }
+    return found;
+  }
+
+  private void load(Loader loader, int first, int end) {
+    int wanted =
+        Math.min(
+            (end - first) / BATCHES_PER_CONNECTION, Runtime.getRuntime().availableProcessors() / 2);
+    List<Database> connections = new ArrayList<>(List.of(database));
+    try {
+      while (cluster != null && connections.size() < wanted) {
+        connections.add(Database.connect(cluster));
+      }
+      loader.storeFrom(first, connections);
+    } finally {
+      connections.stream().skip(1).forEach(Database::close);
     }
   }
 
@@ -103,15 +182,31 @@ public final class Importer {
     }
   }
 
+  /** For a failure of the cluster's, which may pass. */
+  private static CommandException keep(
+      ImportJournal journal, KeelsonException failure, String cause) {
+    return error(
+        failure,
+        cause,
+        "No root was set. To go on, import the same file again. " + journal.advice());
+  }
+
   private static CommandException undo(ImportJournal journal, RuntimeException failure) {
-    String state = "Nothing was imported.";
+    String cause = String.valueOf(failure.getMessage());
     try {
-      journal.remove(Reporter.SILENT);
+      return journal.abandon()
+          ? error(failure, cause, "Nothing was imported.")
+          : error(failure, "Another run has taken over this import.", "This one has stopped.");
     } catch (KeelsonException e) {
       failure.addSuppressed(e);
-      state = "No root was set, but some objects could not be deleted again. " + journal.advice();
+      return error(
+          failure,
+          cause,
+          "No root was set, but some objects could not be deleted again. " + journal.advice());
     }
-    String cause = String.valueOf(failure.getMessage());
+  }
+
+  private static CommandException error(RuntimeException failure, String cause, String state) {
     var error = new CommandException(cause + (cause.endsWith(".") ? " " : ". ") + state);
     error.initCause(failure);
     return error;

@@ -1,6 +1,7 @@
 package dev.keelson.cli.transfer;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -35,7 +36,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Parses a file into {@link Line}s, and refuses whatever it would have to guess at. */
+/** Parses a chunk of a file into {@link Line}s, and refuses whatever it would have to guess at. */
 final class LineReader implements Closeable {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -80,7 +81,8 @@ final class LineReader implements Closeable {
 
   private final JsonParser in;
   private final ToLongFunction<String> references;
-  private long lineNumber = 1;
+  private final long firstLine;
+  private long lineNumber;
 
   /** A lower bound on the stored size of the current line. */
   private long weight;
@@ -89,9 +91,12 @@ final class LineReader implements Closeable {
   private long heapBytes;
 
   /** The function gives the number to put in a reference to each id. */
-  LineReader(InputStream input, ToLongFunction<String> references) throws IOException {
+  LineReader(InputStream input, long firstLine, ToLongFunction<String> references)
+      throws IOException {
     this.in = JSON.copy().createParser(new Utf8Reader(input));
     this.references = references;
+    this.firstLine = firstLine;
+    lineNumber = firstLine;
   }
 
   /** Where the latest line began. */
@@ -107,7 +112,7 @@ final class LineReader implements Closeable {
     return new CommandException("line " + lineNumber + ": " + problem);
   }
 
-  /** The next line, or null at the end of the file. */
+  /** The next line, or null at the end of the chunk. */
   @Nullable Line next() throws IOException {
     boolean begun = false;
     try {
@@ -116,7 +121,7 @@ final class LineReader implements Closeable {
         return null;
       }
       begun = true;
-      lineNumber = in.currentTokenLocation().getLineNr();
+      lineNumber = lineOf(in.currentTokenLocation());
       weight = 0;
       heapBytes = 0;
       if (token != JsonToken.START_OBJECT) {
@@ -124,11 +129,11 @@ final class LineReader implements Closeable {
       }
       return interpret(readObject());
     } catch (CharacterCodingException e) {
-      throw error(in.currentLocation().getLineNr(), NOT_UTF_8);
+      throw error(lineOf(in.currentLocation()), NOT_UTF_8);
     } catch (JsonEOFException e) {
-      throw error("the file ends in the middle of this line");
+      throw error("invalid JSON: this line's object is not closed, or the file is cut short in it");
     } catch (JsonProcessingException e) {
-      long at = in.currentLocation().getLineNr();
+      long at = lineOf(in.currentLocation());
       if (e instanceof StreamConstraintsException
           && String.valueOf(e.getMessage()).contains(" length ")) {
         throw MAX_TOKEN_CHARS < 3 * Limits.OBJECT_BYTES ? tooLargeForHeap(at) : tooLarge(at);
@@ -138,6 +143,10 @@ final class LineReader implements Closeable {
           ? error(problem + " (seen on line " + at + ")")
           : error(at, problem);
     }
+  }
+
+  private long lineOf(JsonLocation location) {
+    return firstLine - 1 + location.getLineNr();
   }
 
   /** The parser's message, with advice for this program's users in place of that for its own. */
@@ -367,7 +376,13 @@ final class LineReader implements Closeable {
             .formatted(HEAP_BYTES >> 20, Limits.OBJECT_BYTES >> 20));
   }
 
-  static CommandException tooLarge(long lineNumber) {
+  static void checkSize(long lineNumber, int storedBytes) {
+    if (storedBytes > Limits.OBJECT_BYTES) {
+      throw tooLarge(lineNumber);
+    }
+  }
+
+  private static CommandException tooLarge(long lineNumber) {
     return error(
         lineNumber,
         "the object is larger than the limit of " + (Limits.OBJECT_BYTES >> 20) + " MiB");

@@ -1,183 +1,165 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.client.Transaction;
-import dev.keelson.objects.Document;
+import dev.keelson.client.Database;
+import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.Limits;
-import java.io.IOException;
+import dev.keelson.protocol.Write;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.LongStream;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.stream.IntStream;
 
 /**
- * Stores a graph in many transactions, so that nothing of it is reachable until the last.
- *
- * <p>An id is known only once its object is created. So an object that refers to a later batch is
- * first created as blank bytes, and filled in by a second pass. Roots are set last, all at once.
+ * Stores a graph in many transactions at a time. All its pages are allocated first, so every id is
+ * known before any object is written, and a batch can be written in any order and more than once.
  */
 final class Loader {
-  private static final int BATCH_OBJECTS = 8192;
-  private static final int BATCH_BYTES = 4 << 20;
-  private static final int BATCH_NODES = 2048;
+  /** A batch spends most of its time waiting for credit, disks and the sequencer. */
+  private static final int BATCHES_PER_CONNECTION = 4;
+
+  /** These go to one shard, so that objects which are close in the graph mostly share one. */
+  private static final int BATCHES_PER_ALLOCATION = Limits.ALLOCATION_PAGES / Layout.BATCH_PAGES;
+
+  private static final int ALLOCATIONS_AT_ONCE = 8;
+
+  /** Progress is saved about this many times, and at least once in {@link #MAX_UNSAVED} batches. */
+  private static final int SAVES = 20;
+
+  private static final int MAX_UNSAVED = 256;
+  private static final int SET_NODES_PER_BATCH = 2048;
 
   private final Graph graph;
-  private final ImportJournal journal;
   private final Layout layout;
+  private final LongList firstPages;
+  private final ImportJournal journal;
   private final Reporter reporter;
 
-  /** The id at each position, as of the latest attempt to create it; 0 if there was none. */
-  private final DiskLongs ids;
+  /** One object of each batch that is stored and not yet in the journal, or 0 if it has none. */
+  private final LongList unsaved = new LongArrayList();
 
-  /** The positions that the second pass must fill in or delete. */
-  private final DiskLongs unfinished;
+  private int stored;
 
-  /** The top nodes of the sets of references. */
-  private final Set<Long> sets = new LinkedHashSet<>();
-
-  Loader(Graph graph, ImportJournal journal, Scratch scratch, Reporter reporter)
-      throws IOException {
+  Loader(Graph graph, Layout layout, PageRuns pages, ImportJournal journal, Reporter reporter) {
     this.graph = graph;
+    this.layout = layout;
+    this.firstPages = pages.firsts();
     this.journal = journal;
     this.reporter = reporter;
-    layout = new Layout(graph, scratch);
-    ids = scratch.longs();
-    unfinished = scratch.longs();
   }
 
-  void storeObjects() {
-    inBatches(graph.size(), LongUnaryOperator.identity(), "Stored", this::create);
-    inBatches(unfinished.size(), unfinished::get, "Linked", this::finish);
+  /** Takes pages for all batches. Pages that stay empty cost nothing. */
+  static PageRuns allocate(Database database, Layout layout, Reporter reporter) {
+    PageRuns pages = new PageRuns();
+    try (Pipeline<PageRuns> calls =
+        new Pipeline<>(ALLOCATIONS_AT_ONCE, ALLOCATIONS_AT_ONCE, pages::addAll)) {
+      for (int batch = 0; batch < layout.batches(); batch += BATCHES_PER_ALLOCATION) {
+        int from = batch;
+        calls.submit(() -> allocateFrom(from, (Client) database, layout));
+        reporter.report(() -> "Reserved ids for %,d objects".formatted(layout.startOf(from)));
+      }
+      calls.drain();
+    }
+    return pages;
+  }
+
+  private static PageRuns allocateFrom(int from, Client client, Layout layout) {
+    int to = Math.min(layout.batches(), from + BATCHES_PER_ALLOCATION);
+    long page =
+        client.allocate(
+            IntStream.range(from, to).map(layout::pagesOf).sum(),
+            IntStream.range(from, to).mapToLong(layout::bytesOf).sum());
+    PageRuns pages = new PageRuns();
+    for (int batch = from; batch < to; page += layout.pagesOf(batch++)) {
+      pages.add(page, layout.pagesOf(batch));
+    }
+    return pages;
+  }
+
+  /** Stores the batches from this one on. */
+  void storeFrom(int first, List<Database> connections) {
+    stored = first;
+    int threads = Pipeline.affordable(BATCHES_PER_CONNECTION * connections.size());
+    BlockingQueue<Database> idle = new ArrayBlockingQueue<>(threads);
+    IntStream.range(0, threads).forEach(i -> idle.add(connections.get(i % connections.size())));
+    try (Pipeline<Long> batches = new Pipeline<>(threads, MAX_UNSAVED + threads, this::onStored)) {
+      for (int next = first; next < layout.batches(); next++) {
+        int batch = next;
+        batches.submit(
+            () -> {
+              Database connection = idle.remove();
+              try {
+                return store(batch, connection);
+              } finally {
+                idle.add(connection);
+              }
+            });
+      }
+      batches.drain();
+    }
     sortSets();
   }
 
+  /** The id that an object of the graph has been given. */
+  long idOf(long object) {
+    return layout.idOf(object, firstPages);
+  }
+
+  /** Returns the id of an object that it wrote, or 0 if the batch has only deleted ones. */
+  private long store(int batch, Database connection) {
+    List<Write> writes = new ArrayList<>();
+    for (long at = layout.startOf(batch); at < layout.startOf(batch + 1); at++) {
+      long object = layout.objectAt(at);
+      if (graph.kind(object) != Graph.Kind.DELETED) {
+        writes.add(new Write(idOf(object), Write.Kind.BLIND, graph.bytes(object, this::idOf)));
+      }
+    }
+    connection.write(
+        tx -> {
+          journal.checkToken(tx);
+          ((Tx) tx).load(writes);
+        });
+    return writes.isEmpty() ? 0 : writes.getFirst().id();
+  }
+
+  private void onStored(long sample) {
+    stored++;
+    unsaved.add(sample);
+    if (unsaved.size() >= Math.min(layout.batches() / SAVES, MAX_UNSAVED)
+        || stored == layout.batches()) {
+      journal.noteStored(stored, unsaved.longStream().filter(id -> id != 0).toArray());
+      unsaved.clear();
+    }
+    reporter.report(
+        () -> "Stored %,d of %,d objects".formatted(layout.startOf(stored), graph.size()));
+  }
+
   private void sortSets() {
-    Map<Long, byte[]> batch = new LinkedHashMap<>();
+    List<Write> batch = new ArrayList<>();
     Runnable flush =
         () -> {
-          journal.change(
-              tx -> {
-                tx.prefetch(batch.keySet().stream().mapToLong(id -> id).toArray());
-                batch.forEach(tx::overwrite);
-              });
+          journal.change(tx -> ((Tx) tx).load(batch));
           batch.clear();
+          reporter.report(() -> "Sorting sets");
         };
     SetSorter sorter =
         new SetSorter(
             graph,
             this::idOf,
             (id, node) -> {
-              batch.put(id, node);
-              if (batch.size() == BATCH_NODES) {
+              batch.add(new Write(id, Write.Kind.BLIND, node));
+              if (batch.size() == SET_NODES_PER_BATCH) {
                 flush.run();
               }
             });
-    sets.forEach(sorter::sort);
+    for (long i = 0; i < layout.sets().size(); i++) {
+      sorter.sort(layout.sets().get(i));
+    }
     if (!batch.isEmpty()) {
       flush.run();
     }
-  }
-
-  /** The id that an object of the graph has been given. */
-  long idOf(long object) {
-    return ids.get(layout.positionOf(object));
-  }
-
-  private interface Batch {
-    void run(long from, long to);
-  }
-
-  private void inBatches(long count, LongUnaryOperator positions, String verb, Batch batch) {
-    long from = 0;
-    while (from < count) {
-      long to = from;
-      long bytes = 0;
-      for (; to < count; to++) {
-        long position = positions.applyAsLong(to);
-        // Rather than part a page's objects, a batch runs a little over.
-        long slack = layout.beginsPage(position) ? 1 : 2;
-        if (to - from >= slack * BATCH_OBJECTS || bytes >= slack * BATCH_BYTES) {
-          break;
-        }
-        bytes += graph.length(layout.objectAt(position));
-      }
-      batch.run(from, to);
-      long done = to;
-      reporter.report(() -> "%s %,d of %,d objects".formatted(verb, done, count));
-      from = to;
-    }
-  }
-
-  private void create(long from, long to) {
-    while (ids.size() < to) {
-      ids.add(0);
-    }
-    List<Long> later = new ArrayList<>();
-    journal.create(
-        tx -> {
-          later.clear();
-          later.addAll(create(tx, from, to));
-          return LongStream.range(from, to).map(ids::get);
-        });
-    later.forEach(unfinished::add);
-  }
-
-  /** Creates the objects at these positions, and returns the positions left unfinished. */
-  private List<Long> create(Transaction tx, long from, long to) {
-    List<Long> fillNow = new ArrayList<>();
-    List<Long> later = new ArrayList<>();
-    for (long position = from; position < to; position++) {
-      long object = layout.objectAt(position);
-      long needed = -1;
-      for (long target : graph.targets(object)) {
-        needed = Math.max(needed, layout.positionOf(target));
-      }
-      byte[] bytes = needed < position ? linked(object) : new byte[graph.length(object)];
-      boolean apart = position == from || layout.beginsPage(position);
-      ids.set(position, apart ? tx.createApart(bytes) : tx.create(bytes, ids.get(position - 1)));
-      if (needed >= to || graph.kind(object) == Graph.Kind.DELETED) {
-        later.add(position);
-      } else if (needed >= position) {
-        fillNow.add(position);
-      }
-    }
-    fillNow.forEach(position -> tx.put(ids.get(position), linked(layout.objectAt(position))));
-    return later;
-  }
-
-  private void finish(long from, long to) {
-    long[] positions = LongStream.range(from, to).map(unfinished::get).toArray();
-    journal.change(
-        tx -> {
-          tx.prefetch(LongStream.of(positions).map(ids::get).toArray());
-          for (long position : positions) {
-            long object = layout.objectAt(position);
-            if (graph.kind(object) == Graph.Kind.DELETED) {
-              // References to it now hold an id that no object will ever have.
-              tx.delete(ids.get(position));
-            } else {
-              tx.overwrite(ids.get(position), linked(object));
-            }
-          }
-        });
-  }
-
-  /** The object's bytes with the database's ids in its references. */
-  private byte[] linked(long object) {
-    byte[] bytes = graph.bytes(object);
-    if (graph.targets(object).length > 0) {
-      Document document = Document.decode(bytes);
-      if (SetSorter.isRoot(object, document)) {
-        sets.add(object);
-      }
-      bytes = document.encode(this::idOf);
-    }
-    if (bytes.length > Limits.OBJECT_BYTES) {
-      throw LineReader.tooLarge(graph.line(object));
-    }
-    return bytes;
   }
 }

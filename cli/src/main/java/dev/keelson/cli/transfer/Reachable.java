@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Snapshot;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.stream.LongStream;
 
@@ -12,39 +14,50 @@ final class Reachable {
   private static final int BATCH = 1024;
 
   private final Snapshot snapshot;
-  private final Names seen;
-
-  /** First the queue of the walk, and then sorted. */
-  private DiskLongs ids;
+  private final IdSet found;
+  private final DiskLongs queue;
 
   Reachable(Snapshot snapshot, long start, Scratch scratch, Reporter reporter) throws IOException {
     this.snapshot = snapshot;
-    seen = new Names(scratch);
-    ids = scratch.longs();
+    found = new IdSet(scratch);
+    queue = scratch.longs();
     add(start);
-    scan(
-        (_, bytes) -> {
-          Document document = SelectedObjects.documentIn(bytes);
-          if (document != null) {
-            addTargets(document.fields());
-          }
-          reporter.report(() -> "Found %,d objects".formatted(ids.size()));
-        });
-    sort(scratch, reporter);
+    for (long next = 0; next < queue.size(); ) {
+      long[] batch =
+          LongStream.range(next, Math.min(next + BATCH, queue.size())).map(queue::get).toArray();
+      next += batch.length;
+      read(
+          batch,
+          (_, bytes) -> {
+            Document document = SelectedObjects.documentIn(bytes);
+            if (document != null) {
+              addTargets(document.fields());
+            }
+            reporter.report(() -> "Found %,d objects".formatted(queue.size()));
+          });
+    }
   }
 
   /** Visits those that exist in id order, which keeps the objects of a page together. */
   void scan(Snapshot.Visitor visitor) {
-    for (long next = 0; next < ids.size(); ) {
-      long[] batch =
-          LongStream.range(next, Math.min(next + BATCH, ids.size())).map(ids::get).toArray();
-      next += batch.length;
-      snapshot.prefetch(batch);
-      for (long id : batch) {
-        byte[] bytes = snapshot.get(id);
-        if (bytes != null) {
-          visitor.visit(id, bytes);
-        }
+    LongList batch = new LongArrayList();
+    found.forEach(
+        id -> {
+          batch.add(id);
+          if (batch.size() == BATCH) {
+            read(batch.toLongArray(), visitor);
+            batch.clear();
+          }
+        });
+    read(batch.toLongArray(), visitor);
+  }
+
+  private void read(long[] batch, Snapshot.Visitor visitor) {
+    snapshot.prefetch(batch);
+    for (long id : batch) {
+      byte[] bytes = snapshot.get(id);
+      if (bytes != null) {
+        visitor.visit(id, bytes);
       }
     }
   }
@@ -58,31 +71,8 @@ final class Reachable {
   }
 
   private void add(long id) {
-    if (Ids.isValid(id) && seen.add(Long.toString(id))) {
-      ids.add(id);
-    }
-  }
-
-  /** A merge sort, since it goes through its files in order. */
-  private void sort(Scratch scratch, Reporter reporter) throws IOException {
-    long size = ids.size();
-    DiskLongs merged = scratch.longs();
-    while (merged.size() < size) {
-      merged.add(0);
-    }
-    for (long run = 1; run < size; run *= 2) {
-      reporter.report(() -> "Sorting %,d ids".formatted(size));
-      for (long start = 0; start < size; start += 2 * run) {
-        long middle = Math.min(start + run, size);
-        long end = Math.min(middle + run, size);
-        for (long to = start, left = start, right = middle; to < end; to++) {
-          boolean takeLeft = right == end || (left < middle && ids.get(left) < ids.get(right));
-          merged.set(to, ids.get(takeLeft ? left++ : right++));
-        }
-      }
-      DiskLongs spare = ids;
-      ids = merged;
-      merged = spare;
+    if (Ids.isValid(id) && found.add(id)) {
+      queue.add(id);
     }
   }
 }

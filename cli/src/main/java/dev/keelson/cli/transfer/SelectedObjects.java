@@ -1,11 +1,13 @@
 package dev.keelson.cli.transfer;
 
 import dev.keelson.cli.CommandException;
+import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -28,14 +30,28 @@ final class SelectedObjects {
   private final TreeSet<String> otherTypes = new TreeSet<>();
   private long visited;
 
-  SelectedObjects(Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
+  SelectedObjects(
+      Database database, Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
       throws IOException {
     this.selection = selection;
     this.reporter = reporter;
     String root = selection.root();
     if (root == null) {
-      roots = snapshot.roots();
-      candidates = snapshot::scan;
+      roots = new LinkedHashMap<>(snapshot.roots());
+      IdSet unfinished = new IdSet(scratch);
+      for (ImportJournal journal : ImportJournal.all(database, snapshot)) {
+        if (journal.addUnfinished(snapshot, unfinished)) {
+          roots.remove(journal.root());
+        }
+      }
+      candidates =
+          visitor ->
+              snapshot.scan(
+                  (id, bytes) -> {
+                    if (!unfinished.contains(id)) {
+                      visitor.visit(id, bytes);
+                    }
+                  });
     } else {
       OptionalLong id = snapshot.root(root);
       if (id.isEmpty()) {

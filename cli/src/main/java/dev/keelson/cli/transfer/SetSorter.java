@@ -37,20 +37,24 @@ final class SetSorter {
 
   /** Whether this object of the graph is the top node of a set that has had members. */
   static boolean isRoot(long object, Document document) {
-    JsonNode root = document.fields().path("root");
     return document.type().equals(NODE_TYPE)
-        && Document.isReference(root)
-        && Document.target(root) == object;
+        && document.fields().path("root").equals(Document.reference(object));
   }
 
   void sort(long root) {
     LongStream.Builder members = LongStream.builder();
     collect(root, Integer.MAX_VALUE, new HashSet<>(), members);
-    rewrite(root, members.build().sorted().iterator());
+    long[] inOrder = members.build().sorted().toArray();
+    for (int i = 1; i < inOrder.length; i++) {
+      if (inOrder[i] == inOrder[i - 1]) {
+        throw malformed(root);
+      }
+    }
+    rewrite(root, LongStream.of(inOrder).iterator());
   }
 
   private void collect(long node, int parentHeight, Set<Long> met, LongStream.Builder members) {
-    byte[] bytes = graph.kind(node) == Graph.Kind.DELETED ? new byte[0] : graph.bytes(node);
+    byte[] bytes = graph.bytes(node, LongUnaryOperator.identity());
     Document document = Document.isDocument(bytes) ? Document.decode(bytes) : null;
     int height = document == null ? -1 : heightOf(document);
     if (document == null
@@ -61,7 +65,7 @@ final class SetSorter {
       throw malformed(node);
     }
     for (JsonNode ref : document.fields().path("refs")) {
-      if (!Document.isReference(ref) || (height == 0 && !met.add(~Document.target(ref)))) {
+      if (!Document.isReference(ref)) {
         throw malformed(node);
       } else if (height == 0) {
         members.add(ids.applyAsLong(Document.target(ref)));
@@ -73,7 +77,7 @@ final class SetSorter {
 
   /** Returns the node's first key. */
   private long rewrite(long node, PrimitiveIterator.OfLong members) {
-    Document document = Document.decode(graph.bytes(node));
+    Document document = Document.decode(graph.bytes(node, LongUnaryOperator.identity()));
     JsonNode oldRefs = document.fields().path("refs");
     ArrayNode keys = document.fields().putArray("keys");
     ArrayNode refs = document.fields().putArray("refs");

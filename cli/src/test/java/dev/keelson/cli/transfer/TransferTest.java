@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.CommandException;
 import dev.keelson.client.View;
 import dev.keelson.objects.Blob;
+import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
@@ -135,9 +136,14 @@ class TransferTest {
   @Test
   void cyclesAndForwardReferencesAreLinked() throws IOException {
     assertThat(load(ring(20_000))).isEqualTo(new Importer.Result(20_000, 1));
+    assertIsOneRing(20_000);
+  }
+
+  private void assertIsOneRing(int size) {
+    assertThat(stored(db)).hasSize(size);
     try (var view = db.snapshot()) {
       Ref<Link> at = view.root(FIRST);
-      for (int i = 0; i < 20_000; i++) {
+      for (int i = 0; i < size; i++) {
         assertThat(view.get(at).name()).isEqualTo("n" + i);
         at = view.get(at).next();
       }
@@ -307,7 +313,7 @@ class TransferTest {
     assertThatThrownBy(
             () -> load(db, (link("a", "a") + link("rør", "a")).getBytes(ISO_8859_1), SILENT))
         .hasMessageStartingWith("line 2: the text is not UTF-8");
-    assertThat(export(db, SILENT)).hasLineCount(2);
+    assertIsEmpty();
   }
 
   @Test
@@ -377,7 +383,7 @@ class TransferTest {
         };
     assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), failing))
         .hasMessage("Interrupted. Nothing was imported.");
-    assertThat(export(db, SILENT)).hasLineCount(2);
+    assertIsEmpty();
   }
 
   @Test
@@ -385,25 +391,141 @@ class TransferTest {
     db.write(tx -> tx.setRoot(Root.of("other", Link.class), tx.create(new Link("other", null))));
     String before = export(db, SILENT);
     loadAndDieHalfWay();
-    assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(false, 16_384));
+    long links = stored(db).values().stream().filter(bytes -> isOfType(bytes, "Link")).count() - 1;
+    assertThat(links).isBetween(16_384L, 20_000L);
+    assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(false, links));
+    assertThat(stored(db)).hasSize(1);
     assertThat(export(db, SILENT).lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
   }
 
   @Test
-  void anExportedJournalListsTheCopiesAndNotWhatHasTheOldIds() throws IOException {
+  void anUnfinishedImportIsNotExportedAndItsJournalCannotBeCopied() throws IOException {
     loadAndDieHalfWay();
+    assertThat(export(db, SILENT)).hasLineCount(2);
+    var file = new ByteArrayOutputStream();
+    Exporter.run(db.raw(), new Selection(journalIn(db).root(), null), file, scratch, SILENT);
+    assertThatThrownBy(() -> load(file.toString(UTF_8))).hasMessageContaining("is reserved");
+  }
+
+  @Test
+  void anEarlierReleasesJournalAndItsCopyEachDiscardTheirOwnObjects() throws IOException {
+    load(
+        """
+        {"root":"keelson.unfinished-import.old","id":"head"}
+        {"id":"head","type":"UnfinishedImport","value":{"state":"LOADING","latest":{"$ref":2}}}
+        {"id":2,"type":"ImportedBatch","value":{"earlier":{"$ref":1},"objects":[{"$ref":"b"}]}}
+        {"id":1,"type":"ImportedBatch","value":{"earlier":null,"objects":[{"$ref":"a"}]}}
+        """
+            + link("a", "b")
+            + link("b", "a"));
     try (var other = TestDatabase.start()) {
       Keelson copy = Keelson.of(other.connect());
-      load(copy, ring(20_000).getBytes(UTF_8), SILENT);
-      String before = export(copy, SILENT);
+      load(copy, ring(200).getBytes(UTF_8), SILENT);
       load(copy, export(db, SILENT).getBytes(UTF_8), SILENT);
-      journalIn(copy).remove(SILENT);
-      assertThat(export(copy, SILENT).lines().skip(1)).isEqualTo(before.lines().skip(1).toList());
+      assertThat(journalIn(copy).remove(SILENT)).isEqualTo(new ImportJournal.Removal(false, 2));
+      assertThat(stored(copy)).hasSize(200);
     }
+    journalIn(db).remove(SILENT);
+    assertIsEmpty();
+  }
+
+  @Test
+  void aKilledImportGoesOnWithTheSameFileAndWithNoOther() throws IOException {
+    loadAndDieHalfWay();
+    List<String> stages = new ArrayList<>();
+    Reporter killer =
+        status -> {
+          if (status.get().startsWith("Stored")) {
+            stages.add(status.get());
+            throw new InternalError("killed");
+          }
+        };
+    byte[] edited = ring(20_000).replace("\"name\":\"n7\"", "\"name\":\"m7\"").getBytes(UTF_8);
+    assertThatThrownBy(() -> load(db, edited, killer)).hasMessage("killed");
+    assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), killer)).hasMessage("killed");
+    assertThat(stages)
+        .containsExactly("Stored 8,192 of 20,000 objects", "Stored 20,000 of 20,000 objects");
+    load(ring(20_000));
+    journalIn(db).remove(SILENT);
+    assertIsOneRing(20_000);
+  }
+
+  @Test
+  void aRunThatIsTakenOverLeavesTheOthersWorkAlone() throws IOException {
+    Reporter rival =
+        status -> {
+          if (status.get().startsWith("Stored 8")) {
+            loadAndDieHalfWay();
+          }
+        };
+    assertThatThrownBy(() -> load(db, ring(20_000).getBytes(UTF_8), rival))
+        .hasMessageStartingWith("Another run has taken over");
+    assertThat(stored(db)).hasSizeGreaterThan(16_384);
+    load(ring(20_000));
+    assertIsOneRing(20_000);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Stored 8", "Stored 20", "Linked"})
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void anErrorInAnyChunkNamesItsLine(String lineEnd) {
+    String longLine = "{\"id\":1,\"bytes\":\"" + "AAAA".repeat(Chunks.BYTES / 2) + "\"}\n";
+    String start = longLine + ring(30_000);
+    Map<String, String> cases = new LinkedHashMap<>();
+    cases.put(link("n5", "n6"), "the id \"n5\" is already used on line 8");
+    cases.put(link("a", "typo"), "no line of the file has the id \"typo\"");
+    cases.put("{\"root\":\"first\",\"id\":1}\n", "the root \"first\" is set twice");
+    cases.put("{\"keelson\":3}\n", "the \"keelson\" line must come first");
+    cases.put("{\"id\":3,\"type\":\"T\",\"value\":{}\n", "invalid JSON");
+    String end = longLine.replace(":1,", ":2,") + link("z", "later typo");
+    cases.forEach(
+        (bad, problem) ->
+            assertThatThrownBy(() -> load((start + bad + end).replace("\n", lineEnd)))
+                .hasMessageStartingWith("line 30003: " + problem));
+    assertThatThrownBy(() -> load((start + "{\"end\":true}\n" + end).replace("\n", lineEnd)))
+        .hasMessageStartingWith("line 30004: nothing may follow");
+    assertIsEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectsMaySpanLinesOrShareOne(boolean indented) throws IOException {
+    String file = ring(40_000);
+    load(indented ? file.replaceAll("[{}]", "\n $0\n ") : file.replace("\n", ""));
+    assertIsOneRing(40_000);
+  }
+
+  @Test
+  void largeObjectsOfOneGroupAreSpreadOverTransactions() throws IOException {
+    var file =
+        new StringBuilder("{\"id\":0,\"type\":\"G\",\"value\":{\"all\":" + refs("m", 24) + "}}\n");
+    for (int i = 0; i < 24; i++) {
+      file.append("{\"id\":\"m" + i + "\",\"bytes\":\"").repeat("AAAA", 1 << 20).append("\"}\n");
+    }
+    assertThat(load(file.toString()).objects()).isEqualTo(25);
+    assertThat(stored(db).values()).filteredOn(bytes -> bytes.length == 3 << 20).hasSize(24);
+  }
+
+  private void assertIsEmpty() {
+    assertThat(stored(db)).isEmpty();
+    assertThat(db.raw().read(View::roots)).isEmpty();
+  }
+
+  /** All objects, also those that an export leaves out. */
+  private static Map<Long, byte[]> stored(Keelson keelson) {
+    Map<Long, byte[]> objects = new LinkedHashMap<>();
+    try (var snapshot = keelson.raw().snapshot()) {
+      snapshot.scan(objects::put);
+    }
+    return objects;
+  }
+
+  private static boolean isOfType(byte[] bytes, String type) {
+    Document document = SelectedObjects.documentIn(bytes);
+    return document != null && document.type().equals(type);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Stored 8", "Stored 20"})
   void discardingARunningImportStopsIt(String stage) throws IOException {
     Reporter operator =
         status -> {
@@ -415,15 +537,19 @@ class TransferTest {
         .hasMessage(
             "Someone has discarded this import, or restored the database from a backup."
                 + " Nothing was imported.");
-    assertThat(export(db, SILENT)).hasLineCount(2);
+    assertIsEmpty();
   }
 
   @Test
   void anImportThatWasKilledAfterItSetItsRootsKeepsItsObjects() throws IOException {
     loadAndDieHalfWay();
-    journalIn(db).complete(_ -> {});
+    ImportJournal journal = journalIn(db);
+    assertThat(journal.takeOver()).isEqualTo(2);
+    journal.complete(_ -> {});
+    long links = stored(db).values().stream().filter(bytes -> isOfType(bytes, "Link")).count();
+    assertThat(export(db, SILENT)).hasLineCount(2 + (int) links);
     assertThat(journalIn(db).remove(SILENT)).isEqualTo(new ImportJournal.Removal(true, 0));
-    assertThat(export(db, SILENT)).hasLineCount(2 + 16_384);
+    assertThat(stored(db)).hasSize((int) links).hasSizeGreaterThanOrEqualTo(16_384);
   }
 
   /** An error gives the import no chance to clean up. */
@@ -453,5 +579,6 @@ class TransferTest {
     assertThatThrownBy(() -> load(db, ring(5).getBytes(UTF_8), rival))
         .hasMessageContaining("--replace-roots");
     assertThat(export(db, SILENT)).hasLineCount(4).contains("rival");
+    assertThat(stored(db)).hasSize(1);
   }
 }

@@ -26,6 +26,7 @@ import dev.keelson.client.internal.editing.Editor;
 import dev.keelson.client.internal.editing.KeptSessions;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
+import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.session.Session;
@@ -46,6 +47,7 @@ import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -349,6 +351,13 @@ public final class Client implements Database {
   /** The cache of the history in which work starts. */
   Cache cache() {
     return only instanceof Cache kept ? kept : session.cache();
+  }
+
+  /** Takes a run of unused pages for a bulk load of so many bytes, and returns the first. */
+  public long allocate(int pages, long bytes) {
+    return new Caller(session, timeoutNanos)
+        .call(cache(), new Request.Allocate(0, pages, bytes), Reply.Allocated.class)
+        .firstPage();
   }
 
   private static ObjectSet objects(long[] ids, int limit, String verb) {

@@ -16,7 +16,9 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +93,19 @@ class SequencerRequestsTest {
     Reply reply = scene.ask(probe, new Request.Allocate(Ids.firstOf(1), 2));
     long first = ((Reply.Allocated) reply).firstPage();
     assertThat(Ids.shardOfPage(first + 1)).isEqualTo(Ids.shardOfPage(first));
+  }
+
+  @Test
+  void pagesThatAreTakenAheadForABulkLoadFillShardsAndOpenMore() {
+    scene.world.run(SECONDS);
+    Probe probe = scene.open(scene.leader());
+    Map<Integer, Long> bytes = new HashMap<>();
+    long each = Limits.TRANSACTION_BYTES;
+    for (long total = 0; total < 10L << 30; total += each) {
+      var pages = (Reply.Allocated) scene.ask(probe, new Request.Allocate(0, 1024, each));
+      bytes.merge(Ids.shardOfPage(pages.firstPage()), each, Long::sum);
+    }
+    assertThat(bytes.values()).allMatch(size -> size <= 1L << 30).hasSizeBetween(10, 13);
   }
 
   private static void assertRefused(Reply reply, Reason reason) {

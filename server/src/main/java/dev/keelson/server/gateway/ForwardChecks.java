@@ -27,7 +27,8 @@ final class ForwardChecks {
       case Request.Ticketed(Reply.Ticket _, Request.Claims(ClaimCall.Query _)) ->
           invalid("A question takes no ticket");
       case Request.Ticketed ticketed -> check(ticketed.change());
-      case Request.Allocate(long _, int pages) when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
+      case Request.Allocate(long _, int pages, long _)
+          when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
       case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));
       case Request.Resolve resolve when !ClientOutcomes.isWellFormed(resolve.id()) ->

@@ -14,11 +14,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs each feature at a small and a large size, each on a new cluster of three processes. */
+/** Runs each feature at a small and a large size, each on a new cluster of processes. */
 @Command(
     name = "features",
     description =
-        "Time typed objects, indexes, watches, distant walks, caches, bulk loads, import and export.")
+        "Time typed objects, indexes, watches, distant walks, caches, bulk loads, import, export and backups.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
@@ -28,7 +28,8 @@ public final class FeaturesCommand implements Callable<Integer> {
     CACHE(1_000, 50_000),
     HISTORY(1_000, 2_000_000),
     BULK(400, 1 << 20),
-    TRANSFER(1_000, 2_000_000);
+    TRANSFER(1_000, 2_000_000),
+    BACKUP(1_000, 2_000_000);
 
     private final int small;
     private final int large;
@@ -45,6 +46,9 @@ public final class FeaturesCommand implements Callable<Integer> {
   @Option(names = "--size", split = ",", description = "Sizes in place of each feature's own two.")
   private List<Integer> sizes = List.of();
 
+  @Option(names = "--nodes", description = "How many nodes each cluster has. Default: 3.")
+  private int nodes = 3;
+
   @Override
   public Integer call() throws Exception {
     for (Feature feature : features) {
@@ -58,10 +62,10 @@ public final class FeaturesCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void run(Feature feature, int size) throws Exception {
+  private void run(Feature feature, int size) throws Exception {
     System.out.printf("%s, size %,d%n", feature.name().toLowerCase(Locale.ROOT), size);
     Path folder = Files.createTempDirectory("keelson-features");
-    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(3));
+    LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Spec.of(nodes));
     Thread onInterrupt = new Thread(() -> delete(cluster, folder));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {
@@ -77,6 +81,7 @@ public final class FeaturesCommand implements Callable<Integer> {
         case HISTORY -> HistoryTimings.run(trial, cluster);
         case BULK -> BulkTimings.run(trial);
         case TRANSFER -> TransferTimings.run(trial);
+        case BACKUP -> BackupTimings.run(trial, nodes);
       }
     } finally {
       Runtime.getRuntime().removeShutdownHook(onInterrupt);

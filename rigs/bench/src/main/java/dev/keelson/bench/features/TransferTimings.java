@@ -1,8 +1,13 @@
 package dev.keelson.bench.features;
 
+import dev.keelson.bench.store.Parallel;
 import dev.keelson.cli.transfer.Exporter;
 import dev.keelson.cli.transfer.Importer;
+import dev.keelson.cli.transfer.Reporter;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,7 +16,11 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +29,14 @@ final class TransferTimings {
   /** An assembly and its parts. */
   private static final int GROUP = 50;
 
+  private static final int WALKERS = 8;
+
+  private record Ship(List<Ref<Assembly>> assemblies) {}
+
+  private record Assembly(List<Ref<Part>> parts) {}
+
+  private record Part(String number, double mass, List<Double> position, Ref<Assembly> assembly) {}
+
   private TransferTimings() {}
 
   static void run(Trial trial) throws IOException {
@@ -27,21 +44,59 @@ final class TransferTimings {
     Path export = trial.folder().resolve("export.jsonl");
     int assemblies = Math.ceilDiv(trial.size(), GROUP);
     long objects = 1 + (long) assemblies * GROUP;
-    write(ship, assemblies);
+    long numbers = write(ship, assemblies);
     trial.note("the file has %,d bytes".formatted(Files.size(ship)));
     try (Keelson db = Keelson.connect(trial.options().withCacheBytes(Importer.CACHE_BYTES))) {
       trial.time("import", objects, () -> Trial.check(load(db, ship, trial), objects));
+      Trial.check(sumOfNumbers(trial), numbers);
+      Files.delete(ship);
       trial.time("export", objects, () -> Trial.check(export(db, export, trial), objects));
       trial.time("import the export", objects, () -> Trial.check(load(db, export, trial), objects));
+      Trial.check(sumOfNumbers(trial), numbers);
     }
   }
 
+  /** Also prints when each stage last reported. */
   private static long load(Keelson db, Path file, Trial trial) {
+    Map<String, String> stages = new LinkedHashMap<>();
+    long start = System.nanoTime();
+    Reporter reporter =
+        status ->
+            stages.put(
+                status.get().split(" ", 2)[0],
+                "%.1f s".formatted((System.nanoTime() - start) / 1e9));
+    ClientOptions options = trial.options().withCacheBytes(Importer.CACHE_BYTES);
     try (InputStream input = Files.newInputStream(file)) {
-      return new Importer(db.raw(), true, _ -> {}).run(input, trial.folder()).objects();
+      return new Importer(db.raw(), options, true, reporter, trial::note)
+          .run(input, trial.folder())
+          .objects();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      trial.note("stages ended at " + stages);
     }
+  }
+
+  /** Walks the ship, and checks that each part refers back to the assembly that lists it. */
+  private static long sumOfNumbers(Trial trial) {
+    LongAdder sum = new LongAdder();
+    Parallel.run(
+        WALKERS,
+        WALKERS,
+        walker -> {
+          try (Keelson db = Keelson.connect(trial.options().withCacheBytes(64 << 20));
+              var view = db.snapshot()) {
+            List<Ref<Assembly>> all = view.get(view.root(Root.of("ship", Ship.class))).assemblies();
+            int end = Parallel.share(all.size(), walker + 1, WALKERS);
+            for (int a = Parallel.share(all.size(), walker, WALKERS); a < end; a++) {
+              for (Part part : view.getAll(view.get(all.get(a)).parts())) {
+                Trial.check(part.assembly().id(), all.get(a).id());
+                sum.add((a + 1) * Long.parseLong(part.number().substring(2)));
+              }
+            }
+          }
+        });
+    return sum.sum();
   }
 
   private static long export(Keelson db, Path file, Trial trial) {
@@ -52,8 +107,11 @@ final class TransferTimings {
     }
   }
 
-  /** All assemblies and then all parts, as tables would be dumped. */
-  private static void write(Path file, int assemblies) throws IOException {
+  /**
+   * All assemblies and then all parts, as tables would be dumped. Returns a sum of their numbers.
+   */
+  private static long write(Path file, int assemblies) throws IOException {
+    long sum = 0;
     var random = new SplittableRandom(1);
     try (Writer out = Files.newBufferedWriter(file)) {
       out.write("{\"root\":\"ship\",\"id\":\"ship\"}\n");
@@ -63,17 +121,17 @@ final class TransferTimings {
       }
       for (int a = 0; a < assemblies; a++) {
         for (int p = 0; p < GROUP - 1; p++) {
+          long number = random.nextLong(1L << 40);
+          sum += (a + 1) * number;
           String fields =
               "\"number\":\"PN%d\",\"mass\":%s,\"position\":%s,\"assembly\":{\"$ref\":\"a%d\"}"
                   .formatted(
-                      random.nextLong(1L << 40),
-                      random.nextDouble(),
-                      Arrays.toString(random.doubles(3).toArray()),
-                      a);
+                      number, random.nextDouble(), Arrays.toString(random.doubles(3).toArray()), a);
           out.write(line("p" + a + "-" + p, "Part", fields));
         }
       }
     }
+    return sum;
   }
 
   private static String line(String id, String type, String fields) {
