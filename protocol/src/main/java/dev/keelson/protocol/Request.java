@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a client asks of its gateway. Any request may also be answered {@link Reply.Refused}. */
 public sealed interface Request {
@@ -194,6 +195,7 @@ public sealed interface Request {
    * @param defers whether its number may be deferred, which takes a reservation that defers. If it
    *     has none and would wait for readers, it is answered with a conflict at once.
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
+   * @param hotReads what it read after a {@link Reply.Shown}, or null
    */
   @Tag(8)
   record Commit(
@@ -207,7 +209,8 @@ public sealed interface Request {
       List<Held> bases,
       String message,
       boolean defers,
-      List<DeferredRead> deferredReads)
+      List<DeferredRead> deferredReads,
+      @Nullable HotReads hotReads)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -231,7 +234,8 @@ public sealed interface Request {
           List.of(),
           "",
           false,
-          List.of());
+          List.of(),
+          null);
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -246,8 +250,19 @@ public sealed interface Request {
           bases,
           message,
           defers,
-          deferredReads);
+          deferredReads,
+          hotReads);
     }
+  }
+
+  /**
+   * The hot objects that an update has read with no reservation. From such reports the sequencer
+   * learns for how long to defer their changes.
+   *
+   * @param shownMicros as in the {@link Reply.Shown}
+   */
+  record HotReads(ObjectSet objects, long shownMicros) {
+    public static final int MAX_OBJECTS = 64;
   }
 
   /** A read of a {@link Reply.DeferredWrite}. */
@@ -374,6 +389,10 @@ public sealed interface Request {
    *     values. If there are any, it is answered {@link Reply.Granted}.
    * @param firm whether no commit may be deferred behind this reader. A deferred commit is numbered
    *     early if its client stops waiting, and the reader then loses.
+   * @param optional the hot objects among the shared ones that the gateway may leave out. If it
+   *     does, it answers {@link Reply.Shown}.
+   * @param slowMillis how long a distant or long update expects to hold its objects, and 0 for any
+   *     other. It may have to wait for a round.
    */
   @Tag(13)
   record Reserve(
@@ -384,9 +403,11 @@ public sealed interface Request {
       long limitMillis,
       List<Held> wanted,
       boolean defers,
-      boolean firm)
+      boolean firm,
+      ObjectSet optional,
+      long slowMillis)
       implements Sequenced {
-    /** A request that is not firm. */
+    /** A request that is neither firm nor slow, for all of its objects. */
     public Reserve(
         long reservation,
         ObjectSet shared,
@@ -395,7 +416,39 @@ public sealed interface Request {
         long limitMillis,
         List<Held> wanted,
         boolean defers) {
-      this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false);
+      this(
+          reservation,
+          shared,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          wanted,
+          defers,
+          false,
+          ObjectSet.EMPTY,
+          0);
+    }
+
+    public Reserve withoutOptional() {
+      return insistingOn(shared.without(optional));
+    }
+
+    public Reserve withNothingOptional() {
+      return insistingOn(shared);
+    }
+
+    private Reserve insistingOn(ObjectSet reads) {
+      return new Reserve(
+          reservation,
+          reads,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          wanted,
+          false,
+          firm,
+          ObjectSet.EMPTY,
+          slowMillis);
     }
 
     public int pageCount() {

@@ -39,6 +39,7 @@ final class Workload implements AutoCloseable {
   private final Menu<Seat.Task> tasks;
   private final Menu<Writer.Way> ways;
   private final long rushMicros;
+  private final double distantShare;
   private final long longestPauseMicros;
   private final List<Seat> seats = new ArrayList<>();
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
@@ -59,6 +60,7 @@ final class Workload implements AutoCloseable {
     this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
     this.ways = new Menu<>(world, Writer.Way.values(), _ -> 1);
     this.rushMicros = setup.rushMicros();
+    this.distantShare = world.chance(0.25) ? 0.7 : 0;
     this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
   }
 
@@ -212,6 +214,12 @@ final class Workload implements AutoCloseable {
         new ClientOptions(
             addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
     Seat seat = new Seat(this, cluster.addWorkstation(), options, keepsIndex);
+    // Far away, nothing gets done without a cache, or with a timeout of a round trip or two.
+    if (like.cacheBytes() == ROOMY_CACHE_BYTES
+        && like.timeout().toSeconds() >= 1
+        && world.chance(distantShare)) {
+      cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, 240 * MILLIS));
+    }
     seat.startThreads(world.random().nextInt(1, 4));
     return seat;
   }

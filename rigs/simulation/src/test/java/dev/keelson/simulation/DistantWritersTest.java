@@ -41,7 +41,7 @@ final class DistantWritersTest {
   }
 
   @Test
-  void readersShareTheirReservations() {
+  void gatewaysAnswerMostReadersThemselves() {
     List<User> engineers = Stream.generate(scene::connectAnywhere).limit(100).toList();
     List<Supplier<Long>> updates = new ArrayList<>();
     for (long micros = 0; micros < 2 * SECONDS; micros += MILLIS) {

@@ -51,6 +51,8 @@ class SimulationTest {
             "node commits_parked",
             "node commits_deferred",
             "node deferred_values_shown",
+            "node reservations_pooled",
+            "slow reservations",
             "node updates_deferred",
             "node reservations_lapsed",
             "node sessions_lapsed",

@@ -57,6 +57,13 @@ final class Forwarder {
     new Forwarded(principal, request, isAbandoned, () -> false, then).begin();
   }
 
+  /** Ends a reservation that no commit will end, unless it is 0. */
+  void release(Session session, long reservation) {
+    if (reservation != 0) {
+      hint(new PeerMessage.Release(session.name, reservation));
+    }
+  }
+
   /** Sends a message once, without retries. Losing it only costs time. */
   void hint(PeerMessage.ToSequencer message) {
     if (core.leader() != 0) {

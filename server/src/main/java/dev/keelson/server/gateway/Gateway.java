@@ -55,7 +55,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final ClaimListings claimListings;
-  private final ReaderPools readerPools;
+  private final HotReaders hotReaders;
   private final RemotePages remotePages;
   private final Fetches fetches;
   private final LogReads logReads;
@@ -89,11 +89,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
-    this.readerPools = new ReaderPools(context, forwarder);
+    this.hotReaders = new HotReaders(context, feed);
     this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
     this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
     this.logReads = new LogReads(feed, sessions, reader);
-    this.writers = new Writers(sessions, forwarder, readerPools);
+    this.writers = new Writers(sessions, forwarder);
     this.affinity = new Affinity(context, core, feed, writers::all);
     this.evacuation =
         new Evacuation(
@@ -113,6 +113,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.heartbeats = new Heartbeats(context, feed, forwarder);
     this.releases = new ClientReleases(feed, sessions);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
+    feed.subscribe(hotReaders);
     feed.subscribe(this);
     feed.subscribe(openings);
   }
@@ -205,7 +206,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     revocations.catchUp();
     core.runWaiters();
     commits.step();
-    readerPools.step();
+
     admission.step();
     sessions.step();
     fetches.step();
@@ -267,7 +268,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     }
     if (reporting.isDue(now)) {
       context.core.send(takeReport());
-      readerPools.renew();
     }
   }
 
@@ -288,7 +288,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     switch (request) {
       case Request.Heartbeat heartbeat -> heartbeats.onHeartbeat(session, call, heartbeat);
       case Request.Forget forget -> sessions.interest().forget(session, forget);
-      case Request.Release release -> readerPools.release(session, release.reservation());
+      case Request.Release release -> forwarder.release(session, release.reservation());
       default -> {
         session.activeMicros = session.heardMicros;
         if (++session.callsInFlight > Limits.CALLS_IN_FLIGHT) {
@@ -364,7 +364,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private void commit(Session session, long call, Request.Commit request) {
     Consumer<Reply.Refused> refuse =
         refusal -> {
-          readerPools.release(session, request.reservation());
+          forwarder.release(session, request.reservation());
           sessions.answer(session, call, refusal);
         };
     Runnable proceed =
@@ -396,44 +396,60 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     } else if (forwarder.isFull()) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
+    } else if (request instanceof Request.Reserve reserve) {
+      reserve(session, call, hotReaders.screen(reserve));
     } else {
       if (request instanceof Request.Resolve resolve) {
         commits.onResolving(writers.of(session), resolve.id());
       }
-      long arrivedMicros = context.now();
-      Consumer<Reply> then =
+      forwarder.forward(
+          session,
+          request,
           reply -> {
-            if (request instanceof Request.Reserve reserve && !(reply instanceof Reply.Refused)) {
-              context.time(
-                  reserve.exclusive().pageCount() == 0
-                      ? Latency.READ_RESERVATION
-                      : Latency.WRITE_RESERVATION,
-                  context.now() - arrivedMicros);
-              grant(session, call, reserve, reply);
-            } else {
-              if (reply instanceof Reply.Registered(long client)) {
-                session.ownClient = client;
-              }
-              sessions.answer(session, call, reply);
+            if (reply instanceof Reply.Registered(long client)) {
+              session.ownClient = client;
             }
-          };
-      if (request instanceof Request.Reserve reserve && readerPools.takes(reserve)) {
-        readerPools.join(session, reserve, then);
-      } else {
-        forwarder.forward(session, request, then);
-      }
+            sessions.answer(session, call, reply);
+          });
+    }
+  }
+
+  private void reserve(Session session, long call, Request.Reserve request) {
+    long arrivedMicros = context.now();
+    boolean spared = hotReaders.spares(request);
+    Consumer<Reply> then =
+        reply -> {
+          if (reply instanceof Reply.Refused) {
+            sessions.answer(session, call, reply);
+          } else {
+            context.time(
+                request.exclusive().pageCount() == 0
+                    ? Latency.READ_RESERVATION
+                    : Latency.WRITE_RESERVATION,
+                context.now() - arrivedMicros);
+            grant(session, call, request, reply, spared);
+          }
+        };
+    Request.Reserve needed = spared ? request.withoutOptional() : request;
+    if (spared && needed.pageCount() == 0) {
+      then.accept(Reply.DONE);
+    } else {
+      forwarder.forward(session, needed, then);
     }
   }
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
-  private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
+  private void grant(
+      Session session, long call, Request.Reserve reserve, Reply grant, boolean spared) {
     List<Version> wanted = values.newerThan(reserve.wanted());
     sessions.answer(
         session,
         call,
-        grant instanceof Reply.Granted shown
-            ? new Reply.Granted(wanted, shown.number(), shown.deferred())
-            : new Reply.Refreshed(wanted),
+        spared
+            ? hotReaders.show(reserve.optional(), wanted)
+            : grant instanceof Reply.Granted shown
+                ? new Reply.Granted(wanted, shown.number(), shown.deferred())
+                : new Reply.Refreshed(wanted),
         id ->
             (reserve.shared().contains(id) || reserve.exclusive().contains(id))
                 && wanted.stream().noneMatch(version -> version.id() == id));

@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class Writers {
   private final Sessions sessions;
   private final Forwarder forwarder;
-  private final ReaderPools readerPools;
+
   private final IdentityHashMap<Session, Writer> bySession = new IdentityHashMap<>();
 
-  Writers(Sessions sessions, Forwarder forwarder, ReaderPools readerPools) {
+  Writers(Sessions sessions, Forwarder forwarder) {
     this.sessions = sessions;
     this.forwarder = forwarder;
-    this.readerPools = readerPools;
   }
 
   Writer of(Session session) {
@@ -82,13 +81,8 @@ final class Writers {
     }
 
     @Override
-    protected void onAsked(long reservation) {
-      readerPools.onAsked(session, reservation);
-    }
-
-    @Override
     protected void release(long reservation) {
-      readerPools.release(session, reservation);
+      forwarder.release(session, reservation);
     }
 
     @Override

@@ -150,9 +150,9 @@ public final class Ledger {
     image.deferred.forEach(defer -> deferred.put(defer.commit().stageKey(), defer));
   }
 
-  /** A copy that knows nothing of clients, locks, claims or deferred commits, now or later. */
+  /** A copy that knows nothing of clients, locks or claims, now or later. */
   public Ledger outline() {
-    Ledger outline = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, List.of()));
+    Ledger outline = new Ledger(image(List.of(), List.of(), Claims.Image.NONE, deferred()));
     outline.times = new Times(Times.Image.NONE);
     outline.isOutline = true;
     return outline;
@@ -402,9 +402,7 @@ public final class Ledger {
 
   public void apply(Command command) {
     switch (command) {
-      case Command.Commit _ when isOutline -> commitNumber++;
-      case Command.Defer _,
-          Command.Fence _,
+      case Command.Fence _,
           Command.TimeAsked _,
           Command.Register _,
           Command.Lock _,
@@ -419,7 +417,7 @@ public final class Ledger {
         commitNumber++;
         // A deferred commit stands even if its client has been forgotten meanwhile.
         boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
-        if (!wasDeferred || clients.nameOf(commit.id().client()) != null) {
+        if (!isOutline && (!wasDeferred || clients.nameOf(commit.id().client()) != null)) {
           clients.settle(commit.id(), commitNumber);
         }
       }

@@ -27,6 +27,8 @@ final class Reservation {
    * straight to ENDED.
    */
   enum State {
+    /** Waits for its {@linkplain SlowRounds round}, and holds up nobody. */
+    BETWEEN_ROUNDS,
     /**
      * Waits for the readers that it clashes with, or for the writer at work. Holds up no writer.
      */
@@ -76,6 +78,18 @@ final class Reservation {
   /** How long a reader expects to hold it. 0 for a writer. */
   long holdMicros;
 
+  /** How long a distant or long update expects to hold it. 0 for any other. */
+  long slowMicros;
+
+  /** When its round begins at the latest or, once it is deferred, when its grace ends. */
+  long dueMicros = Long.MIN_VALUE;
+
+  /** When it came, or when its round began. */
+  long enteredMicros;
+
+  /** Whether it has had to wait for a slow holder in its round. */
+  boolean missedRound;
+
   /** How long it may be held while others wait. */
   long limitMicros;
 
@@ -99,6 +113,10 @@ final class Reservation {
     return holdMicros != 0;
   }
 
+  boolean isSlow() {
+    return slowMicros != 0;
+  }
+
   boolean isCommitting() {
     return state == State.COMMITTING || state == State.DEFERRED;
   }
@@ -119,7 +137,7 @@ final class Reservation {
   boolean waitsForReader(Reservation other) {
     return other.state == State.UNPLACED
         ? other.arrival < arrival && other.timesPassed >= MAX_PASSES
-        : other.isReader();
+        : other.isReader() && other.state != State.BETWEEN_ROUNDS;
   }
 
   /**

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  *
+ * <p>Most short readers never come here: a change is deferred for a {@linkplain Graces grace}
+ * instead. Distant and long updates first wait for a {@linkplain SlowRounds round}.
+ *
  * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
  * #keepPlace keeps its place}, and holds its objects from its turn until it has come again.
  */
@@ -64,6 +67,12 @@ final class Reservations {
   private final PriorityQueue<Reservation> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
+  private final SlowRounds rounds = new SlowRounds();
+
+  /** The deferred commits that wait only for their graces to end, and some that have ended. */
+  private final PriorityQueue<Reservation> inGrace =
+      new PriorityQueue<>(Comparator.comparingLong(one -> one.dueMicros));
+
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
 
@@ -84,6 +93,7 @@ final class Reservations {
       reservation.sharedOnly = request.exclusive().pageCount() == 0;
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
+      reservation.slowMicros = micros(request.slowMillis());
       reservation.defers = request.defers() && !reservation.sharedOnly && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
@@ -107,24 +117,40 @@ final class Reservations {
    * hears when it may. A writer keeps its objects and its priority until then.
    *
    * @param id the commit's reservation, or 0
+   * @param graceMicros for how long it should be deferred even if nobody holds its objects
    * @param defer is called unless a firm reader is in the way. It tells whether it has deferred the
    *     commit.
    */
   boolean admitCommit(
-      String owner, long id, long[] written, long[] deleted, BooleanSupplier defer, Waiter waiter) {
+      String owner,
+      long id,
+      long[] written,
+      long[] deleted,
+      long graceMicros,
+      BooleanSupplier defer,
+      Waiter waiter) {
     Reservation own = find(owner, id);
     Predicate<Reservation> inTheWay = inTheWayAt(context.now(), own);
-    if (index.size() == 0 || !anyHolder(written, deleted, inTheWay)) {
+    boolean isFree = index.size() == 0 || !anyHolder(written, deleted, inTheWay);
+    if (isFree && graceMicros == 0) {
       release(owner, id);
       return true;
     }
     ObjectSet writes = union(written, deleted);
-    boolean deferred = false;
-    if (own != null && keepsPriority(own, writes)) {
-      deferred =
-          own.defers
-              && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
-              && defer.getAsBoolean();
+    boolean deferred =
+        own != null
+            && keepsPriority(own, writes)
+            && own.defers
+            && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
+            && defer.getAsBoolean();
+    if (isFree && !deferred) {
+      release(owner, id);
+      return true;
+    } else if (own != null && keepsPriority(own, writes)) {
+      own.dueMicros =
+          deferred && !keepsReaderOut(own, graceMicros)
+              ? context.now() + graceMicros
+              : Long.MIN_VALUE;
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
       moveToHead(own, writes, deferred);
@@ -134,6 +160,15 @@ final class Reservations {
     }
     context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     return false;
+  }
+
+  /** Whether a distant or long update other than this one holds any of these objects. */
+  boolean hasSlowHolder(String owner, long id, long[] written, long[] deleted) {
+    return anyHolder(
+        written,
+        deleted,
+        inTheWayAt(context.now(), find(owner, id))
+            .and(other -> other.isSlow() && other.state == State.HELD));
   }
 
   /** Whether the holders of a commit's objects may keep it waiting for longer than this. */
@@ -160,6 +195,7 @@ final class Reservations {
     }
     place.keepsPlace = true;
     place.defers = false;
+    place.slowMicros = 0;
     place.waiter = _ -> {};
     place.gateway = gateway;
     place.leaseMicros = context.now() + LEASE_MICROS;
@@ -224,6 +260,10 @@ final class Reservations {
         context.count(Counter.RESERVATIONS_EXPIRED);
       }
     }
+    while (inGrace.peek() instanceof Reservation first && first.dueMicros <= now) {
+      unexamined.add(inGrace.remove());
+    }
+    rounds.takeRound(now).forEach(this::enter);
     while (unexamined.poll() instanceof Reservation request) {
       if (request.state != State.ENDED) {
         examine(request, now);
@@ -232,6 +272,10 @@ final class Reservations {
     if (awaited.peek() instanceof Reservation holder) {
       context.wakeBy(holder.expiryMicros());
     }
+    if (inGrace.peek() instanceof Reservation first) {
+      context.wakeBy(first.dueMicros);
+    }
+    context.wakeBy(rounds.nextMicros());
   }
 
   /** Ends the reservations of silent clients, and those past their limits. */
@@ -258,6 +302,19 @@ final class Reservations {
 
   private static Predicate<Reservation> inTheWayAt(long micros, @Nullable Reservation own) {
     return other -> !other.equals(own) && !other.hasExpired(micros);
+  }
+
+  /** Graces that overlap leave no moment at which a reader with a reservation could begin. */
+  private boolean keepsReaderOut(Reservation writer, long graceMicros) {
+    long since = context.now() - graceMicros;
+    return graceMicros > 0
+        && index.findClash(
+                writer,
+                (_, other) ->
+                    other.reservation.state == State.QUEUED
+                        && !other.reservation.defers
+                        && other.reservation.enteredMicros < since)
+            != null;
   }
 
   private boolean keepsPriority(Reservation own, ObjectSet writes) {
@@ -294,16 +351,38 @@ final class Reservations {
       return false;
     }
     index.add(request, shared, exclusive);
-    if (!request.isReader()) {
-      request.state = State.QUEUED;
-      request.placeMicros = context.now();
-    }
     requestCount++;
+    if (!waitsForRound(request, context.now())) {
+      enter(request);
+    }
+    return true;
+  }
+
+  private void enter(Reservation request) {
+    request.enteredMicros = context.now();
+    request.state = request.isReader() ? State.UNPLACED : State.QUEUED;
+    request.placeMicros = request.isReader() ? Long.MAX_VALUE : context.now();
     unexamined.add(request);
+  }
+
+  /** Takes a slow request out of the order until the next round, if it must wait for that. */
+  private boolean waitsForRound(Reservation request, long now) {
+    request.missedRound = false;
+    if (!rounds.keep(request, now)) {
+      return false;
+    }
+    request.state = State.BETWEEN_ROUNDS;
+    request.placeMicros = Long.MAX_VALUE;
+    request.leads = false;
+    index.refile(request);
+    wakeBlocked(request);
     return true;
   }
 
   private void examine(Reservation request, long now) {
+    if (request.missedRound && waitsForRound(request, now)) {
+      return;
+    }
     Reservation blocker =
         request.state == State.UNPLACED
             ? place(request, now)
@@ -314,6 +393,8 @@ final class Reservations {
     if (blocker == null && request.state == State.UNPLACED) {
       request.state = State.QUEUED;
       unexamined.add(request);
+    } else if (blocker == null && request.state == State.DEFERRED && now < request.dueMicros) {
+      inGrace.add(request);
     } else if (blocker == null || fitsBesideLongReaders(request, now)) {
       grant(request, now);
     } else {
@@ -321,6 +402,10 @@ final class Reservations {
         awaited.add(blocker);
       }
       blocker.blocked.add(request);
+      if (blocker.state == State.HELD) {
+        rounds.onHeldUp(request, blocker);
+      }
+      request.missedRound = request.isSlow() && !request.holds() && blocker.isSlow();
     }
   }
 
@@ -363,7 +448,7 @@ final class Reservations {
       return writer;
     }
     countPasses(reader);
-    long ownPlace = now + reader.holdMicros;
+    long ownPlace = reader.isSlow() ? now : now + reader.holdMicros;
     reader.placeMicros = leader == null ? ownPlace : Math.min(ownPlace, leader.placeMicros);
     // One that has joined passes the place on to nobody, so that the place ends in time.
     reader.leads = reader.placeMicros == ownPlace;
@@ -407,6 +492,7 @@ final class Reservations {
         wakeBlocked(request);
       } else if (!request.blocked.isEmpty()) {
         awaited.add(request);
+        request.blocked.forEach(other -> rounds.onHeldUp(other, request));
       }
     }
     request.waiter.onOutcome(true);
@@ -430,6 +516,7 @@ final class Reservations {
   }
 
   private void end(Reservation reservation) {
+    rounds.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);
     requestCount--;

@@ -267,6 +267,10 @@ public sealed interface PeerMessage {
       return deferral == null ? List.of() : deferral.reads();
     }
 
+    public Request.@Nullable HotReads hotReads() {
+      return deferral == null ? null : deferral.hotReads();
+    }
+
     /** Its writes if it may be deferred, and otherwise none. */
     public List<Write> deferrableWrites() {
       return deferral == null ? List.of() : unstaged.isEmpty() ? deferral.staged() : unstaged;
@@ -278,7 +282,8 @@ public sealed interface PeerMessage {
    *
    * @param staged a copy of the staged writes for the next writer, unless they are bulk
    */
-  record Deferral(List<Request.DeferredRead> reads, List<Write> staged) {}
+  record Deferral(
+      List<Request.DeferredRead> reads, List<Write> staged, Request.@Nullable HotReads hotReads) {}
 
   @Tag(11)
   record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {

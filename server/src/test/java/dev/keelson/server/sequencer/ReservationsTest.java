@@ -87,12 +87,60 @@ class ReservationsTest {
   }
 
   @Test
+  void eachChangeIsNumberedAtTheEndOfItsOwnGrace() {
+    for (long id : new long[] {1, 2}) {
+      writeDeferring(id, PLAN);
+      assertThat(
+              reservations.admitCommit(
+                  "ann", id, new long[] {PLAN}, NONE, 10_000, () -> true, _ -> committed.add(id)))
+          .isFalse();
+      pass(4_000);
+    }
+    assertThat(committed).isEmpty();
+    pass(2_000);
+    assertThat(committed).containsExactly(1L);
+    pass(4_000);
+    assertThat(committed).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void slowReadersWaitForARoundOnlyOnceTheyHaveHeldUpAWriter() {
+    readSlowly(1);
+    release(1);
+    readSlowly(2);
+    writeDeferring(3, PLAN);
+    commit(3, PLAN);
+    readSlowly(4);
+    pass(100_000);
+    release(2);
+    readSlowly(5);
+    readSlowly(6);
+    release(6);
+    write(7, PLAN);
+    commit(7, PLAN);
+    pass(199_000);
+    assertThat(committed).containsExactly(3L, 7L);
+    assertThat(granted).containsExactly(1L, 2L, 3L, -1L, 7L);
+    pass(1_000);
+    assertThat(granted).endsWith(7L, 4L, 5L);
+  }
+
+  @Test
   void aCommitIsNotDeferredBehindAFirmReader() {
     reservations.reserve(
         "ann",
         1,
         new Request.Reserve(
-            1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true),
+            1,
+            ObjectSet.of(PLAN),
+            ObjectSet.EMPTY,
+            2000,
+            NO_LIMIT,
+            List.of(),
+            false,
+            true,
+            ObjectSet.EMPTY,
+            0),
         ok -> granted.add(ok ? 1L : -1));
     reservations.step();
     writeDeferring(2, PLAN);
@@ -254,7 +302,7 @@ class ReservationsTest {
     reserve(2, ObjectSet.of(KEEL), ObjectSet.EMPTY, 20, Long.MAX_VALUE);
     for (long id : new long[] {PLAN, KEEL}) {
       reservations.admitCommit(
-          "bob", 0, new long[] {id}, NONE, () -> false, _ -> committed.add(host.now));
+          "bob", 0, new long[] {id}, NONE, 0, () -> false, _ -> committed.add(host.now));
     }
     for (; host.now < 11_000_000; host.now += 250_000) {
       reservations.renew("ann", 2);
@@ -305,7 +353,7 @@ class ReservationsTest {
   void onlyItsOwnerEndsAReservation() {
     write(1, PLAN);
     reservations.release("bob", 1);
-    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, () -> false, _ -> {}))
+    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, 0, () -> false, _ -> {}))
         .isFalse();
   }
 
@@ -354,7 +402,7 @@ class ReservationsTest {
                                   || other.exclusive().contains(object));
                 }
               };
-          if (reservations.admitCommit("ann", id, writes, NONE, () -> false, check)) {
+          if (reservations.admitCommit("ann", id, writes, NONE, 0, () -> false, check)) {
             check.onOutcome(true);
           }
         }
@@ -443,6 +491,25 @@ class ReservationsTest {
     reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20, NO_LIMIT);
   }
 
+  private void readSlowly(long id) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(
+            id,
+            ObjectSet.of(PLAN),
+            ObjectSet.EMPTY,
+            100,
+            150,
+            List.of(),
+            false,
+            false,
+            ObjectSet.EMPTY,
+            100),
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
+  }
+
   private void write(long reservation, long id) {
     reserve(reservation, ObjectSet.EMPTY, ObjectSet.of(id), 0, NO_LIMIT);
   }
@@ -474,6 +541,7 @@ class ReservationsTest {
         reservation,
         written,
         NONE,
+        0,
         () -> true,
         ok -> committed.add(ok ? reservation : -1))) {
       committed.add(reservation);

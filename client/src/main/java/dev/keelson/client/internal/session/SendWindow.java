@@ -24,6 +24,9 @@ final class SendWindow {
   /** The queue to put up with. It outlasts the wait for a ping. */
   private static final long DELAY_NANOS = 250_000_000;
 
+  /** A round trip beyond this is no longer distance alone. */
+  private static final long LONGEST_DISTANCE_NANOS = 400_000_000;
+
   /** Calls are limited for this long after the link was last found full. */
   private static final long WARY_NANOS = 5_000_000_000L;
 
@@ -59,6 +62,7 @@ final class SendWindow {
   private Throughput callsPassed = new Throughput(DELAY_NANOS);
   private boolean wary;
   private long fullNanos;
+  private long distanceNanos;
 
   /**
    * Bulk commits wait before they ask for credit, and apart, so that they hold up no other call.
@@ -131,10 +135,16 @@ final class SendWindow {
 
   /** The link works. One that is silent may be dead, which says nothing of its speed. */
   void onProgress(long now) {
-    if (onLink.peek() instanceof OnLink first && now - first.sentNanos > callsPassed.horizon()) {
+    if (onLink.peek() instanceof OnLink first
+        && now - first.sentNanos - distanceNanos > callsPassed.horizon()) {
       wary = true;
       fullNanos = now;
     }
+  }
+
+  /** This much of each call's time is no sign of a queue. */
+  void onDistance(long roundTripNanos) {
+    distanceNanos = Math.min(roundTripNanos, LONGEST_DISTANCE_NANOS);
   }
 
   boolean isBackedUp() {

@@ -87,6 +87,7 @@ public final class Session {
   public final Platform platform;
   public final Leases leases = new Leases();
   public final Counters counters = new Counters();
+  public final RoundTrips roundTrips = new RoundTrips();
 
   private final ClientLock lock = new ClientLock();
   private final Hello.Client hello;
@@ -668,6 +669,10 @@ public final class Session {
       open(from, reply, changes);
       return null;
     }
+    if (exchange != null) {
+      roundTrips.onAnswer(exchange.sentNanos, now, exchange.request instanceof Request.Heartbeat);
+      window.onDistance(roundTrips.shortestNanos());
+    }
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, now);
     } else if (from.open && Liveness.showsQuorum(reply)) {
@@ -989,7 +994,9 @@ public final class Session {
           false);
       return;
     }
-    if (leases.tick(cache.pins(platform.nanoTime())) || liveness.wantsPing()) {
+    if (leases.tick(cache.pins(platform.nanoTime()))
+        || liveness.wantsPing()
+        || roundTrips.takePing()) {
       postHeartbeat();
     }
     if (current.open) {

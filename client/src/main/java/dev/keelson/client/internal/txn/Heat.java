@@ -24,6 +24,9 @@ final class Heat implements Session.Tenant {
   /** The same for a reservation. An update that loses has staged its writes in vain. */
   private static final double UPDATE_CHANGES = 0.05;
 
+  /** Far away, asking first costs as much as losing, and a reservation several times that. */
+  private static final double DISTANT_CHANGES = 1;
+
   private static final double GAP_WEIGHT = 1.0 / 8;
 
   private record Heard(long id, int changesPerSecond, long nanos) {}
@@ -64,8 +67,9 @@ final class Heat implements Session.Tenant {
   }
 
   /** Those that may well change during an update that takes this long. */
-  ObjectSet forUpdate(long nanos) {
-    return fasterThan(UPDATE_CHANGES * 1e9 / nanos, platform.nanoTime());
+  ObjectSet forUpdate(long nanos, boolean distant) {
+    return fasterThan(
+        (distant ? DISTANT_CHANGES : UPDATE_CHANGES) * 1e9 / nanos, platform.nanoTime());
   }
 
   /** Notes that a read begins, and returns those that may well have changed since the last. */

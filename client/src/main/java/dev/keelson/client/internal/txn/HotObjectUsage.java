@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.session.RoundTrips;
 import dev.keelson.protocol.ObjectSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -29,6 +30,7 @@ final class HotObjectUsage {
 
   private final LinkedHashMap<Long, Usage> usages = new LinkedHashMap<>();
 
+  private final RoundTrips roundTrips;
   private final Durations commits = new Durations();
   private final Durations hotCommits = new Durations();
 
@@ -36,9 +38,13 @@ final class HotObjectUsage {
   private volatile long updateNanos = GUESSED_COMMIT_NANOS;
   private int updatesUntilDeferring;
 
+  HotObjectUsage(RoundTrips roundTrips) {
+    this.roundTrips = roundTrips;
+  }
+
   /** How long an update has lately taken, from its start to its answer. */
   long updateNanos() {
-    return updateNanos;
+    return Math.max(updateNanos, roundTrips.shortestNanos());
   }
 
   /** What a body that is about to read this object will do, or null if it will write a hot one. */
@@ -53,9 +59,15 @@ final class HotObjectUsage {
         : new Prediction(usage.reads, usage.bodies.medianOr(0) + commitNanos(false));
   }
 
+  synchronized boolean hasLongBodies() {
+    return lastBodyNanos > Bodies.LONG_NANOS;
+  }
+
   /** How long a commit usually takes to be answered. One that writes a hot object waits longer. */
   synchronized long commitNanos(boolean writesHotObject) {
-    return (writesHotObject ? hotCommits : commits).medianOr(GUESSED_COMMIT_NANOS);
+    long roundTrip = roundTrips.shortestNanos();
+    long usual = (writesHotObject ? hotCommits : commits).medianOr(-1);
+    return usual >= roundTrip ? usual : roundTrip + GUESSED_COMMIT_NANOS;
   }
 
   /** Learns from a body that has returned, this long after it read its first hot object. */
@@ -76,12 +88,13 @@ final class HotObjectUsage {
     usage.writes = tx.writesHotObject();
   }
 
-  synchronized void onCommitted(boolean writesHotObject, long nanos) {
+  synchronized void onCommitted(boolean writesHotObject, boolean readsHotObject, long nanos) {
     (writesHotObject ? hotCommits : commits).add(nanos);
-    updatesUntilDeferring -= writesHotObject && updatesUntilDeferring > 0 ? 1 : 0;
+    updatesUntilDeferring -=
+        (writesHotObject || readsHotObject) && updatesUntilDeferring > 0 ? 1 : 0;
   }
 
-  /** Whether writers' attempts have lately kept to what they reserved. */
+  /** Whether attempts on deferred values have lately been able to commit on them. */
   synchronized boolean suitsDeferral() {
     return updatesUntilDeferring == 0;
   }

@@ -91,7 +91,7 @@ final class Placement {
   }
 
   private Target openEmptyPage() {
-    Target target = new Target(space.takeEmptyPage(), true);
+    Target target = new Target(tx.waitingFor(() -> space.takeEmptyPage(tx.isInRound())), true);
     targets.put(target.page, target);
     return target;
   }
@@ -99,7 +99,10 @@ final class Placement {
   /** The page, if it is this client's and no other transaction is creating in it. */
   private @Nullable Target borrow(long page) {
     Target target = targets.get(page);
-    Long takenSlots = target == null && page != NO_HOME ? space.borrow(page) : null;
+    Long takenSlots =
+        target == null && page != NO_HOME
+            ? tx.<@Nullable Long>waitingFor(() -> space.borrow(page, tx.isInRound()))
+            : null;
     if (takenSlots != null) {
       target = new Target(page, false);
       target.takenSlots = takenSlots;

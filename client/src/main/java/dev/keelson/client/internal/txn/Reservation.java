@@ -22,26 +22,51 @@ final class Reservation {
       long holdMillis,
       long limitMillis,
       boolean defers,
-      boolean firm) {
+      boolean firm,
+      ObjectSet optional,
+      long slowMillis) {
     boolean covers(long object) {
       return shared.contains(object) || exclusive.contains(object);
     }
 
     Request request(long id, List<Request.Held> wanted) {
       return new Request.Reserve(
-          id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm);
+          id,
+          shared,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          wanted,
+          defers,
+          firm,
+          optional,
+          slowMillis);
+    }
+
+    Terms withoutOptional() {
+      return new Terms(
+          shared.without(optional),
+          exclusive,
+          holdMillis,
+          limitMillis,
+          false,
+          firm,
+          ObjectSet.EMPTY,
+          slowMillis);
     }
   }
 
   /** The sequencer has a kept place's terms. If it has lost them, there is nothing to wait for. */
   private static final Terms KEPT_PLACE =
-      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false);
+      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false, ObjectSet.EMPTY, 0);
 
   private final Session session;
   private final long id;
-  private final Terms terms;
-  private @Nullable DeferredValues deferredValues;
+  private Terms terms;
+  private @Nullable Reply grant;
+  private Request.@Nullable HotReads hotReads;
   private boolean ended;
+  private boolean spent;
 
   private Reservation(Session session, long id, Terms terms) {
     this.terms = terms;
@@ -80,9 +105,7 @@ final class Reservation {
     try {
       Reply reply = fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
       granted = reply instanceof Reply.Moved;
-      if (reply instanceof Reply.Granted grant) {
-        reservation.deferredValues = new DeferredValues(terms, grant);
-      }
+      reservation.onAnswer(reply);
       return granted ? reservation : null;
     } finally {
       session.counters.onReservationWait(session.platform.nanoTime() - start);
@@ -90,6 +113,22 @@ final class Reservation {
         reservation.release();
       }
     }
+  }
+
+  private void onAnswer(Reply reply) {
+    grant = reply;
+    if (reply instanceof Reply.Shown shown) {
+      hotReads = new Request.HotReads(terms.optional, shown.micros());
+      terms = terms.withoutOptional();
+      if (terms.shared.pageCount() + terms.exclusive.pageCount() == 0) {
+        end(); // The sequencer has never heard of it.
+      }
+    }
+  }
+
+  /** The hot objects that the gateway has left out, or null. */
+  Request.@Nullable HotReads hotReads() {
+    return hotReads;
   }
 
   boolean covers(long object) {
@@ -100,13 +139,22 @@ final class Reservation {
     return objects.intersects(terms.shared) || objects.intersects(terms.exclusive);
   }
 
+  boolean isSlow() {
+    return terms.slowMillis != 0;
+  }
+
   boolean defers() {
     return terms.defers;
   }
 
-  /** Those that came with the grant, if any did. */
+  /** Those that came with the grant, if any did. Each call gives an attempt its own. */
   @Nullable DeferredValues deferredValues() {
-    return deferredValues;
+    if (grant instanceof Reply.Granted granted) {
+      return new DeferredValues(terms::covers, granted.number(), granted.deferred());
+    }
+    return grant instanceof Reply.Shown shown && !shown.deferred().isEmpty()
+        ? new DeferredValues(object -> true, shown.number(), shown.deferred())
+        : null;
   }
 
   /** What a commit names, which is 0 once the reservation has ended. */
@@ -114,15 +162,26 @@ final class Reservation {
     return ended ? 0 : id;
   }
 
+  /** Whether a commit has used it, or it has been given up. */
+  boolean isSpent() {
+    return spent;
+  }
+
   void onCommitAnswered() {
+    spent = true;
+    end();
+  }
+
+  private void end() {
     ended = true;
     session.leases.removeReservation(id);
   }
 
   /** Gives it up, unless a commit has ended it. */
   void release() {
+    spent = true;
     if (!ended) {
-      onCommitAnswered();
+      end();
       session.post(new Request.Release(id), null);
       session.flush();
     }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
- *       prediction}.
+ *       prediction}. A short one lets its gateway answer with their {@link DeferredValues} instead.
+ *   <li>A distant one runs to its end first, and then again under its reservation. Its misses then
+ *       hold up nobody.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
  *       runs again on the {@link DeferredValues} of the writers before it.
@@ -42,6 +44,12 @@ final class Reserver {
   /** A reservation's time runs from its grant, about this long before the body can begin. */
   private static final long GRANT_MILLIS = 25;
 
+  /** After losing this often on hot objects that were left out, an update insists on them. */
+  private static final int MAX_MISSES = 3;
+
+  /** A body that computes for this long waits for a round, as a distant one does. */
+  private static final long SLOW_BODY_NANOS = 64_000_000;
+
   private static final long SLACK = 8;
   private static final long SHORTEST_LIMIT_MILLIS = 100;
 
@@ -53,6 +61,7 @@ final class Reserver {
   /** What conflicted or is hot. */
   private final PageMasks contested = new PageMasks();
 
+  private final PageMasks hot = new PageMasks();
   private final PageMasks read = new PageMasks();
   private final PageMasks written = new PageMasks();
   private @Nullable Reservation reservation;
@@ -61,6 +70,10 @@ final class Reserver {
   private @Nullable ObjectSet deferrableReads;
 
   private boolean asked;
+
+  /** Whether the body of the current attempt has returned. */
+  private boolean returned;
+
   private long hotReadNanos;
   private long waitedNanos;
   private long bodyNanos;
@@ -69,9 +82,11 @@ final class Reserver {
   private long limitMillis;
   private int losses;
 
+  private int misses;
   private int overruns;
   private boolean writesHotObject;
   private boolean keepsForRerun;
+  private boolean keptUnused;
   private boolean reservesAhead;
 
   /** Whether a long body has lost what it held in time, so a writer must have jumped the queue. */
@@ -92,7 +107,7 @@ final class Reserver {
   /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
   boolean defers(Tx tx) {
     return reservation != null
-        ? reservation.defers()
+        ? reservation.defers() || reservation.hotReads() != null
         : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
   }
 
@@ -110,6 +125,11 @@ final class Reserver {
     return overruns >= 2;
   }
 
+  /** Whether a body that meets a hot object goes on with the cached copy. */
+  boolean reservesAfterBody() {
+    return shared.session.roundTrips.isDistant() && !isLong() && !hotUsage.hasLongBodies();
+  }
+
   /**
    * Reserves for a body that is about to read a hot object, and tells whether that moved the cache.
    */
@@ -122,12 +142,7 @@ final class Reserver {
     if (!isTooLong()
         && hotUsage.predict(id) instanceof Prediction(ObjectSet reads, long nanos)
         && millis(nanos) < Limits.RESERVATION_LIFE_MILLIS) {
-      long hold = millis(nanos);
-      long limit = (long) Math.ceil(READER_SLACK * hold);
-      await(
-          new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false, false),
-          reads,
-          shared.fetcher.newDeadline());
+      reserveHotReads(reads, nanos, shared.fetcher.newDeadline());
     }
     hotReadNanos = now();
     waitedNanos = hotReadNanos - start;
@@ -136,33 +151,44 @@ final class Reserver {
 
   /** Learns from a body that has returned, and returns the reservation for its commit, if any. */
   @Nullable Reservation prepareCommit(Tx tx, Deadline deadline) {
+    returned = true;
     deadline.shorten(waitedNanos);
     hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
     keepsForRerun = !tx.ranReserved() && tx.writesHotObject();
     if (keepsForRerun) {
+      tx.loseDeferredValues();
       learnFrom(tx);
       reserveNeeds(deadline);
       if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
         tx.onReplacedBy(values);
       }
+    } else if (reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody()) {
+      asked = true;
+      reserveHotReads(
+          tx.hotReads.toSet(), tx.computeNanos() + hotUsage.commitNanos(false), deadline);
     }
     commitNanos = now();
     return reservation;
   }
 
   void onCommitted(Tx tx) {
-    hotUsage.onCommitted(tx.writesHotObject(), now() - commitNanos);
+    hotUsage.onCommitted(tx.writesHotObject(), tx.firstHotRead() != 0, now() - commitNanos);
   }
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
-    if (tx.strayed()) {
+    if (reservation != null && reservation.hotReads() instanceof Request.HotReads unreserved) {
+      onLostUnreserved(tx, unreserved.objects());
+    } else if (tx.strayed()) {
       hotUsage.onStrayed();
     }
     boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
     learnFrom(tx);
     losses++;
-    if (losses >= CHANCE_LOSSES && tx.reads.pageCount() <= MODEST_PAGES) {
+    // Each further loss would cost it a whole round.
+    boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
+    boolean reservesAll = losses >= CHANCE_LOSSES || wastedRound;
+    if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
       read.addAll(tx.reads.without(tx.created));
     }
     if (tx.ranReserved() && millis(tx.computeNanos()) + GRANT_MILLIS > limitMillis) {
@@ -170,16 +196,32 @@ final class Reserver {
     } else if (tx.ranReserved() && isLong() && reservation instanceof Reservation held) {
       firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
     }
-    reservesAhead |= lostAgain || losses >= CHANCE_LOSSES || isLong() || writesHotObject;
-    if (!keepsForRerun || isTooLong() || (reservation != null && reservation.id() == 0)) {
+    reservesAhead |= lostAgain || reservesAll || isLong() || writesHotObject;
+    // An attempt that began on a stale cache need not ask, and wait for a round, a second time.
+    keptUnused =
+        !keptUnused
+            && !tx.conflicts.isEmpty()
+            && misses == 0
+            && !tx.ranReserved()
+            && reservation != null
+            && !reservation.isSpent()
+            && (reservation.isSlow() ? !isLong() && !writesHotObject : !reservesAhead);
+    if (!(keepsForRerun || keptUnused)
+        || isTooLong()
+        || (reservation != null && reservation.isSpent())) {
       release();
     }
     keepsForRerun = false;
+    returned = false;
     waitedNanos = 0;
   }
 
   /** Reserves for the next attempt if the losses so far call for it, and says how that starts. */
   Tx.Start prepareRetry(Deadline deadline) {
+    if (keptUnused && reservation != null) {
+      hotReadNanos = now();
+      return Tx.Start.FRESH;
+    }
     asked = reservesAhead && !isTooLong();
     if (asked && reservation == null) {
       reserveNeeds(deadline);
@@ -195,7 +237,54 @@ final class Reserver {
     }
   }
 
+  private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
+    long hold = millis(nanos);
+    long limit = (long) Math.ceil(READER_SLACK * hold);
+    boolean slow = isSlow(nanos - hotUsage.commitNanos(false));
+    await(
+        new Reservation.Terms(
+            reads,
+            ObjectSet.EMPTY,
+            hold,
+            limit,
+            false,
+            false,
+            slow ? ObjectSet.EMPTY : optional(reads),
+            slow ? hold : 0),
+        reads,
+        deadline);
+  }
+
+  private void onLostUnreserved(Tx tx, ObjectSet objects) {
+    boolean unexplained =
+        tx.conflicts.isEmpty() && tx.restsOnDeferredValues() && !tx.writesHotObject();
+    if (tx.wantedNumbers()
+        || (unexplained && !tx.strayed() && (tx.writes.isEmpty() || !returned))) {
+      misses = MAX_MISSES; // It would end the same way on any deferred value.
+      hotUsage.onStrayed();
+    } else if (unexplained
+        || tx.conflicts.stream().anyMatch(newer -> objects.contains(newer.id()))) {
+      misses++;
+    }
+  }
+
+  /** These hot objects, if the attempt may do without reserving them, and otherwise none. */
+  private ObjectSet optional(ObjectSet objects) {
+    return misses < MAX_MISSES
+            && losses < CHANCE_LOSSES + MAX_MISSES
+            && !firm
+            && objects.size() <= Request.HotReads.MAX_OBJECTS
+            && hotUsage.suitsDeferral()
+        ? objects
+        : ObjectSet.EMPTY;
+  }
+
+  private boolean isSlow(long computeNanos) {
+    return computeNanos >= SLOW_BODY_NANOS || shared.session.roundTrips.isDistant();
+  }
+
   private void learnFrom(Tx tx) {
+    hot.addAll(tx.hotReads);
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
     contested.addAll(tx.lostWithoutNumber);
     contested.addAll(tx.hotReads);
@@ -239,9 +328,17 @@ final class Reserver {
       defers = true;
       read.addAll(deferrableReads);
     }
+    boolean slow = isSlow(bodyNanos);
     await(
         new Reservation.Terms(
-            read.without(written), written.toSet(), givesWay ? hold : 0, limitMillis, defers, firm),
+            read.without(written),
+            written.toSet(),
+            givesWay ? hold : 0,
+            limitMillis,
+            defers,
+            firm,
+            slow ? ObjectSet.EMPTY : optional(hot.without(written)),
+            slow ? hold : 0),
         contested.toSet(),
         deadline);
     if (reservation == null) {

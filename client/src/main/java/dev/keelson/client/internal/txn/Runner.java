@@ -7,6 +7,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.client.internal.session.RoundTrips;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Limits;
@@ -240,7 +241,9 @@ public final class Runner {
           throw withAdvice(tx.conflict(), TOO_LONG);
         } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), BLOCKS_ITSELF);
-        } else if (mayBeLast && session.platform.nanoTime() - lastAttemptNanos >= 0) {
+        } else if (mayBeLast
+            && !(tx.restsOnDeferredValues() && tx.conflicts.isEmpty())
+            && session.platform.nanoTime() - lastAttemptNanos >= 0) {
           throw tx.lost();
         }
         present = retry(tx);
@@ -286,7 +289,11 @@ public final class Runner {
   }
 
   private boolean asksFirst(StartPolicy policy) {
-    return policy.asksReadIndexFirst() || session.nanosSinceMoved() >= RECENT_NANOS;
+    RoundTrips roundTrips = shared.session.roundTrips;
+    // Far away, an attempt on a stale cache costs one round trip, just as asking first does.
+    return roundTrips.isDistant()
+        ? policy.hasLongBodies()
+        : policy.asksReadIndexFirst() || session.nanosSinceMoved() >= RECENT_NANOS;
   }
 
   private long retry(Attempt attempt) {

@@ -57,10 +57,14 @@ final class Space {
     return cache.isVoid();
   }
 
-  /** A page that is empty and that nobody else will ever be given. */
-  long takeEmptyPage() {
+  /**
+   * A page that is empty and that nobody else will ever be given.
+   *
+   * @param hurried whether others wait for the caller, so that no shard is checked
+   */
+  long takeEmptyPage(boolean hurried) {
     while (pollEmpty() instanceof Long page) {
-      if (takesObjects(page)) {
+      if (hurried || takesObjects(page)) {
         return page;
       }
     }
@@ -116,12 +120,12 @@ final class Space {
   }
 
   /** Lends a page to one transaction, and returns its taken slots. Null if it is not open. */
-  @Nullable Long borrow(long page) {
+  @Nullable Long borrow(long page, boolean hurried) {
     Long takenSlots;
     synchronized (this) {
       takenSlots = open.remove(page);
     }
-    return takenSlots != null && takesObjects(page) ? takenSlots : null;
+    return takenSlots != null && (hurried || takesObjects(page)) ? takenSlots : null;
   }
 
   /** Opens a page to later transactions. One that is forgotten only takes no more objects. */

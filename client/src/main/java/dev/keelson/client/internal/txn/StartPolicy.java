@@ -19,7 +19,11 @@ final class StartPolicy {
   private double failures;
 
   boolean asksReadIndexFirst() {
-    return bodyNanos > Bodies.LONG_NANOS || failures > MAX_FAILURES;
+    return hasLongBodies() || failures > MAX_FAILURES;
+  }
+
+  boolean hasLongBodies() {
+    return bodyNanos > Bodies.LONG_NANOS;
   }
 
   /**

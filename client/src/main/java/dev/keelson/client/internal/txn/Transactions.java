@@ -5,6 +5,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.Refiller;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
   public final Session session;
   final Heat heat;
-  final HotObjectUsage hotUsage = new HotObjectUsage();
+  final HotObjectUsage hotUsage;
   public final Fetcher fetcher;
   public final Refiller refiller;
   public final Locks locks;
@@ -29,6 +30,7 @@ public final class Transactions {
     this.session = session;
     heat = new Heat(session.platform);
     session.addTenant(heat);
+    hotUsage = new HotObjectUsage(session.roundTrips);
     this.fetcher = fetcher;
     this.refiller = refiller;
     this.timeoutNanos = timeoutNanos;
@@ -42,7 +44,7 @@ public final class Transactions {
 
   /** A page that is empty and that nobody else will ever be given. */
   public long takeEmptyPage(Cache cache) {
-    return spaceIn(cache).takeEmptyPage();
+    return spaceIn(cache).takeEmptyPage(false);
   }
 
   /** The same if the client has one at hand, and otherwise 0. */
@@ -53,6 +55,11 @@ public final class Transactions {
   /** Up to so many such pages, in a row. */
   public Reply.Allocated allocate(Cache cache, int pages) {
     return spaceIn(cache).allocate(new Request.Allocate(0, pages));
+  }
+
+  /** The objects that an update treats as hot. */
+  ObjectSet hotForUpdate() {
+    return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant());
   }
 
   synchronized Space spaceIn(Cache cache) {

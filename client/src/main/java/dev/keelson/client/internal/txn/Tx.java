@@ -58,6 +58,12 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
   private @Nullable Additions additions;
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
+
+  /**
+   * Values that have come while an object was being located, and that may go with the reads so far.
+   */
+  private @Nullable DeferredValues offered;
+
   private boolean wantedNumbers;
   private boolean strayed;
   private int readCount;
@@ -80,12 +86,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
    */
   public Tx(
       Transactions shared, Cache cache, long present, Start start, boolean explainsConflicts) {
-    super(
-        shared.session,
-        shared.fetcher,
-        cache,
-        present,
-        shared.heat.forUpdate(shared.hotUsage.updateNanos()));
+    super(shared.session, shared.fetcher, cache, present, shared.hotForUpdate());
     this.shared = shared;
     this.start = start;
     this.refreshed = start != Start.STALE;
@@ -123,7 +124,9 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     Write write = writes.get(id);
     if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
       if (deferred == null) {
+        offered = null;
         super.locate(id, need);
+        takeOffered(id, need);
       } else {
         locateBeside(deferred, id, need);
       }
@@ -138,13 +141,39 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     }
   }
 
+  /**
+   * Goes on with the values that came for this hot object, unless they replace something that the
+   * body has seen. Its other reads were current before the values' number, and still are after it.
+   */
+  private void takeOffered(long id, Need need) {
+    DeferredValues values = offered;
+    if (values == null
+        || need == Need.VERSION
+        || wantedNumbers
+        || isKnownStale()
+        || snapshot() < values.number()) {
+      return;
+    }
+    ObjectSet replaced = values.ids().toSet();
+    if (!reads.intersects(replaced.without(ObjectSet.of(id)))
+        && !writes.ids().intersects(replaced)
+        && values.goesWith(id, at.number())) {
+      deferred = values;
+      if (replaced.contains(id)) {
+        reads.remove(id);
+        readCount--;
+        locateBeside(values, id, need);
+      }
+    }
+  }
+
   /** A large value is always patched, and must be located for its length. */
   @Override
   protected boolean tryToNoteRead(long id, Page holder) {
     checkIntact();
     try {
       return writes.get(id) == null
-          && deferred == null
+          && (deferred == null || (deferred.find(id) == null && deferred.goesWith(id, snapshot())))
           && !holder.isPatched(Ids.slot(id))
           && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), at))
           && super.tryToNoteRead(id, holder);
@@ -506,6 +535,13 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
             });
   }
 
+  /** Notes that the attempt has lost, if it has read deferred values. Their grant is given up. */
+  void loseDeferredValues() {
+    if (deferred != null) {
+      lostWithoutNumber.addAll(deferred.read());
+    }
+  }
+
   /** Whether the body asked for a number that it could not have had beside deferred values. */
   boolean wantedNumbers() {
     return wantedNumbers;
@@ -600,9 +636,22 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   boolean writesHotObject() {
     return (hotReads.pageCount() > 0 && writes.ids().intersects(hotReads.toSet()))
-        || writes.ids().intersects(shared.heat.forUpdate(shared.hotUsage.updateNanos()))
+        || writes.ids().intersects(shared.hotForUpdate())
         || (lostWithoutNumber.pageCount() > 0
             && writes.ids().intersects(lostWithoutNumber.toSet()));
+  }
+
+  /** Whether it runs again under the reservation of a distant or long update. */
+  boolean isInRound() {
+    return reserver != null && reserver.reservation() instanceof Reservation held && held.isSlow();
+  }
+
+  /** Makes a call whose time is not the body's own. */
+  <T extends @Nullable Object> T waitingFor(Supplier<T> call) {
+    long startNanos = session.platform.nanoTime();
+    T result = call.get();
+    waitedNanos += session.platform.nanoTime() - startNanos;
+    return result;
   }
 
   boolean ranReserved() {
@@ -740,20 +789,27 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   @Override
   boolean gainsByAdvancing() {
-    return true;
+    return !restsOnDeferredValues();
   }
 
   @Override
   boolean movesForHotObject(long id) {
-    if (reserver == null || !reserver.reserveForHotRead(id)) {
+    if (reserver != null && reserver.reservesAfterBody()) {
+      return false;
+    } else if (reserver == null || !reserver.reserveForHotRead(id)) {
       boolean fresh = refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS;
       if (fresh
+          || deferred != null
           || (reserver != null
               && reserver.reservation() instanceof Reservation held
               && held.covers(id))) {
         return false;
       }
       fetcher.refresh(cache, id, false, deadline());
+    } else if (reserver.reservation() instanceof Reservation held
+        && held.deferredValues() instanceof DeferredValues values
+        && values.number() >= snapshot()) {
+      offered = values;
     }
     refreshed = true;
     refreshedNanos = session.platform.nanoTime();
@@ -774,6 +830,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     if (need != Need.EXISTENCE && values.find(id) instanceof Write write) {
       checkOpen();
       if (need == Need.VERSION) {
+        wantedNumbers = true;
         leaveDeferredValues();
         super.locate(id, need);
         return;

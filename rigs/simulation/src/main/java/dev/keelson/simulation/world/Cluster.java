@@ -157,6 +157,14 @@ public final class Cluster {
     return connections.getLast();
   }
 
+  /** Lengthens a workstation's round trip to the present nodes. */
+  public void moveAway(Workstation workstation, long roundTripMicros) {
+    for (Machine node : machines()) {
+      network.delay(workstation.site(), node.id(), roundTripMicros / 2);
+      network.delay(node.id(), workstation.site(), roundTripMicros / 2);
+    }
+  }
+
   private final class AllTaps implements Tap {
     @Override
     public boolean passes(int from, int to, PeerMessage message) {

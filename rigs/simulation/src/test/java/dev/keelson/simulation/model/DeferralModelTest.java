@@ -17,7 +17,7 @@ class DeferralModelTest {
   private static final int OBJECTS = 2;
 
   @Test
-  void everyRunSeesAStateOfTheFinalOrder() {
+  void everyRunSeesAStateOfASerialOrder() {
     assertThat(violation(Omission.NONE)).isEmpty();
   }
 

@@ -718,7 +718,6 @@ public final class Commits {
               request.message(),
               parts.isEmpty() ? request.writes() : List.of(),
               deferral()));
-      writer.onAsked(request.reservation());
     }
 
     private PeerMessage.@Nullable Deferral deferral() {
@@ -726,7 +725,9 @@ public final class Commits {
           request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
       return request.defers()
           ? new PeerMessage.Deferral(
-              request.deferredReads(), copiesWrites ? request.writes() : List.of())
+              request.deferredReads(),
+              copiesWrites ? request.writes() : List.of(),
+              request.hotReads())
           : null;
     }
 

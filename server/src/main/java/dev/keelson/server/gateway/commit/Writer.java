@@ -24,9 +24,6 @@ public abstract class Writer {
   /** Stops counting the call's bytes against the node's budget for calls. */
   protected abstract void releaseCredit(long call);
 
-  /** The sequencer has been sent the commit that ends this reservation. */
-  protected abstract void onAsked(long reservation);
-
   /** Ends a reservation whose commit the sequencer will not decide. */
   protected abstract void release(long reservation);
 

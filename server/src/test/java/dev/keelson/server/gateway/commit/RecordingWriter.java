@@ -38,9 +38,6 @@ final class RecordingWriter extends Writer {
   protected void releaseCredit(long call) {}
 
   @Override
-  protected void onAsked(long reservation) {}
-
-  @Override
   protected void release(long reservation) {}
 
   @Override

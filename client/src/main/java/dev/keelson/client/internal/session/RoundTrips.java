@@ -1,0 +1,54 @@
+package dev.keelson.client.internal.session;
+
+/**
+ * The distance to the gateway: the shortest time that any call has taken in the last few seconds.
+ * The public methods need no lock.
+ */
+public final class RoundTrips {
+  /** No network within a site takes this long for every call, even under load. */
+  private static final long DISTANT_NANOS = 18_000_000;
+
+  private static final long PERIOD_NANOS = 2_000_000_000;
+
+  /** The first calls are slow anywhere, since they connect and load classes. */
+  private static final int FIRST_SAMPLES = 4;
+
+  private long samples;
+  private long periodStartNanos;
+  private long shortestOfPeriod = Long.MAX_VALUE;
+  private long shortestBefore = Long.MAX_VALUE;
+  private boolean pingedInPeriod;
+  private volatile long shortestNanos;
+
+  void onAnswer(long sentNanos, long now, boolean isHeartbeat) {
+    if (samples++ == 0 || now - periodStartNanos >= PERIOD_NANOS) {
+      periodStartNanos = now;
+      shortestBefore = shortestOfPeriod;
+      shortestOfPeriod = Long.MAX_VALUE;
+      pingedInPeriod = false;
+    }
+    pingedInPeriod |= isHeartbeat;
+    shortestOfPeriod = Math.min(shortestOfPeriod, now - sentNanos);
+    shortestNanos = samples < FIRST_SAMPLES ? 0 : Math.min(shortestOfPeriod, shortestBefore);
+  }
+
+  /**
+   * Whether a heartbeat, which is answered at once, must tell distance from slow calls. True once
+   * in a period at most.
+   */
+  boolean takePing() {
+    boolean due = !pingedInPeriod && samples >= FIRST_SAMPLES && shortestOfPeriod >= DISTANT_NANOS;
+    pingedInPeriod |= due;
+    return due;
+  }
+
+  /** 0 until it is known. */
+  public long shortestNanos() {
+    return shortestNanos;
+  }
+
+  /** Whether the client is at another site than its gateway. */
+  public boolean isDistant() {
+    return shortestNanos >= DISTANT_NANOS;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Transaction;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.World;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A plan that changes 50 times a second, and near and distant updates, on the simulation's clock.
+ */
+final class DeckPlanTest {
+  /** {@code plan} is the plan's count as the last attempt read it, or -1. */
+  private record Done(long micros, int attempts, int plan, long number) {}
+
+  private record Engineer(User user, long[] parts) {}
+
+  private final Scene scene =
+      new Scene(5, 1 << 16, new Conditions(800, 500, 0, 0, 0, true), 32 << 20);
+  private final World world = scene.world;
+  private final List<User> planners = Stream.generate(scene::connectAnywhere).limit(8).toList();
+  private final long plan =
+      planners.getFirst().call(db -> db.update(tx -> tx.createApart(new byte[4])));
+  private final List<Engineer> near = engineers(30, 0);
+  private final List<Supplier<Done>> changes = new ArrayList<>();
+  private final List<Supplier<Done>> distantChanges = new ArrayList<>();
+  private final List<Supplier<Done>> copies = new ArrayList<>();
+  private final List<Supplier<Done>> others = new ArrayList<>();
+
+  @Test
+  void shortReadersNeitherReserveNorLose() {
+    offer(2, 0, () -> {});
+    long before = scene.total("reservations") - changes.size();
+    offer(2, 0, () -> {});
+
+    assertThat(scene.total("reservations") - changes.size() - before).isLessThan(20);
+    assertThat(settled(copies).filter(done -> done.attempts > 1).count())
+        .isLessThan(copies.size() / 40);
+    assertSerial();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {80 * MILLIS, 240 * MILLIS})
+  void distantReadersGoInRounds(long roundTrip) {
+    List<Engineer> far = engineers(20, roundTrip);
+    offer(4, 0, () -> {});
+    long usual = percentile(changes, 50);
+    offer(12, 20, () -> others.add(save(world.pick(far))));
+
+    assertThat(percentile(changes, 50)).isLessThan(usual * 3 / 2);
+    assertThat(percentile(changes, 99)).isLessThan(2 * roundTrip);
+    assertThat(percentile(copies, 99)).isLessThan(50 * MILLIS);
+    assertThat(percentile(others, 95)).isLessThan(8 * roundTrip);
+    assertSerial();
+  }
+
+  @Test
+  void distantWritersGetThroughAndLeaveMostChangesAlone() {
+    long roundTrip = 240 * MILLIS;
+    List<Engineer> far = engineers(2, roundTrip);
+    offer(4, 0, () -> {});
+    offer(10, 1, () -> distantChanges.add(change(world.pick(far).user)));
+
+    assertThat(percentile(changes, 50)).isLessThan(roundTrip / 3);
+    assertThat(percentile(distantChanges, 50)).isLessThan(8 * roundTrip);
+    assertSerial();
+  }
+
+  @Test
+  void aDistantSaveAfterAPauseTakesOneRoundTrip() {
+    Engineer far = engineers(1, 240 * MILLIS).getFirst();
+    for (int i = 0; i < 8; i++) {
+      others.add(start(far.user, false, tx -> tx.put(far.parts[0], new byte[1])));
+      world.run(1500 * MILLIS);
+    }
+    assertThat(percentile(others, 99)).isLessThan(270 * MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version", "commitNumber", "nothing"})
+  void aBodyThatCannotUseDeferredValuesSoonStopsTrying(String asks) {
+    User user = scene.connectAnywhere();
+    Consumer<Transaction> body =
+        tx -> {
+          if (!asks.equals("nothing")) {
+            assertThat(asks.equals("version") ? tx.version(plan) : tx.commitNumber()).isPositive();
+            tx.create(new byte[1]);
+          }
+        };
+    offer(3, 10, () -> others.add(start(user, true, body)));
+
+    assertThat(settled(others).filter(done -> done.attempts > 1).count())
+        .isLessThan(others.size() / 6);
+    assertThat(settled(others)).allMatch(done -> done.attempts <= 3);
+    assertSerial();
+  }
+
+  /** Starts changes and near updates that read the plan, and this task at its own rate. */
+  private void offer(int seconds, int tasksPerSecond, Runnable task) {
+    int rate = 450 + tasksPerSecond;
+    for (long end = world.nowMicros() + seconds * SECONDS; world.nowMicros() < end; ) {
+      int draw = world.random().nextInt(rate);
+      if (draw < 50) {
+        changes.add(change(world.pick(planners)));
+      } else if (draw < 450) {
+        copies.add(save(world.pick(near)));
+      } else {
+        task.run();
+      }
+      world.run((long) (world.random().nextExponential() * SECONDS / rate));
+    }
+  }
+
+  private Supplier<Done> save(Engineer engineer) {
+    long part = engineer.parts[world.random().nextInt(engineer.parts.length)];
+    boolean creates = world.chance(0.1);
+    return start(
+        engineer.user,
+        true,
+        tx -> {
+          tx.put(part, new byte[1]);
+          if (creates) {
+            tx.createApart(new byte[1]);
+          }
+        });
+  }
+
+  private Supplier<Done> change(User user) {
+    return start(
+        user, true, tx -> tx.put(plan, ByteBuffer.allocate(4).putInt(count(tx) + 1).array()));
+  }
+
+  private Supplier<Done> start(User user, boolean readsPlan, Consumer<Transaction> body) {
+    long began = world.nowMicros();
+    int[] attempts = {0};
+    int[] seen = {0};
+    return user.start(
+        db -> {
+          long number =
+              db.write(
+                  tx -> {
+                    attempts[0]++;
+                    seen[0] = readsPlan ? count(tx) : -1;
+                    body.accept(tx);
+                  });
+          return new Done(world.nowMicros() - began, attempts[0], seen[0], number);
+        });
+  }
+
+  /** Every update that wrote has read the count of the changes that committed before it. */
+  private void assertSerial() {
+    List<Long> numbers =
+        Stream.concat(changes.stream(), distantChanges.stream())
+            .map(one -> one.get().number)
+            .toList();
+    assertThat(
+            Stream.of(changes, distantChanges, copies, others)
+                .flatMap(List::stream)
+                .map(Supplier::get))
+        .filteredOn(done -> done.number > 0)
+        .allMatch(done -> done.plan == numbers.stream().filter(n -> n < done.number).count());
+  }
+
+  private int count(Transaction tx) {
+    return ByteBuffer.wrap(tx.get(plan)).getInt();
+  }
+
+  private List<Engineer> engineers(int count, long roundTrip) {
+    List<Engineer> all =
+        Stream.generate(scene::connectAnywhere)
+            .limit(count)
+            .map(user -> new Engineer(user, user.create(16)))
+            .toList();
+    all.forEach(one -> one.user.call(db -> db.read(view -> view.getMany(one.parts))));
+    all.forEach(one -> scene.cluster.moveAway(one.user.workstation, roundTrip));
+    return all;
+  }
+
+  /** By the second half the clients know what is hot, and how far away they are. */
+  private static Stream<Done> settled(List<Supplier<Done>> updates) {
+    return updates.stream().skip(updates.size() / 2).map(Supplier::get);
+  }
+
+  private static long percentile(List<Supplier<Done>> updates, int percent) {
+    List<Long> micros = settled(updates).map(Done::micros).sorted().toList();
+    return micros.get(micros.size() * percent / 100);
+  }
+}
