@@ -155,6 +155,30 @@ class CheckerTest {
   }
 
   @Test
+  void letsADiscardedRunSeeADeferredCommitWithoutAnEarlierOne() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(3).reads(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(4).reads(X, 2).reads(Y, SETUP).ends(ABORTED, 10, 20);
+    assertThat(audit(2, 3).anomalies()).isEmpty();
+  }
+
+  @Test
+  void findsADiscardedRunThatSawACommitWithoutWhatThatRead() {
+    new Tx(2).appends(Y, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(3).reads(Y, 2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(4).reads(X, 3).reads(Y, SETUP).ends(ABORTED, 10, 20);
+    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
+  }
+
+  @Test
+  void findsAnotherOrderOfCommitsThatWereAcknowledgedBeforeTheRun() {
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(3).reads(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
+    new Tx(4).reads(X, 2).reads(Y, SETUP).ends(ABORTED, 30, 40);
+    assertThat(audit(2, 3).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
+  }
+
+  @Test
   void findsStaleReadsThatCommittedOrThrew() {
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
     new Tx(3).reads(X, SETUP).ends(COMMITTED, 21, 30);
