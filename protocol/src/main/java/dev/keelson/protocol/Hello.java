@@ -14,7 +14,7 @@ public sealed interface Hello {
   }
 
   /**
-   * Another node, which is answered with the called node's own hello. From then on it only sends.
+   * Another node, which is answered with the called node's own hello. Then either may send.
    *
    * @param address where it can be called back
    * @param bulk whether this is its connection for large messages

@@ -20,7 +20,10 @@ public final class NetworkLimits {
    */
   public static final long PEER_BACKLOG_BYTES = 32 << 20;
 
-  /** The same for the bulk lane, with room for the largest commit. */
+  /** They are also dropped while this many wait for the thread that encodes them. */
+  public static final long PEER_UNENCODED_MESSAGES = 1 << 18;
+
+  /** Like {@link #PEER_BACKLOG_BYTES} for the bulk lane, with room for the largest commit. */
   public static final long PEER_BULK_BACKLOG_BYTES = 96 << 20;
 
   /**

@@ -48,7 +48,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The host of a real node. Only its clock may be used by any agent but the core. */
+/** The host of a real node. Only its clocks may be used by any agent but the core. */
 final class RealHost implements Host, Closeable {
   private static final long STATUS_CHECK_MICROS = 250_000;
 
@@ -68,6 +68,7 @@ final class RealHost implements Host, Closeable {
   private final Disk disk;
   private final @Nullable VoterNoteFile noteFile;
   private final Network network;
+  private final PeerSender sender;
   private final ExecutorService readers;
   private final ExecutorService historyReaders;
   private @Nullable NodeLogic logic;
@@ -100,7 +101,8 @@ final class RealHost implements Host, Closeable {
                         InstantSource.system(),
                         LoggerFactory.getLogger(CertificateWatch.class)::warn));
     disk = Disk.open(folder, ticket -> core.submit(() -> logic().onDurable(ticket)), halt);
-    network = new Network(port, core, scheduler.peerReader(), this::logic);
+    network = new Network(port, scheduler, this::logic);
+    sender = network.senderFor(Agent.CORE);
     readers = readingThreads("keelson-read-");
     historyReaders = readingThreads("keelson-history-");
   }
@@ -114,8 +116,9 @@ final class RealHost implements Host, Closeable {
   /** Has the logic recover from the disk, and then opens the port. */
   void start(BiFunction<Host, Recovered, NodeLogic> factory) throws IOException {
     logic = factory.apply(this, disk.recovered());
-    core.start(logic, this::flush);
-    scheduler.runner(Agent.SEQUENCER).start(logic.sequencer(), () -> {});
+    core.start(logic);
+    core.onHandOver(this::endIteration);
+    scheduler.runner(Agent.SEQUENCER).start(logic.sequencer());
     List<? extends GatewayLogic> gateways = logic.gateways();
     for (int i = 0; i < gateways.size(); i++) {
       network.addGateway(scheduler.runner(i + 1), gateways.get(i), gateways.size());
@@ -208,12 +211,12 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public void send(int node, PeerMessage message) {
-    network.send(node, message);
+    sender.send(node, message);
   }
 
   @Override
   public PeerSender senderFor(int agent) {
-    return (node, message) -> core.submit(() -> send(node, message));
+    return network.senderFor(agent);
   }
 
   @Override
@@ -338,7 +341,7 @@ final class RealHost implements Host, Closeable {
     return logic().prepareToStop();
   }
 
-  private void flush() {
+  private void endIteration() {
     Batching.Pace syncs = scheduler.syncs();
     if (hasUnsubmitted && nowMicros() >= syncs.dueMicros()) {
       hasUnsubmitted = false;
@@ -347,7 +350,7 @@ final class RealHost implements Host, Closeable {
     } else if (hasUnsubmitted) {
       core.wakeBy(syncs.dueMicros());
     }
-    network.flush();
+
     checkStatus();
   }
 

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's term: sends the log to every member, and works out how far it is committed. */
 final class Leader {
@@ -69,6 +70,7 @@ final class Leader {
   private final long startMicros;
   private final long startedAt;
   private long extraLogWeight;
+  private @Nullable Append lastAppend;
 
   Leader(
       CoreContext context,
@@ -285,6 +287,7 @@ final class Leader {
             send(node, progress, List.of(), commitIndex, now);
           }
         });
+    lastAppend = null;
     relay.flush();
   }
 
@@ -314,6 +317,9 @@ final class Leader {
             admitBoot,
             admitBoot == 0 ? 0 : progress.admitIndex,
             log.voterChanges());
+    // The host encodes a message once if several nodes in a row are sent that very object.
+    append = lastAppend != null && append.equals(lastAppend) ? lastAppend : append;
+    lastAppend = append;
     if (isRelayed(node, progress, now)) {
       relay.add(node, append);
     } else {

@@ -52,6 +52,30 @@ class PeerLinksTest {
   }
 
   @Test
+  void answersTakeTheCallersConnectionOnceItsProcessHasAnsweredAtItsAddress() throws Exception {
+    long runOfTwo;
+    try (Caller asking =
+        new Caller(two).greet(new Hello.Peer(9, one.config.advertise(), false, 1))) {
+      runOfTwo = ((Hello.Peer) asking.read(Wire.HELLO)).run();
+    }
+    try (Caller caller = speakAsNodeTwo(runOfTwo)) {
+      one.order(host -> host.send(2, new AskPresent(2)));
+
+      assertThat(caller.read(PeerMessage.CODEC)).isEqualTo(new AskPresent(2));
+    }
+  }
+
+  @Test
+  void aCopyIsNeverAnsweredOnItsConnection() throws Exception {
+    try (Caller copy = speakAsNodeTwo(1)) {
+      one.order(host -> host.send(2, new AskPresent(2)));
+
+      assertThat(two.messages.take()).isEqualTo(new Puppet.Message(1, new AskPresent(2)));
+      copy.expectEnd();
+    }
+  }
+
+  @Test
   void aStoppedNodeIsNoticedAndRedialed() throws Exception {
     one.order(host -> host.send(2, new AskPresent(1)));
     two.messages.take();
@@ -127,6 +151,14 @@ class PeerLinksTest {
         .filteredOn(received -> received.message().bulk())
         .hasSize(2);
     assertThat(one.measure("peer_messages_dropped")).isEqualTo(2);
+  }
+
+  private Caller speakAsNodeTwo(long run) throws Exception {
+    Caller caller = new Caller(one).greet(new Hello.Peer(2, two.config.advertise(), false, run));
+    caller.read(Wire.HELLO);
+    caller.write(Caller.frame(PeerMessage.CODEC, new AskPresent(1)));
+    assertThat(one.messages.take()).isEqualTo(new Puppet.Message(2, new AskPresent(1)));
+    return caller;
   }
 
   private Caller dialAsNodeNine(boolean bulk) throws IOException {

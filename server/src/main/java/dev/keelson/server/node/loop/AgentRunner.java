@@ -26,7 +26,18 @@ import org.jspecify.annotations.Nullable;
 public final class AgentRunner {
   private static final long MAX_WAIT_MICROS = 1_000_000;
 
+  /** In the order in which they run, which is that in which a request passes through them. */
+  enum Kind {
+    PEERS,
+    GATEWAY,
+    SEQUENCER,
+    CORE
+  }
+
+  final Kind kind;
+
   private final Clock clock;
+  private final List<Runnable> handOvers = new ArrayList<>();
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
@@ -41,16 +52,28 @@ public final class AgentRunner {
   private BooleanSupplier backedUp = () -> false;
   private long dueNanos = System.nanoTime();
 
-  AgentRunner(Clock clock, Loop loop) {
+  AgentRunner(Kind kind, Clock clock, Loop loop) {
+    this.kind = kind;
     this.clock = clock;
     this.loop = loop;
     owner = loop.thread;
   }
 
-  /** Gives it its agent, and what sends off the agent's output after each iteration. */
-  public void start(Agent agent, Runnable flush) {
+  /** Gives it its agent. */
+  public void start(Agent agent) {
     this.agent = agent;
-    this.flush = flush;
+  }
+
+  /**
+   * Adds a task that passes the agent's output to other runners or threads, after each iteration.
+   */
+  public void onHandOver(Runnable task) {
+    handOvers.add(task);
+  }
+
+  /** Says what writes to its sockets, once every runner of the thread has handed over. */
+  public void onFlush(Runnable task) {
+    flush = task;
   }
 
   /** Says when its sockets are to be left unread, if it has a thread to itself. */
@@ -96,7 +119,7 @@ public final class AgentRunner {
     var _ = loop.io().schedule(() -> submit(event), nanos, TimeUnit.NANOSECONDS);
   }
 
-  /** Has the agent step and flush again by this time. Call it while it flushes. */
+  /** Has the agent step and flush again by this time. Call it while it hands over. */
   public void wakeBy(long micros) {
     dueNanos += Math.min(0, clock.toNanos(micros) - dueNanos);
   }
@@ -212,7 +235,15 @@ public final class AgentRunner {
     dueNanos = clock.toNanos(Math.clamp(dueMicros, 0, clock.nowMicros() + MAX_WAIT_MICROS));
   }
 
+  void handOver() {
+    handOvers.forEach(Runnable::run);
+  }
+
   void flush() {
+    if (kind == Kind.PEERS && hasEvents()) {
+      run(); // What this thread's agents have just handed over need not wait for the next
+      // iteration.
+    }
     flush.run();
   }
 

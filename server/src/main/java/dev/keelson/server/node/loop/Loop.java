@@ -5,6 +5,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,7 @@ final class Loop {
   private final ManualIoEventLoop io;
   private final Clock clock;
 
-  /** Gateways come before the core, which then has all of their requests in one step. */
+  /** By kind, so that the core has all the requests of the others in one step. */
   private final List<AgentRunner> runners = new ArrayList<>();
 
   private volatile boolean blocking;
@@ -74,7 +75,8 @@ final class Loop {
   }
 
   void add(AgentRunner runner) {
-    runners.addFirst(runner);
+    runners.add(runner);
+    runners.sort(Comparator.comparing(each -> each.kind));
   }
 
   void remove(AgentRunner runner) {
@@ -95,8 +97,9 @@ final class Loop {
         }
       }
     }
-    // The core goes first, since many clients wait for what it sends to other nodes.
-    runners.reversed().forEach(AgentRunner::flush);
+    runners.forEach(AgentRunner::handOver);
+    // Other nodes come before clients, since many clients wait for each message to a node.
+    runners.forEach(AgentRunner::flush);
     iterations++;
     long workMicros = clock.nowMicros() - startMicros;
     slowIterations += workMicros > SLOW_MICROS ? 1 : 0;

@@ -14,15 +14,17 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Puts a node's agents on as few threads as its load allows.
  *
  * <p>Every thread costs wake-ups, and every message between threads a wait. So all agents start on
  * the main thread, which the core never leaves. While that thread has no time to rest, one gateway
- * after another moves to a thread of its own, sockets and all, and last the reading of what other
- * nodes send. It moves back once it would have fitted for a second. A thread that is busy only
- * because it gets little CPU stays as it is, since more threads would get no more.
+ * after another moves to a thread of its own, sockets and all, then the connections with other
+ * nodes do, and last the sequencer. Each moves back once it would have fitted for a second. A
+ * thread that is busy only because it gets little CPU stays as it is, since more threads would get
+ * no more.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -37,6 +39,8 @@ public final class Scheduler {
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
+  private static final int CORES_PER_PEER_RUNNER = 4;
+  private static final int MAX_PEER_RUNNERS = 3;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A loop, and how much of a core it used in the last sample. */
@@ -45,7 +49,7 @@ public final class Scheduler {
     long cpuNanos;
     double load;
 
-    /** Whether its gateway is to go back to the main thread. */
+    /** Whether its runner is to go back to the main thread. */
     volatile boolean recalled;
 
     Metered(Loop loop) {
@@ -59,7 +63,7 @@ public final class Scheduler {
     }
   }
 
-  /** A gateway or the peers' reader, and the thread that it has when it is not on the main one. */
+  /** A runner other than the core's, and the thread that it has when it is not on the main one. */
   private record Seat(AgentRunner runner, Metered own) {}
 
   private final Clock clock = new Clock();
@@ -68,7 +72,13 @@ public final class Scheduler {
   private final Consumer<Throwable> halt;
   private final Metered main;
   private final AgentRunner core;
+  private final AgentRunner sequencer;
+  private final List<AgentRunner> peerRunners;
+  private final List<AgentRunner> gateways = new ArrayList<>();
+
+  /** The last is the first to leave the main thread. */
   private final List<Seat> seats = new ArrayList<>();
+
   private volatile boolean stopping;
   private long sampledMicros;
   private long sampledBusyMicros;
@@ -85,10 +95,14 @@ public final class Scheduler {
     this.threading = threading;
     this.halt = halt;
     main = new Metered(new Loop(mainThread, clock, handlers));
-    core = new AgentRunner(clock, main.loop);
+    core = new AgentRunner(AgentRunner.Kind.CORE, clock, main.loop);
     main.loop.add(core);
-    addSeat("keelson-sequencer");
-    addSeat("keelson-peer-reader");
+    sequencer = addSeat(AgentRunner.Kind.SEQUENCER, "keelson-sequencer");
+    int cores = Runtime.getRuntime().availableProcessors();
+    peerRunners =
+        IntStream.rangeClosed(1, Math.clamp(cores / CORES_PER_PEER_RUNNER, 1, MAX_PEER_RUNNERS))
+            .mapToObj(i -> addSeat(AgentRunner.Kind.PEERS, "keelson-peers-" + i))
+            .toList();
   }
 
   public Clock clock() {
@@ -97,18 +111,18 @@ public final class Scheduler {
 
   /** The runner of the agent with this number. Gateways must be asked for before {@link #run}. */
   public AgentRunner runner(int agent) {
-    if (agent == Agent.SEQUENCER) {
-      return seats.getFirst().runner;
+    if (agent == Agent.CORE || agent == Agent.SEQUENCER) {
+      return agent == Agent.CORE ? core : sequencer;
     }
-    while (seats.size() <= agent + 1) {
-      addSeat("keelson-gateway-" + (seats.size() - 1));
+    while (gateways.size() < agent) {
+      gateways.add(addSeat(AgentRunner.Kind.GATEWAY, "keelson-gateway-" + (gateways.size() + 1)));
     }
-    return agent == Agent.CORE ? core : seats.get(agent + 1).runner;
+    return gateways.get(agent - 1);
   }
 
-  /** A runner with no agent, for the sockets on which other nodes send. */
-  public AgentRunner peerReader() {
-    return seats.get(1).runner;
+  /** The runners with no agent, which share the connections with other nodes. */
+  public List<AgentRunner> peerRunners() {
+    return peerRunners;
   }
 
   public void run(BooleanSupplier running) {
@@ -169,13 +183,14 @@ public final class Scheduler {
     return List.of(Gauge.AGENT_THREADS.of(1 + seats.stream().filter(this::isApart).count()));
   }
 
-  private void addSeat(String name) {
+  private AgentRunner addSeat(AgentRunner.Kind kind, String name) {
     int index = seats.size();
     Thread thread =
         Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(seats.get(index)));
-    AgentRunner runner = new AgentRunner(clock, main.loop);
+    AgentRunner runner = new AgentRunner(kind, clock, main.loop);
     main.loop.add(runner);
     seats.add(new Seat(runner, new Metered(new Loop(thread, clock, handlers))));
+    return runner;
   }
 
   private void serve(Seat seat) {

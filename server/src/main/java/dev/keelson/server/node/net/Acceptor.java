@@ -71,7 +71,7 @@ final class Acceptor implements AutoCloseable {
   private static final Duration DIALER_PATIENCE = Duration.ofSeconds(3);
 
   private final Network.Settings settings;
-  private final AgentRunner core;
+
   private final Complaints complaints;
   private final ConnectionLimit limit;
   private final EventLoopGroup threads;
@@ -79,11 +79,10 @@ final class Acceptor implements AutoCloseable {
   private volatile long database;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
-  Acceptor(
-      Network.Settings settings, AgentRunner core, Complaints complaints, ConnectionLimit limit) {
+  Acceptor(Network.Settings settings, Complaints complaints, ConnectionLimit limit) {
     this.limit = limit;
     this.settings = settings;
-    this.core = core;
+
     this.complaints = complaints;
     int cores = Runtime.getRuntime().availableProcessors();
     threads =
@@ -115,28 +114,20 @@ final class Acceptor implements AutoCloseable {
   }
 
   /**
-   * Makes one attempt to reach a node. One of the callbacks follows, on the core's thread, and that
-   * of a failure is told why.
-   *
-   * @param failures how many attempts have failed, which picks among a host's IP addresses
+   * Makes one attempt to reach a node. One of the callbacks follows, on the lane's thread, and that
+   * of a failure is told why. Each failure moves on to the next of a host's IP addresses.
    */
-  void dial(
-      int node,
-      String address,
-      boolean bulk,
-      int failures,
-      Connected onConnected,
-      Consumer<String> onFailed) {
-    Dialing greeting = new Dialing(node, bulk, onConnected);
+  void dial(PeerLane lane, String address, Connected onConnected, Consumer<String> onFailed) {
+    Dialing greeting = new Dialing(lane, onConnected);
     Consumer<String> onClosed =
         why ->
-            core.submit(
+            lane.traffic.runner.submit(
                 () -> {
                   if (!greeting.connected) {
                     onFailed.accept(why);
                   }
                 });
-    lookUpAndConnect(address, failures, greeting, onClosed);
+    lookUpAndConnect(address, lane.failures(), greeting, onClosed);
   }
 
   /** Notes the node's database, and returns what it tells its namesakes from now on. */
@@ -355,14 +346,16 @@ final class Acceptor implements AutoCloseable {
 
   private final class Dialing extends Calling {
     private final int node;
+    private final AgentRunner runner;
     private final Connected onConnected;
 
-    /** Of the core's thread. */
+    /** Of the lane's thread. */
     boolean connected;
 
-    Dialing(int node, boolean bulk, Connected onConnected) {
-      super(ownHello(bulk));
-      this.node = node;
+    Dialing(PeerLane lane, Connected onConnected) {
+      super(ownHello(lane.bulk));
+      this.node = lane.node;
+      this.runner = lane.traffic.runner;
       this.onConnected = onConnected;
     }
 
@@ -374,7 +367,7 @@ final class Acceptor implements AutoCloseable {
       }
       Codec<PeerMessage> codec = PeerMessage.CODEC.at(Offer.ALL.peerVersionWith(theirs));
       return new Arrival(
-          core,
+          runner,
           () -> {
             connected = true;
             return onConnected.open(channel, peer, codec);

@@ -8,7 +8,9 @@ import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.PeerSender;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
@@ -24,7 +26,9 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A node's connections, to other nodes on the core's thread, and to clients on their gateways'. */
+/**
+ * A node's connections, to other nodes on runners of their own, and to clients on their gateways'.
+ */
 public final class Network implements AutoCloseable {
   /**
    * Who the node is, and where.
@@ -35,35 +39,34 @@ public final class Network implements AutoCloseable {
 
   private record Sample(long nanos, long sent, long received) {}
 
-  private final int node;
-  private final Supplier<NodeLogic> logic;
-  private final Traffic traffic;
+  private final Scheduler scheduler;
+  private final Complaints complaints;
   private final Acceptor acceptor;
   private final List<Clients> gateways = new ArrayList<>();
   private final ConnectionLimit limit;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
-  private final PeerInbox inbox;
-  private final Peers peers;
+  private final List<Peers> peers = new ArrayList<>();
+  private final Resends resends = new Resends();
   private Sample sample = new Sample(System.nanoTime(), 0, 0);
 
   /** The logic is asked for only by events, so it need not exist yet. */
-  public Network(
-      Settings settings, AgentRunner core, AgentRunner peerReader, Supplier<NodeLogic> logic) {
-    node = settings.node();
-    this.logic = logic;
-    traffic = new Traffic(core, new Complaints(node));
-    limit = new ConnectionLimit(heapBytes, traffic.complaints);
-    acceptor = new Acceptor(settings, core, traffic.complaints, limit);
-    inbox = new PeerInbox(new Traffic(peerReader, traffic.complaints), core);
-    peers = new Peers(traffic, inbox, logic, acceptor);
+  public Network(Settings settings, Scheduler scheduler, Supplier<NodeLogic> logic) {
+    this.scheduler = scheduler;
+    complaints = new Complaints(settings.node());
+    limit = new ConnectionLimit(heapBytes, complaints);
+    acceptor = new Acceptor(settings, complaints, limit);
+    for (AgentRunner runner : scheduler.peerRunners()) {
+      PeerInbox inbox = new PeerInbox(runner, scheduler::runner, logic);
+      peers.add(new Peers(settings.node(), new Traffic(runner, complaints), inbox, acceptor));
+    }
   }
 
   /** Gives a gateway its share of the clients, which must be done before listening. */
   public void addGateway(AgentRunner runner, GatewayLogic gateway, int gatewayCount) {
-    Traffic own = new Traffic(runner, traffic.complaints);
+    Traffic own = new Traffic(runner, complaints);
     int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
     gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
-    runner.start(gateway, own::flush);
+    runner.start(gateway);
     runner.pauseWhile(gateway::isBackedUp);
   }
 
@@ -80,7 +83,7 @@ public final class Network implements AutoCloseable {
           @Override
           public Greeting.Arrival addPeer(
               Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer) {
-            return peers.expect(channel, hello, codec, answer);
+            return Peers.of(hello.node(), peers).expect(channel, hello, codec, answer);
           }
 
           @Override
@@ -104,12 +107,11 @@ public final class Network implements AutoCloseable {
     new Namesakes(acceptor, acceptor.belongTo(database), address).watch(halt);
   }
 
-  public void send(int to, PeerMessage message) {
-    if (to == node) {
-      traffic.runner.post(() -> logic.get().onMessage(node, message));
-    } else {
-      peers.send(to, message);
-    }
+  /** An agent's way to the other nodes. It must be asked for before the agent runs. */
+  public PeerSender senderFor(int agent) {
+    PeerOutbox outbox = new PeerOutbox(peers);
+    scheduler.runner(agent).onHandOver(outbox::handOver);
+    return outbox;
   }
 
   /** From now on, clients are offered the protocol of this cluster version. */
@@ -118,17 +120,12 @@ public final class Network implements AutoCloseable {
   }
 
   public void locate(int peer, String address) {
-    peers.locate(peer, address);
-  }
-
-  /** Sends what the core has queued. */
-  public void flush() {
-    traffic.flush();
+    Peers.of(peer, peers).locate(peer, address);
   }
 
   /** See {@link Resends}. */
   public int resentPerMille() {
-    return peers.resentPerMille();
+    return resends.perMille(peers.stream().flatMap(Peers::controlConnections).toList());
   }
 
   /** Since the last call, the rate of its busier direction. */
@@ -147,8 +144,8 @@ public final class Network implements AutoCloseable {
         HostCounter.BYTES_SENT.of(total(each -> each.bytesSent)),
         HostCounter.BYTES_RECEIVED.of(total(each -> each.bytesReceived)),
         HostCounter.SOCKET_WRITES.of(total(each -> each.sends)),
-        HostCounter.CONNECTIONS_DROPPED.of(traffic.complaints.count()),
-        HostCounter.PEER_MESSAGES_DROPPED.of(peers.droppedMessages()));
+        HostCounter.CONNECTIONS_DROPPED.of(complaints.count()),
+        HostCounter.PEER_MESSAGES_DROPPED.of(ofPeers(Peers::droppedMessages)));
   }
 
   public List<Measure> gauges() {
@@ -157,7 +154,7 @@ public final class Network implements AutoCloseable {
         Gauge.CLIENT_BACKLOG_BYTES.of(ofClients(Clients::backlogBytes)),
         Gauge.CLIENT_CALL_BYTES.of(ofClients(each -> each.calls().usedBytes())),
         Gauge.CLIENT_CALLS_WAITING.of(ofClients(each -> each.calls().waitingClaims())),
-        Gauge.PEER_BACKLOG_BYTES.of(peers.backlogBytes()));
+        Gauge.PEER_BACKLOG_BYTES.of(ofPeers(Peers::backlogBytes)));
   }
 
   /** Closes the port. The connections end with the scheduler, which must stop after this. */
@@ -167,9 +164,12 @@ public final class Network implements AutoCloseable {
   }
 
   private long total(ToLongFunction<Traffic> measure) {
-    return measure.applyAsLong(traffic)
-        + measure.applyAsLong(inbox.traffic)
+    return ofPeers(each -> measure.applyAsLong(each.traffic))
         + ofClients(each -> measure.applyAsLong(each.traffic()));
+  }
+
+  private long ofPeers(ToLongFunction<Peers> measure) {
+    return peers.stream().mapToLong(measure).sum();
   }
 
   /** Reads other threads' figures, so it may be a moment out of date. */

@@ -1,51 +1,91 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.server.host.Agent;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.PeerReceiver;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.wire.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Carries what other nodes send to the core, in order. Reading, decrypting and decoding it takes a
- * fifth of a leader's thread, so that is done by a runner of its own, which can move to another.
- */
+/** Carries what one runner has read from other nodes to the agents that it is for, in order. */
 final class PeerInbox {
-  /** Past this, the sockets are left unread until the core has caught up. */
+  /** Past this, the sockets are left unread until the agents have caught up. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
-  /** Of the reader. */
-  final Traffic traffic;
+  private final AgentRunner reader;
+  private final IntFunction<AgentRunner> agents;
+  private final Supplier<NodeLogic> logic;
 
-  private final AgentRunner core;
+  /** Without what gateways are sent, which they have asked for. So a slow one stops nobody. */
   private final AtomicLong waitingBytes = new AtomicLong();
-  private List<Runnable> events = new ArrayList<>();
-  private long bytes;
 
-  PeerInbox(Traffic traffic, AgentRunner core) {
-    this.traffic = traffic;
-    this.core = core;
-    traffic.runner.pauseWhile(() -> waitingBytes.get() > MAX_WAITING_BYTES);
+  /** By agent, what this poll has brought. */
+  private final @Nullable Parcel[] parcels = new Parcel[Agent.SEQUENCER + 1];
+
+  private final Runnable handOver = this::handOver;
+  private boolean isEmpty = true;
+
+  PeerInbox(AgentRunner reader, IntFunction<AgentRunner> agents, Supplier<NodeLogic> logic) {
+    this.reader = reader;
+    this.agents = agents;
+    this.logic = logic;
+    reader.pauseWhile(() -> waitingBytes.get() > MAX_WAITING_BYTES);
   }
 
-  /** Queues an event for the core, from the reader's thread. */
-  void add(Runnable event, int length) {
-    if (events.isEmpty()) {
-      traffic.runner.post(this::handOver);
+  void onMessage(int from, PeerMessage message, int length) {
+    PeerReceiver receiver = logic.get().receiverOf(from, message);
+    int agent = receiver.agent();
+    Parcel parcel = parcelFor(agent);
+    parcel.events.add(() -> receiver.onMessage(from, message));
+    parcel.bytes += agent == Agent.CORE || agent == Agent.SEQUENCER ? length : 0;
+  }
+
+  void onArriving(int from) {
+    parcelFor(Agent.CORE).events.add(() -> logic.get().onArriving(from));
+  }
+
+  void onLinkDown(int node) {
+    parcelFor(Agent.CORE).events.add(() -> logic.get().onLinkDown(node));
+  }
+
+  private Parcel parcelFor(int agent) {
+    if (isEmpty) {
+      isEmpty = false;
+      reader.post(handOver);
     }
-    events.add(event);
-    bytes += length;
+    Parcel parcel = parcels[agent];
+    if (parcel == null) {
+      parcel = new Parcel();
+      parcels[agent] = parcel;
+    }
+    return parcel;
   }
 
+  /** The core's goes last, so that its word of a broken link follows that link's messages. */
   private void handOver() {
-    List<Runnable> batch = events;
-    long batchBytes = bytes;
-    events = new ArrayList<>(batch.size());
-    bytes = 0;
-    waitingBytes.addAndGet(batchBytes);
-    core.submit(
-        () -> {
-          waitingBytes.addAndGet(-batchBytes);
-          batch.forEach(Runnable::run);
-        });
+    isEmpty = true;
+    for (int agent = parcels.length - 1; agent >= Agent.CORE; agent--) {
+      if (parcels[agent] instanceof Parcel parcel) {
+        parcels[agent] = null;
+        waitingBytes.addAndGet(parcel.bytes);
+        agents.apply(agent).submit(parcel);
+      }
+    }
+  }
+
+  private final class Parcel implements Runnable {
+    final List<Runnable> events = new ArrayList<>();
+    long bytes;
+
+    @Override
+    public void run() {
+      waitingBytes.addAndGet(-bytes);
+      events.forEach(Runnable::run);
+    }
   }
 }

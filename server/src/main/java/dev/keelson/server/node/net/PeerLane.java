@@ -1,62 +1,62 @@
 package dev.keelson.server.node.net;
 
-import dev.keelson.protocol.Codec;
-import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One of the two send-only connections to another node. It is dialed when there is something to
- * send, and what is sent meanwhile waits for that one attempt.
+ * The small messages, or the bulk ones, between this node and another.
+ *
+ * <p>Each node dials when it first has something to send, since only the answer at the other's
+ * address tells which process that node is. What is sent meanwhile waits for that one attempt. Of
+ * the two connections, both nodes then send on the same, so that TCP's acknowledgements ride on
+ * messages. Should they choose differently, that only costs packets.
+ *
+ * <p>Invariant: the two connections end together, and a node never changes its choice while they
+ * last. So a message cannot arrive after a later one.
  */
 final class PeerLane {
-  /** Makes one attempt, which ends in {@link #onConnected} or {@link #onFailed}. */
+  /** Makes one attempt, which ends in {@link #onDialed} or {@link #onFailed}. */
   interface Dialer {
     void dial(PeerLane lane);
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(PeerLane.class);
   private static final long REDIAL_NANOS = 100_000_000;
 
   final int node;
   final boolean bulk;
-  private final Traffic traffic;
+  final Traffic traffic;
+  final PeerInbox inbox;
+
+  private final int self;
   private final Dialer dialer;
-  private final Runnable onDown;
 
   /** Frames in the newest version, for the connection that is being made. */
   private final Output waiting = new Output();
 
-  private Codec<PeerMessage> codec = PeerMessage.CODEC;
-  private @Nullable Connection connection;
+  private @Nullable PeerConnection dialed;
+  private @Nullable PeerConnection accepted;
 
-  /** The kinds of message that have been logged as too new for this connection. */
-  private final Set<Class<?>> unsendable = new HashSet<>();
+  /** The one of them that this node sends on. Null exactly when {@link #dialed} is. */
+  private volatile @Nullable PeerConnection route;
 
   private boolean dialing;
   private int failures;
   private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
 
-  PeerLane(int node, boolean bulk, Traffic traffic, Dialer dialer, Runnable onDown) {
+  PeerLane(int self, int node, boolean bulk, Traffic traffic, PeerInbox inbox, Dialer dialer) {
+    this.self = self;
     this.node = node;
     this.bulk = bulk;
     this.traffic = traffic;
+    this.inbox = inbox;
     this.dialer = dialer;
-    this.onDown = onDown;
   }
 
   long backlogBytes() {
-    return connection == null ? waiting.size() : connection.backlogBytes();
+    return route instanceof PeerConnection open ? open.backlogBytes() : waiting.size();
   }
 
   /** Returns false if the message was dropped because the other node is too far behind. */
@@ -65,8 +65,8 @@ final class PeerLane {
         >= (bulk ? NetworkLimits.PEER_BULK_BACKLOG_BYTES : NetworkLimits.PEER_BACKLOG_BYTES)) {
       return false;
     }
-    if (connection != null) {
-      sendOn(connection, message);
+    if (route instanceof PeerConnection open) {
+      open.send(message);
     } else {
       PeerMessage.CODEC.writeFrame(message, waiting);
       dialSoon();
@@ -74,25 +74,40 @@ final class PeerLane {
     return true;
   }
 
-  Connection onConnected(Channel channel, Codec<PeerMessage> agreed) {
-    Connection opened = new Outbound(channel);
-    codec = agreed;
-    unsendable.clear();
-    if (agreed.equals(PeerMessage.CODEC)) {
-      opened.send(waiting);
-    } else {
-      new Frames(
-              new byte[0],
-              (bytes, length) -> sendOn(opened, PeerMessage.CODEC.decode(bytes, 0, length)))
-          .read(Unpooled.wrappedBuffer(waiting.array(), 0, waiting.size()));
-    }
+  /** If both nodes dial at once, they take the connection of the lower-numbered one. */
+  void onDialed(PeerConnection link) {
+    PeerConnection chosen =
+        accepted != null && (accepted.receivedBytes() > 0 || node < self) ? accepted : link;
+    dialed = link;
+    route = chosen;
+    chosen.sendNewest(waiting);
     endAttempt();
-    connection = opened;
-    return opened;
+    chosen.flush(); // The other node may be about to choose.
   }
 
-  Optional<Connection> connection() {
-    return Optional.ofNullable(connection);
+  /** Takes the other node's connection in place of its last, from which nothing more is heard. */
+  void onAccepted(PeerConnection link) {
+    if (accepted != null) {
+      accepted.end();
+    }
+    accepted = link;
+  }
+
+  void onEnded(PeerConnection link) {
+    if (link.equals(dialed) || link.equals(accepted)) {
+      PeerConnection other = link.equals(dialed) ? accepted : dialed;
+      dialed = null;
+      accepted = null;
+      route = null;
+      if (other != null) {
+        other.end();
+      }
+      inbox.onLinkDown(node);
+    }
+  }
+
+  Optional<Connection> route() {
+    return Optional.ofNullable(route);
   }
 
   int failures() {
@@ -102,23 +117,22 @@ final class PeerLane {
   void onFailed() {
     failures++;
     endAttempt();
-    onDown.run();
+    inbox.onLinkDown(node);
   }
 
-  void disconnect() {
-    if (connection != null) {
-      connection.end();
+  /** Has the next message dial again. */
+  void hangUp() {
+    if (dialed != null) {
+      dialed.end();
     }
   }
 
-  /** A message that the other node is too old for is lost, as any may be, but not silently. */
-  private void sendOn(Connection open, PeerMessage message) {
-    try {
-      open.send(codec, message);
-    } catch (NotInVersionException e) {
-      if (unsendable.add(message.getClass())) {
-        LOG.error("Node {} runs too old a release for a message: {}", node, e.getMessage());
-      }
+  /** Ends the connections with every other process that has passed for the node. */
+  void keepOnly(long run) {
+    if (dialed != null && dialed.run != run) {
+      dialed.end();
+    } else if (accepted != null && accepted.run != run) {
+      accepted.end();
     }
   }
 
@@ -134,22 +148,5 @@ final class PeerLane {
   private void endAttempt() {
     dialing = false;
     waiting.clear();
-  }
-
-  private final class Outbound extends Connection {
-    Outbound(Channel channel) {
-      super(channel, PeerLane.this.traffic);
-    }
-
-    @Override
-    public void onFrame(byte[] bytes, int length) {
-      throw new MalformedException("node " + node + " wrote to a one-way connection");
-    }
-
-    @Override
-    void onEnd() {
-      connection = null;
-      onDown.run();
-    }
   }
 }

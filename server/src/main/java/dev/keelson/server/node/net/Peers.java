@@ -2,52 +2,70 @@ package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Hello;
-import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The links to and from the other nodes. */
+/** The links with some of the other nodes. All their work is done by one runner of their own. */
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-  private static final long PROGRESS_NANOS = 100_000_000;
 
-  private final Traffic traffic;
+  final Traffic traffic;
+
+  private final int self;
   private final PeerInbox inbox;
-  private final Supplier<NodeLogic> logic;
   private final Acceptor acceptor;
-  private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>();
-  private final Resends resends = new Resends();
-  private long droppedMessages;
 
-  Peers(Traffic traffic, PeerInbox inbox, Supplier<NodeLogic> logic, Acceptor acceptor) {
+  /** Other threads read it, for metrics. */
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+
+  private final AtomicLong waitingMessages = new AtomicLong();
+  private final AtomicLong droppedMessages = new AtomicLong();
+
+  Peers(int self, Traffic traffic, PeerInbox inbox, Acceptor acceptor) {
+    this.self = self;
     this.inbox = inbox;
     this.traffic = traffic;
-    this.logic = logic;
     this.acceptor = acceptor;
   }
 
-  void send(int node, PeerMessage message) {
-    Peer peer = peer(node);
-    if (peer.address == null || !(message.bulk() ? peer.bulk : peer.control).send(message)) {
-      droppedMessages++;
-    }
+  /** Of one thing for each group of peers, that of this node's group. */
+  static <T> T of(int node, List<T> byGroup) {
+    return byGroup.get(Math.floorMod(node, byGroup.size()));
   }
 
+  /** Has the messages sent, unless the runner is too far behind. Any thread may call this. */
+  void submit(List<PeerOutbox.Letter> letters) {
+    if (waitingMessages.get() > NetworkLimits.PEER_UNENCODED_MESSAGES) {
+      droppedMessages.addAndGet(letters.size());
+      return;
+    }
+    waitingMessages.addAndGet(letters.size());
+    traffic.runner.submit(
+        () -> {
+          waitingMessages.addAndGet(-letters.size());
+          letters.forEach(this::send);
+        });
+  }
+
+  /** Any thread may call this. */
   void locate(int node, String address) {
-    Peer peer = peer(node);
-    peer.located = true;
-    peer.moveTo(address);
+    traffic.runner.submit(
+        () -> {
+          Peer peer = peer(node);
+          peer.located = true;
+          peer.moveTo(address);
+        });
   }
 
   /**
@@ -56,49 +74,18 @@ final class Peers {
   Greeting.Arrival expect(
       Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer) {
     return new Greeting.Arrival(
-        inbox.traffic.runner,
-        () -> {
-          Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
-          Inbound link = new Inbound(channel, hello, codec);
-          inbox.add(() -> admit(link, answer), 0);
-          return link;
-        });
+        traffic.runner, () -> peer(hello.node()).admit(channel, hello, codec, answer));
   }
 
-  /**
-   * Takes a node's connection in place of its last, from which nothing more is heard. The node is
-   * the process that answers at its address. A restarted one gets in once the links to its last run
-   * have broken.
-   */
-  private void admit(Inbound link, Runnable answer) {
-    Hello.Peer hello = link.hello;
-    Peer peer = peer(hello.node());
-    if (peer.isAnotherThan(hello.run())) {
-      String why =
-          "it calls as node %d of %s, but may be a copy: another process has answered as that node at %s"
-              .formatted(peer.node, hello.address(), peer.address);
-      inbox.traffic.runner.submit(() -> link.drop(why));
-      return;
-    }
-    if (!peer.located) {
-      peer.moveTo(hello.address());
-    }
-    if (peer.inbound.get(hello.bulk()) instanceof Inbound old) {
-      old.retire();
-    }
-    peer.inbound.put(hello.bulk(), link);
-    link.isHeard = true;
-    // Only now, so that of two connections the one that carries messages is the later.
-    inbox.traffic.runner.submit(answer);
-  }
+  // Any thread may ask for these three, and find them a moment out of date.
 
   long droppedMessages() {
-    return droppedMessages;
+    return droppedMessages.get();
   }
 
-  int resentPerMille() {
-    return resends.perMille(
-        peers.values().stream().flatMap(peer -> peer.control.connection().stream()).toList());
+  /** The connections on which this node sends its small messages. */
+  Stream<Connection> controlConnections() {
+    return peers.values().stream().flatMap(peer -> peer.control.route().stream());
   }
 
   long backlogBytes() {
@@ -107,22 +94,22 @@ final class Peers {
         .sum();
   }
 
+  private void send(PeerOutbox.Letter letter) {
+    Peer peer = peer(letter.node());
+    if (peer.address == null || !peer.lane(letter.message().bulk()).send(letter.message())) {
+      droppedMessages.incrementAndGet();
+    }
+  }
+
   private Peer peer(int node) {
     Peer peer = peers.get(node);
-    if (peer == null) {
-      peer = new Peer(node);
-      peers.put(node, peer);
-    }
-    return peer;
+    return peer != null ? peer : peers.computeIfAbsent(node, Peer::new);
   }
 
   private final class Peer {
     final int node;
     final PeerLane control;
     final PeerLane bulk;
-
-    /** By whether it is the bulk lane. */
-    final Map<Boolean, Inbound> inbound = new HashMap<>();
 
     @Nullable String address;
 
@@ -137,49 +124,59 @@ final class Peers {
 
     Peer(int node) {
       this.node = node;
-      control = new PeerLane(node, false, traffic, this::dial, this::reportDown);
-      bulk = new PeerLane(node, true, traffic, this::dial, this::reportDown);
+      control = new PeerLane(self, node, false, traffic, inbox, this::dial);
+      bulk = new PeerLane(self, node, true, traffic, inbox, this::dial);
+    }
+
+    PeerLane lane(boolean isBulk) {
+      return isBulk ? bulk : control;
     }
 
     void moveTo(String newAddress) {
       if (!newAddress.equals(address)) {
         address = newAddress;
-        control.disconnect();
-        bulk.disconnect();
+        control.hangUp();
+        bulk.hangUp();
       }
     }
 
-    boolean isAnotherThan(long claimed) {
-      return located
-          && claimed != run
-          && (control.connection().isPresent() || bulk.connection().isPresent());
-    }
-
-    /** Ends the links with every other process that has passed for this node. */
-    void onAnsweredBy(long answering) {
-      if (answering != run) {
-        run = answering;
-        control.disconnect();
-        bulk.disconnect();
+    /**
+     * The node is the process that answers at its address. A restarted one gets in once the links
+     * to its last run have broken.
+     */
+    Connection admit(Channel channel, Hello.Peer hello, Codec<PeerMessage> codec, Runnable answer) {
+      PeerLane lane = lane(hello.bulk());
+      PeerConnection link = new PeerConnection(channel, lane, hello.run(), codec);
+      if (located
+          && hello.run() != run
+          && (control.route().isPresent() || bulk.route().isPresent())) {
+        link.drop(
+            "it calls as node %d of %s, but may be a copy: another process has answered as that node at %s"
+                .formatted(node, hello.address(), address));
+        return link;
       }
-      for (Inbound link : List.copyOf(inbound.values())) {
-        if (link.hello.run() != run) {
-          link.retire();
-        }
+      if (!located) {
+        moveTo(hello.address());
       }
+      lane.onAccepted(link);
+      // Only now, so that of two connections the one that carries messages is the later.
+      answer.run();
+      return link;
     }
 
     void dial(PeerLane lane) {
       Acceptor.Connected onConnected =
           (channel, answer, codec) -> {
-            onAnsweredBy(answer.run());
-            Transport.sendInBursts(channel);
-            Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
+            run = answer.run();
+            control.keepOnly(run);
+            bulk.keepOnly(run);
             if (unreachable) {
               LOG.info("Node {} can be reached", node);
             }
             unreachable = false;
-            return lane.onConnected(channel, codec);
+            PeerConnection link = new PeerConnection(channel, lane, run, codec);
+            lane.onDialed(link);
+            return link;
           };
       Consumer<String> onFailed =
           why -> {
@@ -189,61 +186,7 @@ final class Peers {
             unreachable = true;
             lane.onFailed();
           };
-      acceptor.dial(
-          node, Objects.requireNonNull(address), lane.bulk, lane.failures(), onConnected, onFailed);
-    }
-
-    void reportDown() {
-      traffic.runner.post(() -> logic.get().onLinkDown(node));
-    }
-  }
-
-  /** The connection is the reader's, and whether it is heard is the core's to say. */
-  private final class Inbound extends Connection {
-    private final Hello.Peer hello;
-    private final Codec<PeerMessage> codec;
-    private boolean isHeard;
-    private long toldNanos = System.nanoTime() - PROGRESS_NANOS;
-
-    Inbound(Channel channel, Hello.Peer hello, Codec<PeerMessage> codec) {
-      super(channel, inbox.traffic);
-      this.hello = hello;
-      this.codec = codec;
-    }
-
-    @Override
-    public void onFrame(byte[] bytes, int length) {
-      PeerMessage message = codec.decode(bytes, 0, length);
-      inbox.add(() -> tell(core -> core.onMessage(hello.node(), message)), length);
-    }
-
-    @Override
-    void onPartialInput() {
-      if (hello.bulk() && System.nanoTime() - toldNanos >= PROGRESS_NANOS) {
-        toldNanos = System.nanoTime();
-        inbox.add(() -> tell(core -> core.onArriving(hello.node())), 0);
-      }
-    }
-
-    @Override
-    void onEnd() {
-      inbox.add(this::retire, 0);
-    }
-
-    private void tell(Consumer<NodeLogic> event) {
-      if (isHeard) {
-        Peers.this.traffic.runner.post(() -> event.accept(logic.get()));
-      }
-    }
-
-    private void retire() {
-      if (isHeard) {
-        isHeard = false;
-        Peer peer = peer(hello.node());
-        peer.inbound.remove(hello.bulk());
-        peer.reportDown();
-        inbox.traffic.runner.submit(this::end);
-      }
+      acceptor.dial(lane, Objects.requireNonNull(address), onConnected, onFailed);
     }
   }
 }

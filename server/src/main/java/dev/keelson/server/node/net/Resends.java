@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.nio.file.Path;
@@ -26,8 +27,7 @@ final class Resends {
     long worstPackets = 0;
     long worstResends = 0;
     for (Connection connection : connections) {
-      if (connection.channel instanceof EpollSocketChannel socket && socket.isActive()) {
-        socket.tcpInfo(info);
+      if (connection.channel instanceof EpollSocketChannel socket && readInfo(socket)) {
         Totals totals =
             new Totals(connection.writes(), connection.bytesWritten(), info.totalRetrans());
         now.put(connection, totals);
@@ -50,5 +50,15 @@ final class Resends {
     }
     double lost = resends * (1 - needless.share());
     return (int) (1000 * lost / Math.max(packets - worstPackets, resends));
+  }
+
+  /** The socket is another thread's, which may close it at any moment. */
+  private boolean readInfo(EpollSocketChannel socket) {
+    try {
+      socket.tcpInfo(info);
+      return socket.isActive();
+    } catch (ChannelException closed) {
+      return false;
+    }
   }
 }

@@ -33,6 +33,7 @@ final class Traffic {
   Traffic(AgentRunner runner, Complaints complaints) {
     this.runner = runner;
     this.complaints = complaints;
+    runner.onFlush(this::flush);
   }
 
   /** Adds a message's frame. One that is sent to several in a row is encoded once. */
@@ -70,7 +71,7 @@ final class Traffic {
     }
   }
 
-  void flush() {
+  private void flush() {
     sends += unflushed.size();
     while (unflushed.poll() instanceof Connection connection) {
       connection.flush();
