@@ -47,6 +47,13 @@ final class ExportCommand extends Subcommand {
       description = "Write CSV for a spreadsheet, a row an object. Needs --type.")
   private boolean csv;
 
+  @Option(
+      names = "--at",
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description = "As it was at " + Moment.FORMS + ".")
+  private @Nullable Moment at;
+
   @Mixin private TransferOptions transfer;
   @Mixin private ConnectionOptions connection;
 
@@ -119,7 +126,8 @@ final class ExportCommand extends Subcommand {
 
   private Exporter.Result export(OutputStream output, Reporter reporter) throws IOException {
     try (Database database = connection.connect()) {
-      var selection = new Selection(root, type);
+      var selection =
+          new Selection(root, type, at == null ? null : at.commitIn(database.history()));
       return csv
           ? Exporter.csv(database, selection, output, transfer.scratch, reporter)
           : Exporter.run(database, selection, output, transfer.scratch, reporter);

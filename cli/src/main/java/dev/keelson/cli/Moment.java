@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.client.History;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -19,7 +20,10 @@ import picocli.CommandLine.TypeConversionException;
 /** A place in the history, as a command line gives it. */
 record Moment(ToLongFunction<History> finder) {
   static final String FORMS =
-      "a commit number, a date or time such as 2026-03-01T14:30, or an age such as 90m or 2d";
+      "a commit number, a date or time such as 2026-03-01T14:30, an age such as 90m or 2d, or baseline:NAME";
+
+  /** A name alone could be taken for one of the other forms, as "3d" would. */
+  private static final String BASELINE = "baseline:";
 
   private static final DateTimeFormatter PRINTED =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
@@ -27,6 +31,16 @@ record Moment(ToLongFunction<History> finder) {
   /** To the millisecond, as commits are dated, so that giving it back names the same commit. */
   static String print(Instant time) {
     return PRINTED.format(time);
+  }
+
+  /** Roughly, and never more than it is. */
+  static String age(Duration age) {
+    if (age.toDays() > 0) {
+      return age.toDays() + "d " + age.toHoursPart() + "h";
+    } else if (age.toHours() > 0) {
+      return age.toHours() + "h " + age.toMinutesPart() + "m";
+    }
+    return age.toMinutes() > 0 ? age.toMinutes() + "m" : age.toSeconds() + "s";
   }
 
   long commitIn(History history) {
@@ -39,6 +53,8 @@ record Moment(ToLongFunction<History> finder) {
     public Moment convert(String text) {
       if (text.matches("\\d{1,18}")) {
         return new Moment(_ -> Long.parseLong(text));
+      } else if (text.startsWith(BASELINE)) {
+        return new Moment(history -> history.commitOf(text.substring(BASELINE.length())));
       }
       Instant time = timeOf(text, ZoneId.systemDefault());
       return new Moment(history -> history.commitAt(time));

@@ -113,7 +113,24 @@ final class StatusCommand extends Subcommand {
               member.condition() + (member.draining() ? ", draining" : "")));
     }
     printTable(rows, out);
+    printHistory(health, out);
     print(health.releases(), out);
+  }
+
+  private static void printHistory(Health health, PrintWriter out) {
+    health.nodes().stream()
+        .filter(node -> node.node() == health.leader())
+        .map(Health.Member::measures)
+        .filter(figures -> figures.containsKey("history_oldest_commit"))
+        .forEach(
+            figures ->
+                out.printf(
+                    "%nUndo reaches back %s, to the state at commit %d. Baselines: %d. Commits pinned by snapshots: %d.%n",
+                    Moment.age(
+                        Duration.ofSeconds(figures.getOrDefault("history_reach_seconds", 0L))),
+                    figures.get("history_oldest_commit"),
+                    figures.get("baselines"),
+                    figures.get("pinned_snapshots")));
   }
 
   private static void print(Releases releases, PrintWriter out) {
@@ -135,7 +152,7 @@ final class StatusCommand extends Subcommand {
     }
   }
 
-  private static void printTable(List<List<String>> rows, PrintWriter out) {
+  static void printTable(List<List<String>> rows, PrintWriter out) {
     String format =
         IntStream.range(0, rows.getFirst().size())
             .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))

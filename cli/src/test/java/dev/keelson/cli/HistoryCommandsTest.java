@@ -39,6 +39,60 @@ class HistoryCommandsTest {
   final String cluster = at(source);
 
   @Test
+  void baselinesAreKeptReadComparedExportedAndDropped() throws IOException {
+    Keelson db = Keelson.of(database);
+    Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(80)));
+    Ref<Valve> valve = db.update(tx -> tx.create(new Valve()));
+    assertThat(keelson("baseline", "keep", "3d", cluster).succeeds()).contains("Commit 2");
+    db.write(
+        tx -> {
+          tx.put(pipe, new Pipe(100));
+          tx.delete(valve);
+        });
+    db.history().keep("as built\u001b[2J");
+
+    keelson("baseline", "keep", "3d", cluster).failsWith("already names commit 2");
+    keelson("baseline", "keep", " ", cluster).failsWith("needs a name");
+    assertThat(keelson("baseline", "list", cluster).succeeds())
+        .containsSubsequence("3d", "ann", "as built")
+        .doesNotContain("\u001b");
+    assertThat(keelson("baseline", "list", "--json", cluster).succeeds())
+        .startsWith("{\"name\":\"3d\",\"commit\":2,");
+    assertThat(keelson("get", pipe.id(), "--at", "baseline:3d", cluster).succeeds())
+        .contains("\": 80");
+    keelson("get", pipe.id(), "--at", "baseline:4d", cluster).failsWith("no baseline");
+    assertThat(keelson("diff", "baseline:3d", cluster).succeeds().lines())
+        .containsExactlyInAnyOrder("changed " + pipe.id(), "removed " + valve.id());
+    assertThat(keelson("diff", 3, "baseline:3d", "--values", cluster).succeeds())
+        .contains("added " + valve.id())
+        .containsSubsequence("- {", ":100", "+ {", ":80");
+    assertThat(db.history().between("3d", "as built\u001b[2J", Pipe.class))
+        .containsExactly(
+            new Difference<>(pipe, Optional.of(new Pipe(80)), Optional.of(new Pipe(100))));
+    Path export = folder.resolve("3d.jsonl");
+    keelson("export", export, "--at", "baseline:3d", cluster).succeeds();
+    assertThat(Files.readString(export)).contains(":80", "Valve").doesNotContain(":100}");
+    assertThat(keelson("backup", folder.resolve("backup"), cluster).err())
+        .contains("does not carry baselines");
+
+    keelson("baseline", "drop", "3d", cluster).succeeds();
+    keelson("baseline", "drop", "3d", cluster).failsWith("no baseline");
+    assertThat(keelson("status", cluster).out())
+        .contains("to the state at commit 0. Baselines: 1.");
+  }
+
+  @Test
+  void openSnapshotsAreListedByClient() {
+    try (var _ = database.history().asOf(0)) {
+      String row = keelson("pins", cluster).succeeds().lines().toList().getLast();
+      assertThat(row).endsWith("ann");
+      assertThat(keelson("pins", "--drop", row.substring(0, 16), cluster).succeeds())
+          .contains("Ended");
+      keelson("pins", "--drop", "ann", cluster).failsWith("no snapshots open");
+    }
+  }
+
+  @Test
   void aMistakeIsFoundLookedAtAndUndone() throws InterruptedException {
     Keelson db = Keelson.of(database);
     Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(80)));

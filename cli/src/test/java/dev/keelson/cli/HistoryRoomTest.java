@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Admin;
+import dev.keelson.client.Baseline;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.NodeStatus;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +58,48 @@ class HistoryRoomTest {
       assertThatThrownBy(() -> db.history().asOf(ROUNDS / 3).get(ids[0]))
           .isInstanceOf(SnapshotTooOldException.class);
     }
+  }
+
+  @Test
+  void baselinesFillADiskRatherThanGiveWayAndDroppingThemMakesRoom() {
+    try (LocalCluster cluster =
+            Clusters.started(folder, Clusters.small(1).withDiskLimitBytes(100 << 20));
+        Database db = Database.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)));
+        Admin admin = Admin.connect(cluster.clientOptions());
+        var writer = Executors.newSingleThreadExecutor()) {
+      long[] ids =
+          db.update(tx -> LongStream.range(0, 100).map(_ -> tx.createApart(new byte[1])).toArray());
+      AtomicBoolean goesOn = new AtomicBoolean(true);
+      var filling =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int round = 1; goesOn.get(); round++) {
+                  byte[] value = value(round);
+                  LongStream.of(ids).forEach(id -> db.write(tx -> tx.overwrite(id, value)));
+                  db.history().keep(Integer.toString(round));
+                }
+              },
+              writer);
+      while (diskFull(admin.status(cluster.address(1))) == 0 && !filling.isDone()) {
+        LockSupport.parkNanos(50_000_000);
+      }
+      goesOn.set(false);
+
+      List<Baseline> kept = db.history().baselines();
+      assertThat(kept).hasSizeGreaterThan(4).allSatisfy(each -> assertShowsItsRound(db, each));
+      kept.subList(1, kept.size() - 1).forEach(each -> db.history().drop(each.name()));
+
+      filling.join();
+      assertThat(db.history().baselines()).allSatisfy(each -> assertShowsItsRound(db, each));
+    }
+  }
+
+  private static void assertShowsItsRound(Database db, Baseline baseline) {
+    List<Byte> seen = new ArrayList<>();
+    try (Snapshot snapshot = db.history().asOf(baseline.name())) {
+      snapshot.scan((_, value) -> seen.add(value[0]));
+    }
+    assertThat(seen).hasSize(100).containsOnly(Byte.parseByte(baseline.name()));
   }
 
   private static long diskFull(NodeStatus status) {

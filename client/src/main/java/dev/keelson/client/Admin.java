@@ -2,7 +2,9 @@ package dev.keelson.client;
 
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
+import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 
 /** What operators do to a cluster. All but {@link #status} need the admin role. */
@@ -60,6 +62,21 @@ public interface Admin extends AutoCloseable {
    * @return the broken claim, or empty if it has ended
    */
   Optional<Claim> breakClaim(long claim);
+
+  /**
+   * The snapshots that one client has open.
+   *
+   * @param client a random number that it chose
+   * @param commits how many commits they pin, of which {@code oldest} is the first
+   * @param silence how long ago it was last known to run. For a live client that is up to a minute
+   */
+  record Pins(long client, String name, int commits, long oldest, Duration silence) {}
+
+  /** The clients that have snapshots open, those with the oldest first. At most 10,000. */
+  List<Pins> pins();
+
+  /** Ends a client's snapshots. If it still runs, it pins again those that the history reaches. */
+  void dropPins(long client);
 
   /** Opens shards up to this one, and marks its pages below this number as used. */
   void provision(int shard, long nextPage);

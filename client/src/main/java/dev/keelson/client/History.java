@@ -69,6 +69,67 @@ public interface History {
     return asOf(commitAt(time));
   }
 
+  /**
+   * The whole database as a baseline shows it, pinned until closed.
+   *
+   * @throws IllegalArgumentException if no baseline has this name
+   */
+  default Snapshot asOf(String baseline) {
+    return asOf(commitOf(baseline));
+  }
+
+  /**
+   * Keeps the whole database as a commit left it, until the baseline is {@linkplain #drop dropped}.
+   * It returns once a majority of every shard's replicas have saved that, which takes a checkpoint.
+   * If it throws {@link UnavailableException} the baseline may yet appear, so repeat it with the
+   * same commit.
+   *
+   * @throws IllegalArgumentException if the name is blank or too long, or is another commit's
+   */
+  Baseline keep(String name, long commit);
+
+  /** Keeps the newest commit. */
+  default Baseline keep(String name) {
+    return keep(name, newest());
+  }
+
+  /** All baselines, in the order in which they were named. */
+  List<Baseline> baselines();
+
+  Optional<Baseline> baseline(String name);
+
+  /**
+   * Lets a baseline go for good. Returns false if there is none of that name.
+   *
+   * @throws AccessDeniedException unless this client is its author or an admin
+   */
+  boolean drop(String baseline);
+
+  /**
+   * The objects whose values differ between two commits, in order of id, fetched as they are
+   * consumed. {@code before} is the value at {@code from}, which may be the later of the two. Each
+   * commit must be in the history or a baseline's, and those between them need not be. Roots are
+   * not compared.
+   */
+  Stream<Change> between(long from, long to);
+
+  /** The same between two baselines. */
+  default Stream<Change> between(String from, String to) {
+    return between(commitOf(from), commitOf(to));
+  }
+
+  /**
+   * The commit that a baseline names.
+   *
+   * @throws IllegalArgumentException if no baseline has this name
+   */
+  default long commitOf(String baseline) {
+    return baseline(baseline)
+        .orElseThrow(
+            () -> new IllegalArgumentException("There is no baseline \"" + baseline + "\""))
+        .commit();
+  }
+
   /** Who made a commit, when, and to which objects. */
   Commit commit(long number);
 

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
@@ -9,7 +10,6 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
 import java.util.RandomAccess;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +36,7 @@ public final class ObjectHistory {
   }
 
   /**
-   * What a commit did to one object.
+   * What became of one object, in a commit or between two.
    *
    * @param before empty if it did not exist
    * @param after empty if it was deleted
@@ -57,6 +57,59 @@ public final class ObjectHistory {
   /** Pins the whole database as it was at this time, until closed. */
   public ObjectSnapshot asOf(Instant time) {
     return new ObjectSnapshot(history.asOf(time));
+  }
+
+  /**
+   * The whole database as a baseline shows it, pinned until closed.
+   *
+   * @throws IllegalArgumentException if no baseline has this name
+   */
+  public ObjectSnapshot asOf(String baseline) {
+    return new ObjectSnapshot(history.asOf(baseline));
+  }
+
+  /**
+   * Keeps the newest commit under a name until it is dropped. See {@link History#keep(String,
+   * long)}.
+   */
+  public Baseline keep(String name) {
+    return history.keep(name);
+  }
+
+  /** The same for any commit that can still be read. */
+  public Baseline keep(String name, long commit) {
+    return history.keep(name, commit);
+  }
+
+  /** All baselines, in the order in which they were named. */
+  public List<Baseline> baselines() {
+    return history.baselines();
+  }
+
+  public Optional<Baseline> baseline(String name) {
+    return history.baseline(name);
+  }
+
+  /** Lets a baseline go for good. Returns false if there is none of that name. */
+  public boolean drop(String baseline) {
+    return history.drop(baseline);
+  }
+
+  /**
+   * The objects of this type that differ between two commits, in order of id, fetched as they are
+   * consumed. See {@link History#between(long, long)}.
+   */
+  public <T> Stream<Difference<T>> between(long from, long to, Class<T> type) {
+    ObjectCodec<T> codec = ObjectCodec.of(type);
+    return history
+        .between(from, to)
+        .filter(raw -> isOfType(codec, raw))
+        .map(raw -> decode(codec, raw, from, to));
+  }
+
+  /** The same between two baselines. */
+  public <T> Stream<Difference<T>> between(String from, String to, Class<T> type) {
+    return between(history.commitOf(from), history.commitOf(to), type);
   }
 
   /** An object's versions that are kept, newest first, fetched as they are consumed. */
@@ -91,21 +144,13 @@ public final class ObjectHistory {
    */
   public <T> List<Difference<T>> changes(long commit, Class<T> type) {
     ObjectCodec<T> codec = ObjectCodec.of(type);
-    Predicate<History.Change> isOfType =
-        raw ->
-            (raw.after() instanceof byte[] after && codec.isTypeOf(after))
-                || (raw.before() instanceof byte[] before && codec.isTypeOf(before));
-    List<History.Change> changes = history.changes(commit, isOfType);
+
+    List<History.Change> changes = history.changes(commit, raw -> isOfType(codec, raw));
     List<Difference<T>> differences =
         new AbstractList<>() {
           @Override
           public Difference<T> get(int index) {
-            History.Change raw = changes.get(index);
-            Ref<T> ref = new Ref<>(codec, raw.id());
-            return new Difference<>(
-                ref,
-                new Change<>(ref, commit - 1, raw.before()).value(),
-                new Change<>(ref, commit, raw.after()).value());
+            return decode(codec, changes.get(index), commit - 1, commit);
           }
 
           @Override
@@ -144,5 +189,19 @@ public final class ObjectHistory {
   /** The same history, as ids and bytes. */
   public History raw() {
     return history;
+  }
+
+  private static boolean isOfType(ObjectCodec<?> codec, History.Change raw) {
+    return (raw.after() instanceof byte[] after && codec.isTypeOf(after))
+        || (raw.before() instanceof byte[] before && codec.isTypeOf(before));
+  }
+
+  private static <T> Difference<T> decode(
+      ObjectCodec<T> codec, History.Change raw, long from, long to) {
+    Ref<T> ref = new Ref<>(codec, raw.id());
+    return new Difference<>(
+        ref,
+        new Change<>(ref, from, raw.before()).value(),
+        new Change<>(ref, to, raw.after()).value());
   }
 }

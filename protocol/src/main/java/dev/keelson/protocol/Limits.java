@@ -4,6 +4,7 @@ import java.util.List;
 
 /** The limits and leases that clients and servers agree on. */
 public final class Limits {
+
   public static final int OBJECT_BYTES = 16 << 20;
   public static final int TRANSACTION_BYTES = 64 << 20;
   public static final int TRANSACTION_WRITES = 100_000;
@@ -42,6 +43,12 @@ public final class Limits {
 
   /** The most commits in one answer about the log. */
   public static final int LOG_COMMITS = 4096;
+
+  /** How many versions one call may ask for by id and number. */
+  public static final int VERSIONS_AT_ONCE = 1 << 16;
+
+  /** How many named baselines a database may have. */
+  public static final int BASELINES = 4096;
 
   /** The most commits that one client has in flight or in doubt. */
   public static final int LANES = 1024;

@@ -229,6 +229,31 @@ public sealed interface Reply {
     public static final Stamp NONE = new Stamp(0, 0);
   }
 
+  /** Oldest first. */
+  @Tag(121)
+  record Baselines(List<Entry> baselines) implements Reply {
+    /**
+     * A commit that is kept under a name. The ledger stores this too.
+     *
+     * @param serial no other baseline ever has it
+     * @param millis when it was named, or {@link CommitRecord#UNDATED}
+     * @param confirmed whether a majority of every shard's replicas have saved it
+     */
+    public record Entry(
+        long serial, String name, long commit, String author, long millis, boolean confirmed) {
+      public Entry asConfirmed() {
+        return new Entry(serial, name, commit, author, millis, true);
+      }
+    }
+  }
+
+  /** The clients that have snapshots open, those with the oldest first. */
+  @Tag(122)
+  record Pins(List<Hold> holds) implements Reply {
+    /** One client's snapshots: how many commits they pin, and the oldest. */
+    public record Hold(long holder, String name, int commits, long oldest, long silentMillis) {}
+  }
+
   /** Sent unasked: the nodes' addresses, which have changed since the {@link Welcome}. */
   @Tag(29)
   record Members(List<String> gateways) implements Reply {}

@@ -160,12 +160,28 @@ public sealed interface Request {
   @Tag(80)
   record Log(long after, int most) implements OfLog {}
 
-  /**
-   * Asks from where, up to a number, the log and each shard are unbroken on some node. Answered
-   * {@link Reply.Earliest}, or refused as too old if that is later than {@code atMost}.
-   */
+  /** Asks where the history begins. Answered {@link Reply.Earliest}. */
   @Tag(81)
-  record Earliest(long through, long atMost) implements OfLog {}
+  record Earliest() implements OfLog {}
+
+  /**
+   * Asks for the version that each of these objects had at its number. Answered {@link
+   * Reply.Scanned}, with each such version once. Values that do not fit are withheld.
+   *
+   * @param ids in ascending order. An id's numbers descend
+   */
+  @Tag(120)
+  record VersionsAt(long[] ids, long[] numbers, int maxBytes) implements OfLog {}
+
+  /**
+   * Asks for the baseline with this name, or all if it is empty. Answered {@link Reply.Baselines}.
+   */
+  @Tag(121)
+  record Baselines(String name) implements OfLog {}
+
+  /** Asks who has snapshots open. Answered {@link Reply.Pins}. */
+  @Tag(122)
+  record Pins() implements OfLog {}
 
   /** Asks for these commits. Answered like {@link Log}, with the first few or all. */
   @Tag(82)
@@ -325,6 +341,9 @@ public sealed interface Request {
           CheckLock,
           Inspect,
           Now,
+          Pin,
+          KeepBaseline,
+          DropBaseline,
           Ticket,
           Ticketed,
           Ordered {}
@@ -351,6 +370,24 @@ public sealed interface Request {
    */
   @Tag(85)
   record Now(long millis) implements Sequenced {}
+
+  /**
+   * Names a client's pins as a {@link Heartbeat} does. Answered {@link Reply.Done} once they are in
+   * the log, or refused if this commit, which is among them, is too old.
+   */
+  @Tag(123)
+  record Pin(long commit, long[] pins, long holder, long turn) implements Sequenced {}
+
+  /**
+   * Keeps a commit under a name, unless that is taken. Answered {@link Reply.Baselines} with the
+   * one that has the name, which may not be confirmed yet.
+   */
+  @Tag(124)
+  record KeepBaseline(String name, long commit) implements Sequenced {}
+
+  /** Answered {@link Reply.Done}. The serial keeps a late copy from dropping a later baseline. */
+  @Tag(125)
+  record DropBaseline(String name, long serial) implements Sequenced {}
 
   /** Asks for a client incarnation. Answered {@link Reply.Registered}. */
   @Tag(10)
@@ -526,6 +563,10 @@ public sealed interface Request {
     /** Moves everything off a node, alive or dead, and then drops it from the cluster. */
     @Tag(33)
     record DrainNode(int node) implements Change {}
+
+    /** Ends all the snapshots of one client. */
+    @Tag(126)
+    record DropPins(long holder) implements Change {}
 
     /** Shuts out every certificate with this name. */
     @Tag(34)

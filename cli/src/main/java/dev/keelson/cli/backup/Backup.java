@@ -3,7 +3,6 @@ package dev.keelson.cli.backup;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -53,6 +52,7 @@ public final class Backup {
       ClientOptions cluster, Path file, @Nullable Path base, Meter meter, Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
+      noteBaselines(admin, notes);
       long since = base == null ? Request.Scan.LIVE_OBJECTS : commitOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
         Backup backup = new Backup(cluster, admin, writer, since, Section.Part.WHOLE);
@@ -65,11 +65,6 @@ public final class Backup {
             return backup.copy(snapshot, begun.header(), ledger);
           } catch (SnapshotTooOldException e) {
             notes.accept("The history no longer has commit " + commit + ". Starting again.");
-          } catch (UnavailableException e) {
-            if (commit >= admin.oldestInReach()) {
-              throw e;
-            }
-            notes.accept("No node that answers has commit " + commit + ". Starting again.");
           }
         }
         try (Snapshot snapshot = admin.database().snapshot()) {
@@ -94,6 +89,7 @@ public final class Backup {
       Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
+      noteBaselines(admin, notes);
       long since = base == null ? Request.Scan.LIVE_OBJECTS : commitOf(base, admin.describe());
       if (since > commit) {
         throw new IOException(
@@ -112,6 +108,15 @@ public final class Backup {
         }
         return backup.start(snapshot);
       }
+    }
+  }
+
+  private static void noteBaselines(AdminClient admin, Consumer<String> notes) {
+    int baselines = admin.database().history().baselines().size();
+    if (baselines > 0) {
+      notes.accept(
+          "A backup does not carry baselines, and this database has %d. Save each with `keelson export --at baseline:NAME`."
+              .formatted(baselines));
     }
   }
 

@@ -52,7 +52,7 @@ public final class Exporter {
       Reporter reporter)
       throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
-        Snapshot snapshot = database.snapshot()) {
+        Snapshot snapshot = selection.open(database)) {
       return new Exporter(database, snapshot, selection, scratch, reporter).writeLines(output);
     }
   }
@@ -66,7 +66,7 @@ public final class Exporter {
       Reporter reporter)
       throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
-        Snapshot snapshot = database.snapshot()) {
+        Snapshot snapshot = selection.open(database)) {
       long rows =
           CsvTable.write(
               new SelectedObjects(database, snapshot, selection, scratch, reporter), output);

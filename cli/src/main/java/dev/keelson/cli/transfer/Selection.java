@@ -1,5 +1,7 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param root only those that this root leads to, unless null
  * @param type only those of this stored type, unless null
+ * @param commit as that left them, unless null
  */
-public record Selection(@Nullable String root, @Nullable String type) {
-  public static final Selection ALL = new Selection(null, null);
+public record Selection(@Nullable String root, @Nullable String type, @Nullable Long commit) {
+  public static final Selection ALL = new Selection(null, null, null);
+
+  Snapshot open(Database database) {
+    return commit == null ? database.snapshot() : database.history().asOf(commit);
+  }
 }

@@ -403,7 +403,7 @@ class TransferTest {
     loadAndDieHalfWay();
     assertThat(export(db, SILENT)).hasLineCount(2);
     var file = new ByteArrayOutputStream();
-    Exporter.run(db.raw(), new Selection(journalIn(db).root(), null), file, scratch, SILENT);
+    Exporter.run(db.raw(), new Selection(journalIn(db).root(), null, null), file, scratch, SILENT);
     assertThatThrownBy(() -> load(file.toString(UTF_8))).hasMessageContaining("is reserved");
   }
 

@@ -12,8 +12,6 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.CommitLog;
-import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Scan;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
@@ -25,6 +23,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -123,6 +122,26 @@ public final class AdminClient implements Admin {
   }
 
   @Override
+  public List<Pins> pins() {
+    client.history().newest(); // The gateway then knows every pin that was logged.
+    return call(new Request.Pins(), Reply.Pins.class).holds().stream()
+        .map(
+            hold ->
+                new Pins(
+                    hold.holder(),
+                    hold.name(),
+                    hold.commits(),
+                    hold.oldest(),
+                    Duration.ofMillis(hold.silentMillis())))
+        .toList();
+  }
+
+  @Override
+  public void dropPins(long client) {
+    change(new Request.Admin.DropPins(client));
+  }
+
+  @Override
   public Optional<Claim> breakClaim(long claim) {
     return client.transactions.claims.breakOne(claim);
   }
@@ -193,12 +212,6 @@ public final class AdminClient implements Admin {
     Caller.expect(
         ask(address, new Request.Admin.Retire(database, successor, throughCommit)),
         Reply.Done.class);
-  }
-
-  /** Where the history begins on the nodes that answer. */
-  public long oldestInReach() {
-    PastReads reads = new PastReads(client.session, client.fetcher, client.cache());
-    return new CommitLog(reads).earliest(reads.newest()).number();
   }
 
   /**

@@ -1,16 +1,20 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.History.Change;
+import dev.keelson.client.internal.view.PastReads;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +89,25 @@ final class ChangeList extends AbstractList<Change> {
   @Override
   public int size() {
     return ids.length;
+  }
+
+  /** Tells what became of some objects since a commit, given their later values. */
+  static void pairWithEarlier(
+      PastReads reads,
+      long commit,
+      long[] ids,
+      Map<Long, byte @Nullable []> after,
+      Consumer<Change> each) {
+    Set<Long> unseen = Arrays.stream(ids).boxed().collect(Collectors.toCollection(HashSet::new));
+    reads.forEachObject(
+        commit,
+        ids,
+        (id, before) -> {
+          if (unseen.remove(id)) {
+            each.accept(new Change(id, before.value(), after.get(id)));
+          }
+        });
+    unseen.forEach(id -> each.accept(new Change(id, null, after.get(id))));
   }
 
   static long lengthOf(byte @Nullable [] value) {

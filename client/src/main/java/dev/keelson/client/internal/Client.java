@@ -74,6 +74,7 @@ public final class Client implements Database {
   final Bodies bodies;
   final long timeoutNanos;
 
+  private final History history = new ClientHistory(this);
   private final Locks locks;
   private final Watches watches;
   private final KeptSessions keptSessions;
@@ -307,7 +308,7 @@ public final class Client implements Database {
 
   @Override
   public History history() {
-    return new ClientHistory(this);
+    return history;
   }
 
   @Override

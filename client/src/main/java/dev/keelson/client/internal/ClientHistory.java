@@ -1,5 +1,6 @@
 package dev.keelson.client.internal;
 
+import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
@@ -17,13 +18,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +38,7 @@ final class ClientHistory implements History {
   }
 
   private final Client client;
+  private final ChangesAhead ahead = new ChangesAhead();
 
   ClientHistory(Client client) {
     this.client = client;
@@ -65,6 +65,31 @@ final class ClientHistory implements History {
   }
 
   @Override
+  public Baseline keep(String name, long commit) {
+    return new Baselines(reads()).keep(name, commit);
+  }
+
+  @Override
+  public List<Baseline> baselines() {
+    return new Baselines(reads()).all();
+  }
+
+  @Override
+  public Optional<Baseline> baseline(String name) {
+    return new Baselines(reads()).named(name);
+  }
+
+  @Override
+  public boolean drop(String baseline) {
+    return new Baselines(reads()).drop(baseline);
+  }
+
+  @Override
+  public Stream<Change> between(long from, long to) {
+    return Differences.between(reads(), from, to);
+  }
+
+  @Override
   public Commit commit(long number) {
     return new CommitLog(reads()).commit(number);
   }
@@ -82,13 +107,19 @@ final class ClientHistory implements History {
   @Override
   public List<Change> changes(long commit, Predicate<Change> wanted) {
     PastReads reads = reads();
-    return ChangeList.of(
-        (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
-        changedBy(new CommitLog(reads).record(commit)),
+    Predicate<Change> listed =
         each ->
             BaseView.isObject(each.id())
                 && (each.before() != null || each.after() != null)
-                && wanted.test(each),
+                && wanted.test(each);
+    List<Change> known = ahead.changesOf(reads, commit);
+    if (known != null) {
+      return known.stream().filter(listed).toList();
+    }
+    return ChangeList.of(
+        (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
+        changedBy(new CommitLog(reads).record(commit)),
+        listed,
         reads.cache().budget.changesBytes);
   }
 
@@ -139,16 +170,7 @@ final class ClientHistory implements History {
       PastReads reads, long commit, long[] ids, Keeper keeper, Consumer<Change> each) {
     Map<Long, byte @Nullable []> after = new HashMap<>();
     reads.forEachObject(commit, ids, (id, copy) -> after.put(id, keeper.keep(id, copy.value())));
-    Set<Long> unseen = Arrays.stream(ids).boxed().collect(Collectors.toCollection(HashSet::new));
-    reads.forEachObject(
-        commit - 1,
-        ids,
-        (id, before) -> {
-          if (unseen.remove(id)) {
-            each.accept(new Change(id, before.value(), after.get(id)));
-          }
-        });
-    unseen.forEach(id -> each.accept(new Change(id, null, after.get(id))));
+    ChangeList.pairWithEarlier(reads, commit - 1, ids, after, each);
   }
 
   private PastReads reads() {

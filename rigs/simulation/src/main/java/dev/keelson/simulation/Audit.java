@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,8 @@ final class Audit {
     awaitSafety();
     HistoryAudit history = new HistoryAudit(workload, visitor);
     demand(visitor, history::checkPast);
+    new TreeMap<>(workload.baselines())
+        .forEach((name, commit) -> demand(visitor, () -> history.checkBaseline(name, commit)));
     workload
         .timeAnswers()
         .forEach((time, number) -> demand(visitor, () -> history.checkAnswerStands(time, number)));

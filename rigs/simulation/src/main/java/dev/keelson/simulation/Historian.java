@@ -13,8 +13,10 @@ import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Reads the past through one client. It may be gone, but what is read must be what was. */
@@ -39,13 +41,17 @@ final class Historian {
         attempt(
             history -> {
               long number = world.random().nextLong(history.newest() + 1);
-              switch (world.random().nextInt(5)) {
+              switch (world.random().nextInt(9)) {
                 case 0 -> needing(number, () -> scan(history, number));
                 case 1 ->
                     needing(
                         number, () -> history.commitsAfter(number).limit(5).forEach(this::note));
                 case 2 -> needing(0, () -> readVersions(history, catalogue.any()));
                 case 3 -> askForTime(history);
+                case 4 -> needing(number, () -> followChanges(history, number));
+                case 5 -> needing(number, () -> compare(history, number, history.newest()));
+                case 6, 7 ->
+                    keepOrDrop(history, world.random().nextBoolean() ? number : history.newest());
                 default -> needing(number, () -> readSome(history, number));
               }
             });
@@ -70,6 +76,51 @@ final class Historian {
             run.sawEverything();
           });
     }
+  }
+
+  private void keepOrDrop(History history, long number) {
+    if (world.random().nextInt(4) == 0
+        && workload.baselines().pollFirstEntry() instanceof Map.Entry<String, Long> dropped) {
+      history.drop(dropped.getKey());
+    } else {
+      String name = Long.toHexString(world.random().nextLong());
+      workload.baselines().put(name, history.keep(name, number).commit());
+    }
+  }
+
+  private void followChanges(History history, long after) {
+    history
+        .commitsAfter(after)
+        .limit(12)
+        .map(Commit::number)
+        .forEach(
+            number -> history.changes(number).forEach(change -> note(change, number - 1, number)));
+  }
+
+  /** The earlier commit, with the differences, must be the later one. */
+  private void compare(History history, long from, long to) {
+    Map<Long, byte[]> objects = new TreeMap<>();
+    try (Snapshot past = history.asOf(from)) {
+      past.scan(objects::put);
+    }
+    history
+        .between(from, to)
+        .forEach(
+            change -> {
+              note(change, from, to);
+              objects.compute(change.id(), (_, _) -> change.after());
+            });
+    observe(
+        to,
+        run -> {
+          objects.forEach(run::read);
+          run.sawEverything();
+        });
+  }
+
+  private void note(History.Change change, long from, long to) {
+    observe(from, run -> run.read(change.id(), change.before()));
+    observe(to, run -> run.read(change.id(), change.after()));
   }
 
   /** About now, so that later commits could still fall before it. */

@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.Cluster.PATIENCE_MICROS;
 import static dev.keelson.simulation.world.World.MILLIS;
 
+import dev.keelson.client.Baseline;
 import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
@@ -64,6 +65,31 @@ final class HistoryAudit {
           }
           world.trace().count(oldest == 0 ? "whole histories checked" : "cut histories checked", 1);
         });
+  }
+
+  /** A baseline is as durable as a commit. No full disk or lost history excuses its loss. */
+  Optional<KeelsonException> checkBaseline(String name, long commit) {
+    return oracle.wasRewound()
+        ? Optional.empty()
+        : historian.attempt(
+            history -> {
+              if (history.baseline(name).map(Baseline::commit).orElse(-1L) != commit) {
+                throw new Violation(
+                    "history", "the baseline of commit " + commit + " is not listed");
+              }
+              try {
+                historian.scan(history, commit);
+              } catch (SnapshotTooOldException e) {
+                throw new Violation("history", "the baseline of commit " + commit + " is lost");
+              }
+              world
+                  .trace()
+                  .count(
+                      commit < history.oldest()
+                          ? "baselines checked before the horizon"
+                          : "baselines checked",
+                      1);
+            });
   }
 
   private boolean mayHaveGone(long before) {

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -45,6 +46,7 @@ final class Workload implements AutoCloseable {
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
   private final Map<Instant, Long> timeAnswers = new TreeMap<>();
   private final NavigableSet<Long> calledTooOld = new TreeSet<>();
+  private final NavigableMap<String, Long> baselines = new TreeMap<>();
   private long rushEndMicros;
   private boolean resting;
   private boolean holdsTransactionsOpen;
@@ -91,6 +93,11 @@ final class Workload implements AutoCloseable {
   /** The commits that could not be read so far, since they were too old. */
   NavigableSet<Long> calledTooOld() {
     return calledTooOld;
+  }
+
+  /** By name, the commits of the baselines that were acknowledged, and that nobody has dropped. */
+  NavigableMap<String, Long> baselines() {
+    return baselines;
   }
 
   /** The commits to which times have led so far. */

@@ -108,7 +108,7 @@ class FullNodesMoveTest {
   }
 
   @Test
-  void aStarvedReplicaHandsOverASnapshotThatOnlyItHasBeforeItLeaves() {
+  void aSnapshotOutlastsTheMoveOfAStarvedReplica() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.cluster.limitHistory(1000, 1 << 30);
     scene.world.run(3 * SECONDS);
@@ -117,17 +117,6 @@ class FullNodesMoveTest {
         scene.followers().stream().filter(one -> before.contains(one.id())).findFirst().get();
     List<Machine> spare =
         scene.followers().stream().filter(one -> !before.contains(one.id())).toList();
-    boolean[] othersHearOfPins = {false};
-    scene.cluster.addTap(
-        new Tap() {
-          @Override
-          public boolean passes(int from, int to, PeerMessage message) {
-            return othersHearOfPins[0]
-                || to == full.id()
-                || !(message instanceof PeerMessage.Pins
-                    || message instanceof PeerMessage.KnownPins);
-          }
-        });
     User reader = scene.connect(full);
     Snapshot snapshot = reader.call(Database::snapshot);
     for (int i = 0; i < 20; i++) {
@@ -143,7 +132,7 @@ class FullNodesMoveTest {
     user.call(db -> db.write(tx -> tx.overwrite(id, new byte[VALUE_BYTES + 1])));
     scene.world.run(3 * SECONDS);
     assertThat(full.status().waiting()).anyMatch(line -> line.contains("waits for disk space"));
-    othersHearOfPins[0] = true;
+
     spare.forEach(machine -> machine.setDiskFull(false));
 
     scene.await(

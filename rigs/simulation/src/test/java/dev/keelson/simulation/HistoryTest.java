@@ -10,7 +10,6 @@ import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
-import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
@@ -28,10 +27,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,7 +155,7 @@ class HistoryTest {
   }
 
   @Test
-  void manyPinsCostANewDiskOneCopyAndTheirDifferences() {
+  void manyPinsCostANewDiskOnlyTheVersionsThatWereReplaced() {
     scene.cluster.limitHistory(2000, 1 << 20);
     user.call(db -> db.write(tx -> tx.createApart(new byte[100_000])));
     states.add(states.getLast());
@@ -171,7 +170,7 @@ class HistoryTest {
       machine.replaceDisk(new Disk());
       machine.start();
       settle();
-      assertThat(machine.measure("history_disk_bytes")).isBetween(100_000L, 150_000L);
+      assertThat(machine.measure("history_disk_bytes")).isBetween(1L, 10_000L);
     }
     Snapshot first = pinned.keySet().iterator().next();
     pinned.remove(first);
@@ -193,11 +192,7 @@ class HistoryTest {
   }
 
   private Machine newDiskWithoutRoomForAPin() {
-    for (int i = 0; i < 5; i++) {
-      user.call(db -> db.write(tx -> tx.createApart(new byte[600_000])));
-      states.add(states.getLast());
-    }
-    pinAndOutlive();
+    pinLargeValuesAndOutlive();
     Machine small = scene.followers().getFirst();
     small.setSpareForHistory(0);
     small.replaceDisk(new Disk());
@@ -297,16 +292,7 @@ class HistoryTest {
 
   @Test
   void aNodeWithNoRoomForAPinStopsWaitingForIt() {
-    user.call(
-        db ->
-            db.write(
-                tx -> {
-                  for (int i = 0; i < 6000; i++) {
-                    tx.create(new byte[400]);
-                  }
-                }));
-    states.add(states.getLast());
-    Snapshot snapshot = pinAndOutlive();
+    Snapshot snapshot = pinLargeValuesAndOutlive();
     Machine small = scene.followers().getFirst();
     int[] ranges = {0};
     scene.cluster.addTap(
@@ -314,10 +300,10 @@ class HistoryTest {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Read read
-                && read.query() instanceof PeerMessage.RangeAt range
-                && range.snapshot() == snapshot.commitNumber()
+                && read.query() instanceof PeerMessage.Replaced replaced
+                && replaced.numbers()[0] == snapshot.commitNumber()
                 && ranges[0]++ == 0) {
-              small.setDiskFull(true);
+              small.setCapacity(1);
             }
             return true;
           }
@@ -327,7 +313,7 @@ class HistoryTest {
     scene.await("a copy for the pin", () -> ranges[0] > 0);
     scene.world.run(15 * SECONDS);
     assertThat(small.measure("history_fetching")).isZero();
-    assertThat(scan(snapshot)).hasSize(6003);
+    assertThat(scan(snapshot)).hasSize(8);
   }
 
   @Test
@@ -359,19 +345,30 @@ class HistoryTest {
   }
 
   @Test
-  void aSnapshotThatOneNodeHasIsCopiedWithinASecond() {
+  void aCommitThatTheOtherReplicasMayNotKeepCannotBeOpened() {
     work(5);
     settle();
-    Machine keeper = scene.followers().getFirst();
-    List<Machine> others = founders.stream().filter(other -> !other.equals(keeper)).toList();
-    others.forEach(Machine::keepNoHistory);
+    scene.followers().forEach(Machine::keepNoHistory);
     settle();
-    Snapshot snapshot = user.call(db -> db.history().asOf(1));
-    scene.world.run(SECONDS);
-    keeper.replaceDisk(new Disk());
-    keeper.start();
-    settle();
-    assertThat(scan(snapshot)).containsExactly((byte) 0, (byte) 0, (byte) 0);
+
+    assertThatThrownBy(() -> user.call(db -> db.history().asOf(1)))
+        .isInstanceOf(SnapshotTooOldException.class);
+  }
+
+  @Test
+  void theOldestCommitOutlastsAnyOneDiskAsSoonAsItIsOpened() {
+    scene.cluster.limitHistory(10_000, 1 << 20);
+    for (Machine lost : founders) {
+      work(15);
+      Snapshot snapshot = user.call(db -> db.history().asOf(db.history().oldest()));
+      lost.replaceDisk(new Disk());
+      founders.forEach(Machine::crash);
+      founders.forEach(Machine::start);
+      settle();
+
+      byte[] state = states.get((int) snapshot.commitNumber());
+      assertThat(scan(snapshot)).containsExactlyInAnyOrder(state[0], state[1], state[2]);
+    }
   }
 
   @Test
@@ -417,7 +414,7 @@ class HistoryTest {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Read read
-                && read.query() instanceof PeerMessage.RangeAt) {
+                && read.query() instanceof PeerMessage.Replaced) {
               asked[0]++;
             }
             return true;
@@ -431,58 +428,9 @@ class HistoryTest {
     assertThat(asked[0]).isZero();
   }
 
-  @Test
-  void versionsEndOnlyOnceEveryNodeHasSaidThatItHasNoMore() {
-    scene.cluster.limitHistory(10_000, 1 << 20);
-    work(30);
-    Machine dead = scene.followers().getFirst();
-    dead.crash();
-    List<History.Revision> given = new ArrayList<>();
-    assertThatThrownBy(
-            () ->
-                user.call(
-                    db -> {
-                      db.history().versions(counters[0]).forEach(given::add);
-                      return true;
-                    }))
-        .isInstanceOf(UnavailableException.class);
-    assertThat(given).hasSizeBetween(4, 15);
-    dead.start();
-    work(15);
-    List<History.Revision> kept = user.call(db -> db.history().versions(counters[0]).toList());
-    assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
-  }
-
-  @Test
-  void whatOnlyADeadNodeHasIsUnavailableUntilItReturns() {
-    Instant early = now();
-    work(5);
-    Machine keeper = scene.followers().getFirst();
-    founders.stream().filter(other -> !other.equals(keeper)).forEach(Machine::keepNoHistory);
-    settle();
-    work(1);
-    Instant late = now();
-    keeper.crash();
-    List<Function<History, Object>> calls =
-        List.of(
-            History::oldest,
-            history -> history.commit(2),
-            history -> history.changes(2),
-            history -> history.versions(counters[0]).count(),
-            history -> history.commitAt(early.plusSeconds(1)));
-    assertThat(user.<Long>call(db -> db.history().commitAt(late))).isEqualTo(states.size() - 1);
-    for (Function<History, Object> call : calls) {
-      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
-          .isInstanceOf(UnavailableException.class);
-    }
-    keeper.start();
-    settle();
-    assertThat(read(user, 2)).isEqualTo(states.get(2));
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatWasDroppedIsTooOldOnlyOnceADeadNodeHasSaidSoToo(boolean isNew) {
+  void oneDeadNodeMakesNoCallFail(boolean isNew) {
     scene.cluster.limitHistory(10_000, 1 << 20);
     Instant early = now();
     work(30);
@@ -493,65 +441,71 @@ class HistoryTest {
       scene.world.run(SECONDS / 10);
     }
     dead.crash();
+    long start = scene.world.nowMicros();
+
     List<Function<History, Object>> calls =
         List.of(
             history -> history.commit(2),
             history -> history.asOf(2),
             history -> history.changes(2),
             history -> history.undo(2),
+            history -> history.keep("gone", 2),
+            history -> history.between(2, history.newest()),
             history -> history.commitsAfter(2).toList(),
             history -> history.follow(2).next(Duration.ZERO),
             history -> history.commit(history.oldest()),
             history -> history.commitAt(early));
     for (Function<History, Object> call : calls) {
-      boolean goneFromAShard =
-          isNew && List.of(1, 7).contains(calls.indexOf(call)); // The new node has none yet.
-      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
-          .isInstanceOf(
-              goneFromAShard ? SnapshotTooOldException.class : UnavailableException.class);
-    }
-    assertThat(read(user, states.size() - 1)).isEqualTo(states.getLast());
-    dead.start();
-    scene.world.run(30 * SECONDS);
-    for (Function<History, Object> call : calls) {
       assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
           .isInstanceOf(SnapshotTooOldException.class);
     }
+    List<History.Revision> kept = user.call(db -> db.history().versions(counters[0]).toList());
+    assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
+    long oldest = user.call(db -> db.history().oldest());
+    assertThat(read(user, oldest)).isEqualTo(states.get((int) oldest));
+    assertThat(scene.world.nowMicros() - start).as("none waits for it").isLessThan(SECONDS);
   }
 
   @Test
-  void aShardThatDroppedAnOpenedCommitIsTooOldUnlessOneOfItsReplicasIsDead() {
-    Scene four = new Scene(4, 1 << 12);
-    four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
-    User writer = four.connect(four.leader());
-    long id = writer.create(1)[0];
-    outgrowHistory(four, writer, id);
-    List<Consumer<Snapshot>> reads = List.of(past -> past.get(id), past -> past.scan((_, _) -> {}));
-    List<NodeStatus.Shard> shards = four.leader().status().shards();
-    Machine dead =
-        four.cluster.machines().stream()
-            .filter(each -> shards.stream().allMatch(shard -> shard.replicas().contains(each.id())))
-            .findFirst()
-            .orElseThrow();
-    dead.crash();
-    for (var failure : List.of(UnavailableException.class, SnapshotTooOldException.class)) {
-      for (Consumer<Snapshot> read : reads) {
-        assertThatThrownBy(
-                () ->
-                    writer.call(
-                        db -> {
-                          try (Snapshot past = db.history().asOf(1)) {
-                            read.accept(past);
-                            return true;
-                          }
-                        }))
-            .isInstanceOf(failure);
-      }
-      if (!dead.isUp()) {
-        dead.start();
-      }
-      four.world.run(15 * SECONDS);
+  void whatOnlyADeadNodeHasIsUnavailableUntilItReturns() {
+    work(5);
+    settle();
+    Machine keeper = scene.followers().getFirst();
+    List<Machine> others = founders.stream().filter(other -> !other.equals(keeper)).toList();
+    for (Machine machine : others) {
+      machine.setCrammed(true);
+      machine.setDiskFull(true);
     }
+    scene.world.run(10 * SECONDS);
+    keeper.crash();
+    others.forEach(machine -> machine.setDiskFull(false));
+
+    List<Function<History, Object>> calls =
+        List.of(
+            history -> history.commit(2),
+            history -> history.changes(2),
+            history -> history.versions(counters[0]).count());
+    for (Function<History, Object> call : calls) {
+      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
+          .isInstanceOf(UnavailableException.class);
+    }
+
+    keeper.start();
+    settle();
+    assertWholeHistory();
+  }
+
+  @Test
+  void theHorizonPassesWhatMostReplicasHaveLongHadNoRoomFor() {
+    work(5);
+    settle();
+    scene.followers().forEach(machine -> machine.setSpareForHistory(-(1 << 20)));
+    scene.world.run(60 * SECONDS);
+    assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
+
+    scene.world.run(scene.cluster.tuning().deadNodeMicros());
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isEqualTo(states.size() - 1);
   }
 
   @Test
@@ -682,6 +636,24 @@ class HistoryTest {
     work(3);
     Snapshot snapshot = user.call(Database::snapshot);
     work(20);
+    return snapshot;
+  }
+
+  /** The snapshot needs several megabytes that the present does not have. */
+  private Snapshot pinLargeValuesAndOutlive() {
+    List<Long> large =
+        user.call(
+            db ->
+                db.update(
+                    tx ->
+                        Stream.generate(() -> tx.createApart(new byte[600_000]))
+                            .limit(5)
+                            .toList()));
+    states.add(states.getLast());
+    Snapshot snapshot = pinAndOutlive();
+    user.call(db -> db.write(tx -> large.forEach(id -> tx.overwrite(id, new byte[1]))));
+    states.add(states.getLast());
+    work(10);
     return snapshot;
   }
 

@@ -54,8 +54,7 @@ class SnapshotsTest {
                 && amnesiacs.contains(scene.cluster.machine(from))) {
               return false; // It would fetch its history, or what is pinned, again.
             }
-            return !(to == keeper.id() && lostToKeeper.isInstance(message))
-                || (message instanceof PeerMessage.Pins && from != gateway.id());
+            return !(to == keeper.id() && lostToKeeper.isInstance(message));
           }
         });
   }
@@ -102,13 +101,52 @@ class SnapshotsTest {
   }
 
   @Test
-  void aPinReachesAReplicaThatItsGatewayCannot() {
-    Snapshot snapshot = reader.call(Database::snapshot);
-    lostToKeeper = PeerMessage.Pins.class;
+  void aSleepersPinIsLoggedThoughItsFirstWordIsLost() {
+    User sleeper = scene.connect(third);
+    scene.loseNext(PeerMessage.Pins.class, () -> {});
+    Snapshot snapshot = sleeper.call(Database::snapshot);
+    scene.world.run(10 * MILLIS);
+    sleeper.workstation.program().freeze();
+    assertThat(scene.total("pinned_snapshots")).isZero();
+
     age(20);
-    lostToKeeper = Void.class;
-    loseOldVersionsOn(third, gateway);
-    assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+
+    sleeper.workstation.program().thaw();
+    assertThat(sleeper.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
+  }
+
+  @Test
+  void aClosedSnapshotStaysClosedThoughAllNodesAreKilledAndALateCopyOfItsPinArrives() {
+    Probe probe = scene.open(gateway);
+    Request.Pin open = new Request.Pin(1, new long[] {1}, 77, 1);
+    scene.ask(probe, open);
+    age(3);
+    scene.ask(probe, new Request.Heartbeat(0, Reply.Stamp.NONE, new long[0], new long[0], 77, 2));
+    scene.await("release", () -> scene.total("pinned_snapshots") == 0);
+    scene.cluster.limitHistory(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machines().forEach(Machine::start);
+    awaitReadiness();
+
+    assertThat(scene.ask(scene.open(third), open)).isEqualTo(Reply.DONE);
+    assertThat(scene.total("pinned_snapshots")).isZero();
+  }
+
+  @Test
+  void anOperatorEndsTheSnapshotsOfAKilledProcess() {
+    scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
+    long number = reader.call(db -> db.snapshot().commitNumber());
+    age(1);
+    reader.workstation.crash();
+    age(20);
+    var listed = (Reply.Pins) scene.ask(scene.open(third), new Request.Pins());
+    assertThat(listed.holds()).map(Reply.Pins.Hold::oldest).containsExactly(number);
+
+    scene.order(third, new Request.Admin.DropPins(listed.holds().getFirst().holder()));
+
+    assertThatThrownBy(() -> writer.call(db -> db.history().asOf(number)))
+        .isInstanceOf(SnapshotTooOldException.class);
   }
 
   @Test

@@ -311,6 +311,7 @@ public final class NodeCore implements NodeLogic {
     }
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
+    gauges.addAll(shards.history().gauges());
     gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
     gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
     gauges.add(Gauge.UNSETTLED_BATCHES.of(feed.unsettledBatches()));
@@ -400,10 +401,12 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
     }
     waiting.addAll(shards.waiting());
-    if (waiting.isEmpty() && shards.lacksHistory()) {
+    if (waiting.isEmpty() && !feed.ledger().history().hasHorizon()) {
+      waiting.add("was upgraded, and is comparing its history with the other nodes'");
+    } else if (waiting.isEmpty() && shards.history().lacksHistory()) {
       waiting.add("is fetching history from the other nodes");
-    } else if (waiting.isEmpty() && shards.lacksRoomForSnapshot()) {
-      waiting.add("has no room for its copy of an open snapshot");
+    } else if (waiting.isEmpty() && shards.history().lacksRoomForPin()) {
+      waiting.add("has no room for its copy of an open snapshot or a baseline");
     }
     return waiting;
   }
@@ -430,6 +433,7 @@ public final class NodeCore implements NodeLogic {
       // While its disk hangs it can store nothing, so the leader should take it for silent.
       if (raft.leader() != 0 && !outliers.isDiskHung()) {
         context.send(raft.leader(), PeerMessage.Running.ofThisBuild(feed.identity()));
+        context.send(raft.leader(), shards.history().report());
         context.send(
             raft.leader(),
             new PeerMessage.Report(

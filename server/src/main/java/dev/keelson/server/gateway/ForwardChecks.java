@@ -66,6 +66,12 @@ final class ForwardChecks {
       case Admin.AddNode(int node, String address, String zone)
           when node < 1 || address.isEmpty() || isLong(address) || isLong(zone) ->
           invalid("A node needs a number from 1, an address and a short zone name");
+      case Request.Pin pin when pin.pins().length > Limits.HEARTBEAT_PINS ->
+          limit("Too many pinned snapshots");
+      case Request.KeepBaseline keep when keep.name().isBlank() || isLong(keep.name()) ->
+          invalid("A baseline needs a name of up to " + Limits.NAME_CHARS + " characters");
+      case Request.DropBaseline drop when isLong(drop.name()) ->
+          invalid("No baseline has so long a name");
       case Admin.Revoke(String name) when isLong(name) ->
           limit("A name may have " + Limits.NAME_CHARS + " characters at most");
       case Admin.Provision(int shard, long nextPage)

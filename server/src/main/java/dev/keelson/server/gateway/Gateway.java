@@ -264,8 +264,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       writers.forgetClosed();
       revocations.endSessions();
       releases.endOutdatedSessions();
-      heartbeats.renewPins();
     }
+    heartbeats.tick();
     if (reporting.isDue(now)) {
       context.core.send(takeReport());
     }
@@ -314,6 +314,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     return switch (request) {
       case Admin.Status _, Admin.RevokedNodes _, Request.Inspect _, Request.Now _ -> Role.READER;
       case Request.Claims(ClaimCall.Query _), Request.Ticket _ -> Role.READER;
+      case Request.Pin _ -> Role.READER;
+      case Request.Pins _ -> Role.ADMIN;
       case Request.Ticketed ticketed -> roleFor(ticketed.change());
       case Admin _, Request.Claims(ClaimCall.Break _) -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
@@ -347,6 +349,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
           admission.admitUpdate(writers.of(session), call, () -> refresh(session, call, refresh));
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
+      case Request.Pin pin when session.open -> {
+        heartbeats.onPinning(session);
+        forward(session, call, pin);
+      }
       case Request.OfLog ofLog when session.open -> logReads.serve(session, call, ofLog);
       case Request.Scan scan when session.open -> fetches.scan(session, call, scan);
       case Request.Commit commit when session.open -> commit(session, call, commit);

@@ -5,29 +5,22 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PinHold;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
-/** Passes on what heartbeats keep alive: leases to the sequencer, and pins to every node. */
+/** Passes on what heartbeats keep alive: leases and pins, to the sequencer. */
 final class Heartbeats {
   private static final long RENEW_MICROS = 250_000;
-  private static final int NO_RELAY = -1;
-
-  /** Holds are passed on once a second, or once they list this many pins. */
-  private static final int MAX_GATHERED_PINS = 1 << 14;
 
   private final AgentContext context;
   private final LedgerView feed;
   private final Forwarder forwarder;
-  private final List<PinHold> gathered = new ArrayList<>();
-  private int gatheredPins;
-  private int relayTurn;
+  private final PinRelay pins;
 
   /** The leader's last. Each heartbeat is answered with it, and the next one repeats it. */
   private Reply.Stamp stamp = Reply.Stamp.NONE;
@@ -36,6 +29,7 @@ final class Heartbeats {
     this.context = context;
     this.feed = feed;
     this.forwarder = forwarder;
+    this.pins = new PinRelay(context, forwarder);
   }
 
   void onStamp(Reply.Stamp latest) {
@@ -72,38 +66,29 @@ final class Heartbeats {
     }
   }
 
-  /** Called once a second. One node relays the pins, and another the next time. */
-  void renewPins() {
-    if (!gathered.isEmpty()) {
-      relayTurn = (relayTurn + 1) % Math.max(1, feed.members().size());
-      tellNodes(List.copyOf(gathered), relayTurn);
-      gathered.clear();
-      gatheredPins = 0;
-    }
+  void tick() {
+    pins.tick();
   }
 
-  /** The nodes hear of a change at once. */
+  /** The client names its pins to the leader itself, so its next heartbeat counts as a change. */
+  void onPinning(Session session) {
+    session.pinsDigest = 0;
+  }
+
   private void notePins(Session session, Request.Heartbeat heartbeat) {
     if (heartbeat.holder() == 0) {
       return;
     }
-    long[] pins = Arrays.stream(heartbeat.pins()).sorted().distinct().toArray();
-    long digest = Arrays.stream(pins).reduce(1, (sum, pin) -> HashCommon.mix(sum) + pin);
-    boolean changed = session.pinsDigest != digest;
+    PinHold hold = PinHold.of(session.name, heartbeat.holder(), heartbeat.turn(), heartbeat.pins());
+    long digest =
+        Arrays.stream(hold.snapshots()).reduce(1, (sum, pin) -> HashCommon.mix(sum) + pin);
+    if (session.pinsDigest != digest
+        || !hold.isEmpty()
+        || (feed.ledger().history().heldBy(hold.holder()) instanceof KeptHistory.Held logged
+            && !logged.hold().isEmpty())) {
+      pins.add(hold);
+    }
     session.pinsDigest = digest;
-    PinHold hold =
-        new PinHold(
-            heartbeat.holder(), heartbeat.turn(), pins, pins.length == Limits.HEARTBEAT_PINS, 0);
-    if (changed) {
-      tellNodes(List.of(hold), NO_RELAY);
-    }
-    if (changed || !hold.isEmpty()) {
-      gathered.add(hold);
-      gatheredPins += 1 + pins.length;
-      if (gatheredPins > MAX_GATHERED_PINS) {
-        renewPins();
-      }
-    }
   }
 
   private void renew(Session session, long lockingClient, Reply.Stamp repeated) {
@@ -111,13 +96,6 @@ final class Heartbeats {
     if (lockingClient != 0 || session.reservations.length > 0) {
       forwarder.hint(
           new PeerMessage.Renew(session.name, lockingClient, repeated, session.reservations));
-    }
-  }
-
-  private void tellNodes(List<PinHold> holds, int relayIndex) {
-    List<Integer> nodes = feed.members();
-    for (int i = 0; i < nodes.size(); i++) {
-      context.send(nodes.get(i), new PeerMessage.Pins(holds, i == relayIndex));
     }
   }
 }

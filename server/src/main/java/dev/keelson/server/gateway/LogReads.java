@@ -7,7 +7,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.history.CommitLog;
-import dev.keelson.server.history.HistoryImage.Stretch;
+import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.wire.PeerMessage;
@@ -15,9 +15,10 @@ import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -29,10 +30,13 @@ final class LogReads {
   static final Reply BEFORE_RESTORE =
       new Reply.Refused(Reason.TOO_OLD, "That commit was part of a restore");
 
-  /**
-   * A search for the history's beginning, or for an object's last version, waits for any dead node.
-   * So each kind of read has places of its own.
-   */
+  private static final Reply TOO_OLD =
+      new Reply.Refused(Reason.TOO_OLD, "That commit is no longer kept");
+
+  /** A list of open snapshots names this many clients at most. */
+  private static final int MAX_LISTED_HOLDS = 10_000;
+
+  /** Each kind of read has places of its own, so that a slow shard keeps nobody from the log. */
   private static final class Places {
     int free;
 
@@ -49,7 +53,8 @@ final class LogReads {
   private final Places forCommits = new Places(32);
   private final Places forVersions = new Places(16);
 
-  private final Places forEarliest = new Places(32);
+  /** And each of these twice {@link Limits#FETCH_BYTES}. */
+  private final Places forBatches = new Places(4);
 
   LogReads(LedgerView feed, Sessions sessions, ShardReader reader) {
     this.feed = feed;
@@ -59,12 +64,12 @@ final class LogReads {
 
   void serve(Session session, long call, Request.OfLog request) {
     long newest = feed.ledger().commitNumber();
-    long restoredAt = feed.ledger().restoredAt();
+    KeptHistory kept = feed.ledger().history();
+    long horizon = Math.max(kept.horizon(), feed.ledger().restoredAt());
     switch (request) {
-      case Request.Log log when log.after() >= 0 && log.after() < restoredAt ->
-          sessions.answer(session, call, BEFORE_RESTORE);
-      case Request.Earliest earliest when earliest.atMost() < restoredAt ->
-          sessions.answer(session, call, BEFORE_RESTORE);
+      case Request.Log log when log.after() >= 0 && log.after() < horizon ->
+          sessions.answer(session, call, TOO_OLD);
+
       case Request.Log(long after, int most) when after >= 0 && most > 0 -> {
         if (after >= newest) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
@@ -77,9 +82,9 @@ final class LogReads {
       case Request.Commits(long[] numbers)
           when numbers.length <= Limits.LOG_COMMITS
               && Arrays.stream(numbers).allMatch(number -> number > 0 && number <= newest) -> {
-        long[] wanted = Arrays.stream(numbers).takeWhile(number -> number > restoredAt).toArray();
+        long[] wanted = Arrays.stream(numbers).takeWhile(number -> number > horizon).toArray();
         if (wanted.length == 0) {
-          sessions.answer(session, call, BEFORE_RESTORE);
+          sessions.answer(session, call, TOO_OLD);
         } else {
           long needed = Arrays.stream(wanted).max().orElseThrow();
           list(session, call, CommitLog.SHARD, new PeerMessage.CommitsAt(needed, wanted));
@@ -87,7 +92,7 @@ final class LogReads {
       }
       case Request.Versions(long id, long through, int most)
           when Ids.isValid(id) && feed.ledger().isInUse(Ids.page(id)) && through <= newest -> {
-        if (through <= restoredAt) {
+        if (through <= horizon) {
           sessions.answer(session, call, new Reply.Scanned(List.of(), 0));
         } else {
           int count = Math.clamp(most, 1, Limits.LOG_COMMITS);
@@ -95,72 +100,125 @@ final class LogReads {
               session,
               call,
               Ids.shard(id),
-              new PeerMessage.VersionsOf(id, restoredAt, through, count));
+              new PeerMessage.VersionsOf(id, horizon, through, count));
         }
       }
-      case Request.Earliest(long through, long atMost) when through >= 0 && through <= newest ->
-          findEarliest(session, call, new PeerMessage.Earliest(through, atMost));
+      case Request.VersionsAt versions when isValid(versions, newest) -> {
+        if (Arrays.stream(versions.numbers()).anyMatch(number -> number < horizon)) {
+          sessions.answer(session, call, TOO_OLD);
+        } else {
+          readBatch(session, call, versions);
+        }
+      }
+      case Request.Earliest _ when !kept.hasHorizon() ->
+          sessions.refuse(
+              session,
+              call,
+              Reason.OVERLOADED,
+              "The upgraded nodes are still finding where the history begins");
+      case Request.Earliest _ -> answerEarliest(session, call, kept);
+      case Request.Baselines(String name) ->
+          sessions.answer(
+              session,
+              call,
+              new Reply.Baselines(
+                  kept.baselines().stream()
+                      .filter(each -> name.isEmpty() || each.name().equals(name))
+                      .toList()));
+      case Request.Pins _ -> sessions.answer(session, call, listPins(kept));
       default ->
           sessions.refuse(
               session, call, Reason.INVALID, "The call names a commit that cannot exist");
     }
   }
 
+  private boolean isValid(Request.VersionsAt request, long newest) {
+    long[] ids = request.ids();
+    long[] numbers = request.numbers();
+    return ids.length == numbers.length
+        && ids.length > 0
+        && ids.length <= Limits.VERSIONS_AT_ONCE
+        && IntStream.range(0, ids.length)
+            .allMatch(
+                i ->
+                    Ids.isValid(ids[i])
+                        && feed.ledger().topology().hasShard(Ids.shard(ids[i]))
+                        && numbers[i] >= 0
+                        && numbers[i] <= newest
+                        && (i == 0
+                            || ids[i - 1] < ids[i]
+                            || (ids[i - 1] == ids[i] && numbers[i - 1] > numbers[i])));
+  }
+
+  /** Each shard gets bytes by its share of the ids, or an even share if that is more. */
+  private void readBatch(Session session, long call, Request.VersionsAt request) {
+    long[] ids = request.ids();
+    long maxBytes = Math.clamp(request.maxBytes(), 0, Limits.FETCH_BYTES);
+    long evenBytes = maxBytes / Arrays.stream(ids).map(Ids::shard).distinct().count();
+    Map<Integer, PeerMessage.Past> queries = new TreeMap<>();
+    for (int from = 0, to = 0; from < ids.length; from = to) {
+      while (to < ids.length && Ids.shard(ids[to]) == Ids.shard(ids[from])) {
+        to++;
+      }
+      long[] numbers = Arrays.copyOfRange(request.numbers(), from, to);
+      queries.put(
+          Ids.shard(ids[from]),
+          new PeerMessage.VersionsAt(
+              Arrays.stream(numbers).max().orElseThrow(),
+              Arrays.copyOfRange(ids, from, to),
+              numbers,
+              Math.max(maxBytes * (to - from) / ids.length, evenBytes)));
+    }
+    readAll(session, call, forBatches, queries, results -> answer(session, call, results));
+  }
+
   private void list(Session session, long call, int shard, PeerMessage.Past query) {
-    read(
+    readAll(
         session,
         call,
-        shard,
-        query,
-        result -> sessions.answer(session, call, new Reply.Scanned(result.versions(), 0)));
+        shard == CommitLog.SHARD ? forCommits : forVersions,
+        Map.of(shard, query),
+        results -> answer(session, call, results));
   }
 
-  private void read(
-      Session session, long call, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
-    readAll(session, call, List.of(shard), query, results -> then.accept(results.getFirst()));
-  }
-
-  /** Asks each of these shards, and gives their answers in the same order unless one has none. */
+  /** Asks each of these shards, and gives their answers in any order. */
   private void readAll(
       Session session,
       long call,
-      List<Integer> shards,
-      PeerMessage.Past query,
+      Places places,
+      Map<Integer, PeerMessage.Past> queries,
       Consumer<List<ReadResult>> then) {
-    Places places =
-        switch (query) {
-          case PeerMessage.Earliest _ -> forEarliest;
-          case PeerMessage.VersionsOf _ -> forVersions;
-          default -> forCommits;
-        };
     if (places.free == 0) {
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many reads of the history are waiting");
       return;
     }
     places.free--;
-    Map<Integer, ReadResult> results = new HashMap<>();
-    for (int shard : shards) {
-      reader.read(
-          shard,
-          query,
-          result -> {
-            results.put(shard, result);
-            if (results.size() == shards.size()) {
-              places.free++;
-              onResults(session, call, shards.stream().map(results::get).toList(), then);
-            }
-          });
-    }
+    List<ReadResult> results = new ArrayList<>();
+    queries.forEach(
+        (shard, query) ->
+            reader.read(
+                shard,
+                query,
+                result -> {
+                  results.add(result);
+                  if (results.size() == queries.size()) {
+                    places.free++;
+                    then.accept(results);
+                  }
+                }));
   }
 
-  private void onResults(
-      Session session, long call, List<ReadResult> results, Consumer<List<ReadResult>> then) {
+  private void answer(Session session, long call, List<ReadResult> results) {
     List<Status> statuses = results.stream().map(ReadResult::status).distinct().toList();
     if (statuses.equals(List.of(Status.OK))) {
-      then.accept(results);
+      sessions.answer(
+          session,
+          call,
+          new Reply.Scanned(
+              results.stream().flatMap(result -> result.versions().stream()).toList(), 0));
     } else if (statuses.contains(Status.TOO_OLD)) {
-      sessions.refuse(session, call, Reason.TOO_OLD, "That commit is no longer kept");
+      sessions.answer(session, call, TOO_OLD);
     } else if (statuses.contains(Status.OUT_OF_REACH)) {
       sessions.refuse(session, call, Reason.OUT_OF_REACH, "No node that has that commit answered");
     } else {
@@ -168,51 +226,46 @@ final class LogReads {
     }
   }
 
-  /** Nodes drop their history apart, so the whole reaches back only as far as its shortest part. */
-  private void findEarliest(Session session, long call, PeerMessage.Earliest query) {
-    List<Integer> shards = new ArrayList<>(List.of(CommitLog.SHARD));
-    IntStream.range(0, feed.ledger().topology().shards().size()).forEach(shards::add);
+  /** The horizon's record has its time. If no node has that at hand, its age must do. */
+  private void answerEarliest(Session session, long call, KeptHistory kept) {
+    long horizon = kept.horizon();
+    long sinceMillis = feed.ledger().timeMillis() - kept.reachedMillis();
+    if (horizon == 0) {
+      sessions.answer(session, call, new Reply.Earliest(0, Long.MAX_VALUE, sinceMillis));
+      return;
+    }
+    // Too great an age would give this commit for a time before it, and a clock may run fast.
+    long ageMillis = sinceMillis - sinceMillis / 8;
     readAll(
         session,
         call,
-        shards,
-        query,
+        forCommits,
+        Map.of(CommitLog.SHARD, new PeerMessage.CommitsAfter(horizon - 1, 1)),
         results -> {
-          long earliest =
-              results.stream()
-                  .mapToLong(result -> Stretch.in(result).from())
-                  .reduce(feed.ledger().restoredAt(), Math::max);
-          // Too great an age would give this commit for a time before it, and a clock may run fast.
-          long ageMillis =
-              results.stream()
-                  .map(Stretch::in)
-                  .filter(stretch -> stretch.from() >= earliest)
-                  .mapToLong(stretch -> -stretch.openedMillis())
-                  .reduce(0, Math::max);
-          ageMillis -= earliest == 0 ? 0 : ageMillis / 8;
-          answerEarliest(session, call, earliest, ageMillis, Stretch.in(results.getFirst()));
+          long millis =
+              results.getFirst().versions().stream()
+                  .mapToLong(record -> CommitRecord.CODEC.decode(record.bytes()).millis())
+                  .filter(time -> time != CommitRecord.UNDATED)
+                  .findFirst()
+                  .orElse(Long.MAX_VALUE);
+          sessions.answer(session, call, new Reply.Earliest(horizon, millis, ageMillis));
         });
   }
 
-  /** A commit's record has its time. The one before the first record has only the log's age. */
-  private void answerEarliest(
-      Session session, long call, long earliest, long ageMillis, Stretch log) {
-    if (earliest == log.from()) {
-      sessions.answer(session, call, new Reply.Earliest(earliest, Long.MAX_VALUE, ageMillis));
-      return;
-    }
-    read(
-        session,
-        call,
-        CommitLog.SHARD,
-        new PeerMessage.CommitsAfter(earliest - 1, 1),
-        result -> {
-          long millis = CommitRecord.CODEC.decode(result.versions().getFirst().bytes()).millis();
-          sessions.answer(
-              session,
-              call,
-              new Reply.Earliest(
-                  earliest, millis == CommitRecord.UNDATED ? Long.MAX_VALUE : millis, ageMillis));
-        });
+  private Reply listPins(KeptHistory kept) {
+    long nowMillis = feed.ledger().timeMillis();
+    return new Reply.Pins(
+        kept.holds().stream()
+            .map(
+                held ->
+                    new Reply.Pins.Hold(
+                        held.hold().holder(),
+                        held.hold().name(),
+                        held.hold().snapshots().length,
+                        held.hold().snapshots()[0],
+                        nowMillis - held.heardMillis()))
+            .sorted(Comparator.comparingLong(Reply.Pins.Hold::oldest))
+            .limit(MAX_LISTED_HOLDS)
+            .toList());
   }
 }

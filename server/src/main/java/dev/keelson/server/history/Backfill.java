@@ -1,85 +1,76 @@
 package dev.keelson.server.history;
 
-import dev.keelson.server.history.ShardHistory.Patch;
+import dev.keelson.server.history.Want.Hole;
+import dev.keelson.server.history.Want.Pinned;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
 import dev.keelson.server.support.CoreContext;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what this node lacks of the history, and has it fetched from peers, one {@link Fetch} at a
- * time: all of it after a rebuild or a move, and a gap after an absence. It goes backwards from
- * what the node has. A pinned snapshot that this does not reach is copied. What has a damaged file
- * counts as lacking.
+ * Compares what this node has with what the ledger wants kept, and fetches the difference: all of
+ * it after a rebuild or a move, and a gap after an absence. It goes backwards from what the node
+ * has to the horizon, and then makes an {@link Archive} for the pins before that. What has a
+ * damaged file counts as lacking.
  *
  * <p>The replica serves and counts meanwhile. But the cluster is not called healthy, and a move
  * does not end, until each want is filled and saved, all peers have said that they lack it too, or
- * the disk has no room for it.
+ * the disk has no room for it. Lack of room excuses no baseline.
  */
-public final class Backfill {
+final class Backfill {
+  /** Each is of another shard, and has one call under way. */
+  static final int MAX_FETCHES = 4;
+
   /** What no peer has, or there is no room for, is asked about again after this long. */
   private static final long RECHECK_MICROS = 30_000_000;
 
   /** A move waits this long for a disk that may be full only for a moment. */
   private static final long MOMENT_MICROS = 15_000_000;
 
-  /** A snapshot that is closed sooner than this costs no copy. */
-  private static final long SHORT_READ_MICROS = 300_000;
+  /**
+   * Pins before the horizon may hold this many files and archives, before one archive replaces all.
+   */
+  private static final int MAX_PINNED_PARTS = 4;
 
-  /** Something that a shard's history lacks. */
-  sealed interface Want {
-    ShardHistory shard();
-
-    long number();
-
-    /** Whether older history gives way to it where room is short. */
-    default boolean displacesOlder() {
-      return this instanceof Hole && number() > shard().displaced;
-    }
-  }
-
-  /** The commits that lead up to a number, where the history breaks off. */
-  record Hole(ShardHistory shard, long number) implements Want {}
-
-  /** The shard as a pinned snapshot shows it. */
-  record Pinned(ShardHistory shard, long number) implements Want {
-    /** The copy that a new one rests on. Any between the two are replaced. */
-    @Nullable Patch base(Pins pins) {
-      return shard.copies.headMap(number, false).descendingMap().values().stream()
-          .filter(copy -> pins.holds(copy.stretch().from()))
-          .findFirst()
-          .orElse(null);
-    }
-
-    /** Whether it has a copy, and neither that nor one which it would replace is damaged. */
-    boolean isCopied(Pins pins) {
-      if (shard.copyAt(number) == null) {
-        return false;
-      }
-      long from = base(pins) instanceof Patch base ? base.stretch().from() + 1 : 0;
-      return shard.copies.subMap(from, true, number, true).values().stream()
-          .noneMatch(Patch::isDamaged);
-    }
-  }
+  /**
+   * Where one shard's history stands.
+   *
+   * @param lacks whether it is known to lack something that a peer has
+   * @param mayLack the same, or it has yet to hear that from a peer
+   * @param awaitsRoom whether it ran out of room for something only a moment ago
+   * @param lacksRoomForPin whether a baseline or a live client's snapshot does not fit
+   * @param lostBefore it will not get the commits before this one: no peer has them, or they have
+   *     not fitted for as long as a dead node is waited for. Otherwise 0
+   */
+  record Standing(
+      boolean lacks,
+      boolean mayLack,
+      boolean awaitsRoom,
+      boolean lacksRoomForPin,
+      long lostBefore) {}
 
   /** What is known of a want. */
-  enum State {
+  private enum State {
     /** A peer has it, or none has been asked yet. */
     NEEDED,
     /** No peer that answered has it, but some did not answer. */
     UNCONFIRMED,
     /** A peer has it, but the disk has no room. */
     NO_ROOM,
-    /** No peer has it, or it is older than this node may keep. */
+    /** No peer has it. */
     GONE;
 
     boolean isOpen() {
@@ -106,141 +97,119 @@ public final class Backfill {
   private static final Attempt UNTRIED =
       new Attempt(State.NEEDED, 0, Long.MIN_VALUE, 0, false, List.of());
 
+  private final Fetch.Setting setting;
   private final CoreContext context;
   private final History history;
   private final Retention retention;
-  private final Pins pins;
-  private final HistorySources peers;
 
   /** By shard, the number up to which it can be read, or -1 if it is not ready. */
   private final IntToLongFunction applied;
 
   private final Map<Want, Attempt> attempts = new HashMap<>();
-
-  /** When each shard was last seen unready, or asking for a hole that might be filled. */
-  private final Map<ShardHistory, Long> caughtUpMicros = new HashMap<>();
-
-  private @Nullable Fetch fetch;
+  private final Map<ShardHistory, Fetch> fetches = new LinkedHashMap<>();
   private long fetchedVersions;
 
   /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
   private final List<Want> unsaved = new ArrayList<>();
 
-  public Backfill(
-      CoreContext context,
-      History history,
-      Retention retention,
-      Pins pins,
-      HistorySources peers,
-      IntToLongFunction applied) {
-    this.context = context;
-    this.history = history;
-    this.retention = retention;
-    this.pins = pins;
-    this.peers = peers;
+  Backfill(Fetch.Setting setting, IntToLongFunction applied) {
+    this.setting = setting;
     this.applied = applied;
+    context = setting.context();
+    history = setting.history();
+    retention = setting.retention();
   }
 
-  public void tick() {
-    caughtUpMicros.keySet().retainAll(history.shards());
-    for (ShardHistory shard : history.shards()) {
-      if (applied.applyAsLong(shard.shard) < 0) {
-        caughtUpMicros.put(shard, context.now());
-      }
-    }
-    if (fetch != null) {
-      fetch.tick();
-      return;
-    }
-    List<Want> wants = history.shards().stream().flatMap(shard -> wants(shard).stream()).toList();
+  void tick() {
+    List.copyOf(fetches.values()).forEach(Fetch::tick);
+    Pins pins = setting.pins().get();
+    List<Want> wants =
+        history.shards().stream().flatMap(shard -> wants(shard, pins).stream()).toList();
     attempts.keySet().retainAll(new HashSet<>(wants));
-    // The one that has waited longest, so that a want which keeps failing holds up no other.
-    Want next = null;
-    long dueMicros = context.now();
-    for (Want want : wants) {
-      if (retryMicros(want) < dueMicros && canStart(want)) {
-        next = want;
-        dueMicros = retryMicros(want);
+    start(wants);
+  }
+
+  Standing standingOf(int shard) {
+    Pins pins = setting.pins().get();
+    boolean lacks = false;
+    boolean mayLack = false;
+    boolean awaitsRoom = false;
+    boolean lacksRoomForPin = false;
+    long lostBefore = 0;
+    for (Want want : lacking(history.shard(shard), pins)) {
+      State state = stateOf(want);
+      lacks |= state == State.NEEDED;
+      mayLack |= state.isOpen();
+      awaitsRoom |=
+          state == State.NO_ROOM && context.now() - attempt(want).sinceMicros < MOMENT_MICROS;
+      if (want instanceof Hole hole && isLost(hole)) {
+        lostBefore = Math.max(lostBefore, hole.number());
+      } else if (want instanceof Pinned pinned && state == State.NO_ROOM) {
+        long[] heard = pins.heard().get();
+        mayLack |= pinned.numbers().longStream().anyMatch(pins::isBaseline);
+        lacksRoomForPin |=
+            pinned.numbers().longStream().anyMatch(pin -> Arrays.binarySearch(heard, pin) >= 0);
       }
     }
-    if (next != null) {
-      start(next);
-    }
+    return new Standing(lacks, mayLack, awaitsRoom, lacksRoomForPin, lostBefore);
   }
 
-  /** Whether it is known to lack part of a shard's history, or of the commit log. */
-  public boolean lacks(int shard) {
-    return hasWant(shard, want -> stateOf(want) == State.NEEDED);
-  }
-
-  /** Whether it lacks part of it, or has yet to hear that from a peer. */
-  public boolean mayLack(int shard) {
-    return hasWant(shard, want -> stateOf(want).isOpen());
-  }
-
-  /** Whether it ran out of room for part of it only a moment ago. */
-  public boolean awaitsRoom(int shard) {
-    return hasWant(
-        shard,
-        want ->
-            stateOf(want) == State.NO_ROOM
-                && context.now() - attempt(want).sinceMicros < MOMENT_MICROS);
+  /** The shards of which a fetch has failed, in order. Only these can have lost something. */
+  IntStream troubledShards() {
+    return attempts.keySet().stream()
+        .map(Want::shard)
+        .filter(history::has)
+        .mapToInt(shard -> shard.shard)
+        .sorted()
+        .distinct();
   }
 
   /** Whether a peer may have versions after one number and up to another that its disk lacks. */
-  public boolean mayLackBetween(int shard, long after, long through) {
+  boolean mayLackBetween(int shard, long after, long through) {
     ShardHistory past = history.shard(shard);
-    return Stream.concat(
-            holes(past, past.ranges(history.spans), through).stream()
-                .filter(hole -> stateOf(hole).isOpen()),
-            unsaved.stream())
-        .anyMatch(want -> want instanceof Hole && want.shard() == past && want.number() > after);
+    List<Want> holes = holes(past, past.ranges(history.spans), through, setting.pins().get());
+    return Stream.concat(holes.stream().filter(hole -> stateOf(hole).isOpen()), unsaved.stream())
+        .anyMatch(
+            want -> want instanceof Hole hole && hole.shard() == past && hole.number() > after);
   }
 
-  /** Not for one that would give way, whose process may have ended and can never close it. */
-  public boolean lacksRoomForPin() {
-    LongUnaryOperator kept = pins.toKeep(true);
-    return attempts.keySet().stream()
-        .filter(want -> want instanceof Pinned && kept.applyAsLong(want.number()) == want.number())
-        .anyMatch(want -> counts(want) && stateOf(want) == State.NO_ROOM);
-  }
-
-  /**
-   * A young pin holds things up only if it was held while the shard caught up. So a steady run of
-   * short reads keeps no move unfinished, and no cluster degraded.
-   */
-  private boolean counts(Want want) {
-    return want instanceof Hole
-        || pins.hasLasted(want.number())
-        || (caughtUpMicros.get(want.shard()) instanceof Long micros
-            && pins.wasHeldAbout(want.number(), micros));
-  }
-
-  public boolean hasUnsavedFetches() {
+  boolean hasUnsavedFetches() {
     return !unsaved.isEmpty();
   }
 
-  public long fetchedVersions() {
-    return fetchedVersions + (fetch == null ? 0 : fetch.versions());
+  boolean hasUnsavedFetches(ShardHistory shard) {
+    return unsaved.stream().anyMatch(want -> want.shard() == shard);
   }
 
-  public boolean needsCheckpoint() {
-    return hasUnsavedFetches() && fetch == null;
+  long fetchedVersions() {
+    return fetchedVersions + fetches.values().stream().mapToLong(Fetch::versions).sum();
+  }
+
+  boolean needsCheckpoint() {
+    return hasUnsavedFetches() && fetches.isEmpty();
   }
 
   /** What to do once a checkpoint that starts now is stored. */
-  public Runnable afterCheckpoint() {
+  Runnable afterCheckpoint() {
     int covered = unsaved.size();
     return () -> unsaved.subList(0, covered).clear();
   }
 
-  private boolean hasWant(int shard, Predicate<Want> test) {
-    return wants(history.shard(shard)).stream().anyMatch(want -> counts(want) && test.test(want));
+  private boolean isLost(Hole hole) {
+    return switch (stateOf(hole)) {
+      case GONE -> !attempt(hole).withdrawn;
+      case NO_ROOM -> context.now() - attempt(hole).sinceMicros > context.tuning().deadNodeMicros();
+      case UNCONFIRMED -> hole.number() <= hole.shard().forgotten;
+      case NEEDED -> false;
+    };
   }
 
   private State stateOf(Want want) {
     Attempt last = attempt(want);
-    boolean arriving = fetch != null && fetch.want().equals(want) && fetch.wasOffered();
+    boolean arriving =
+        fetches.get(want.shard()) instanceof Fetch fetch
+            && fetch.want().equals(want)
+            && fetch.wasOffered();
     return ((arriving && !last.withdrawn) || hasRoomAgain(want)) ? State.NEEDED : last.state;
   }
 
@@ -260,81 +229,166 @@ public final class Backfill {
 
   private Attempt attempt(Want want) {
     Attempt last = attempts.getOrDefault(want, UNTRIED);
-    return last.unasked.isEmpty() || peers.unawaited(want.shard().shard).containsAll(last.unasked)
+    return last.unasked.isEmpty()
+            || setting.peers().unawaited(want.shard().shard).containsAll(last.unasked)
         ? last
         : UNTRIED;
   }
 
-  /** The holes, newest first, and then the pins. */
-  private List<Want> wants(ShardHistory shard) {
-    long newest = applied.applyAsLong(shard.shard);
-    Ranges ranges = shard.soundRanges(history.spans);
-    List<Want> wants = holes(shard, ranges, newest);
-    long pin = shard.shard == CommitLog.SHARD ? Long.MAX_VALUE : pins.named(0);
-    while (pin <= newest) {
-      if (ranges.atOrBelow(pin) instanceof Ranges.Range range && pin <= range.through()) {
-        pin = Math.min(range.through(), newest);
-      } else if (!new Pinned(shard, pin).isCopied(pins)) {
-        wants.add(new Pinned(shard, pin));
+  private List<Want> wants(ShardHistory shard, Pins pins) {
+    List<Want> wants = lacking(shard, pins);
+    if (hasPins(shard, pins) && pins.all()[0] < pins.horizon()) {
+      long[] old =
+          Arrays.stream(pins.all())
+              .filter(pin -> pin < pins.horizon() || shard.archiveOf(pin) != null)
+              .filter(readable(shard))
+              .toArray();
+      if (old.length > 0 && isWorthCompacting(shard, old, pins)) {
+        wants.add(new Pinned(shard, LongList.of(old), true));
       }
-      pin = pins.named(pin + 1);
     }
     return wants;
   }
 
-  private List<Want> holes(ShardHistory shard, Ranges ranges, long newest) {
+  /** The holes, newest first, and then the pins that filling them would not reach. */
+  private List<Want> lacking(ShardHistory shard, Pins pins) {
+    long newest = applied.applyAsLong(shard.shard);
+    List<Want> wants = holes(shard, shard.soundRanges(history.spans), newest, pins);
+    if (!hasPins(shard, pins)) {
+      return wants;
+    }
+    long reach = Math.max(pins.horizon(), newestHole(wants, State.GONE));
+    long cramped = newestHole(wants, State.NO_ROOM);
+    long[] missing =
+        Arrays.stream(pins.all())
+            .filter(
+                pin -> pin <= newest && (pin < reach || (pin < cramped && pins.isBaseline(pin))))
+            .filter(readable(shard).negate())
+            .toArray();
+    if (missing.length > 0) {
+      addPinned(shard, LongList.of(missing), wants);
+    }
+    return wants;
+  }
+
+  /** If no peer has all of these pins, each half is asked for by itself. */
+  private void addPinned(ShardHistory shard, LongList numbers, List<Want> wants) {
+    Pinned all = new Pinned(shard, numbers, false);
+    wants.add(all);
+    if (numbers.size() > 1 && attempt(all).state == State.GONE) {
+      addPinned(shard, numbers.subList(0, numbers.size() / 2), wants);
+      addPinned(shard, numbers.subList(numbers.size() / 2, numbers.size()), wants);
+    }
+  }
+
+  private long newestHole(List<Want> holes, State state) {
+    return holes.stream()
+        .filter(hole -> stateOf(hole) == state)
+        .mapToLong(hole -> ((Hole) hole).number())
+        .max()
+        .orElse(0);
+  }
+
+  private boolean hasPins(ShardHistory shard, Pins pins) {
+    return pins.all().length > 0
+        && shard.shard != CommitLog.SHARD
+        && applied.applyAsLong(shard.shard) >= 0;
+  }
+
+  /** Tells whether the node has a commit of this shard in sound files. */
+  private LongPredicate readable(ShardHistory shard) {
+    Ranges sound = shard.soundRanges(history.spans);
+    List<Archive> usable =
+        shard.archives.stream()
+            .filter(
+                archive ->
+                    !archive.files.isDamaged()
+                        && (archive.base == Archive.NO_BASE || sound.contains(archive.base)))
+            .toList();
+    return number ->
+        shard.archiveOf(number) instanceof Archive archive
+            ? usable.contains(archive)
+            : sound.contains(number);
+  }
+
+  private boolean isWorthCompacting(ShardHistory shard, long[] old, Pins pins) {
+    if (shard.archives.stream().anyMatch(archive -> !archive.saved)) {
+      return false;
+    }
+    PinnedParts held = new PinnedParts(history, List.of(shard), old);
+    Stream<FileSet> beforeHorizon =
+        Stream.concat(
+            held.spans.stream()
+                .filter(span -> span.saved && span.lastCommit() <= pins.horizon())
+                .map(span -> span.files),
+            held.patches.stream()
+                .filter(patch -> patch.stretch().through() <= pins.horizon())
+                .map(ShardHistory.Patch::files));
+    return held.archives.size()
+                + beforeHorizon.mapToInt(set -> Math.max(1, set.files().size())).sum()
+            > MAX_PINNED_PARTS
+        || held.archives.stream()
+            .anyMatch(archive -> !Arrays.stream(archive.numbers).allMatch(pins::has));
+  }
+
+  private static List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {
     List<Want> holes = new ArrayList<>(0);
     for (long number = newest;
-        ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > shard.forgotten;
+        ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > pins.horizon();
         number = range.from() - 1) {
       holes.add(new Hole(shard, range.from()));
     }
     return holes;
   }
 
-  /**
-   * A patch is read on top of a checkpoint, so a hole waits for one. A pin waits for the shard's
-   * holes, since filling them may reach it at less cost.
-   */
-  private boolean canStart(Want want) {
+  /** Those that have waited longest first, so that one which keeps failing holds up no other. */
+  private void start(List<Want> wants) {
+    for (Want want :
+        wants.stream()
+            .sorted(Comparator.comparing(Want::isCompaction).thenComparingLong(this::retryMicros))
+            .toList()) {
+      if (fetches.size() < (want.isCompaction() ? 1 : MAX_FETCHES)
+          && retryMicros(want) < context.now()
+          && !fetches.containsKey(want.shard())
+          && hasBase(want)) {
+        Fetch fetch = Fetch.of(setting, want, neededBytes(want), end -> onEnd(want, end));
+        fetches.put(want.shard(), fetch);
+        fetch.tick();
+      }
+    }
+  }
+
+  /** What is fetched is read on top of a checkpoint. If there is none yet, this asks for one. */
+  private boolean hasBase(Want want) {
     return switch (want) {
       case Hole(ShardHistory shard, long number) ->
           !shard.patchesFrom(number).isEmpty() || history.requestOnDisk(shard.shard, number);
-      case Pinned(ShardHistory shard, long number) ->
-          pins.heldMicros(number) >= SHORT_READ_MICROS
-              && holes(shard, shard.soundRanges(history.spans), applied.applyAsLong(shard.shard))
-                  .stream()
-                  .noneMatch(hole -> hole.number() > number && attempt(hole).equals(UNTRIED));
+      case Pinned(ShardHistory shard, LongList numbers, _) -> {
+        boolean isThere = history.checkpointed(shard.shard) >= numbers.getLong(numbers.size() - 1);
+        if (!isThere) {
+          history.requestCheckpoint();
+        }
+        yield isThere;
+      }
     };
-  }
-
-  private void start(Want want) {
-    fetch =
-        new Fetch(
-            context,
-            history,
-            retention,
-            pins,
-            peers,
-            want,
-            neededBytes(want),
-            end -> onEnd(want, end));
-    fetch.tick();
   }
 
   private void onEnd(Want want, Fetch.End end) {
     Attempt last = attempt(want);
     State before = stateOf(want);
-    long bytes = Math.max(last.bytes, Objects.requireNonNull(fetch).bytes());
-    List<Integer> unasked = fetch.unasked();
-    fetchedVersions = fetchedVersions();
-    fetch = null;
-    // Asking again for what was gone is no catching up, and must not start the wait for pins anew.
-    if (want instanceof Hole && last.state != State.GONE && last.state != State.NO_ROOM) {
-      caughtUpMicros.put(want.shard(), context.now());
-    }
-    if (end == Fetch.End.NO_ROOM && want instanceof Hole) {
-      want.shard().displaced = Math.max(want.shard().displaced, want.number());
+    Fetch fetch = Objects.requireNonNull(fetches.remove(want.shard()));
+    fetchedVersions += fetch.versions();
+    if (end == Fetch.End.FILLED) {
+      attempts.remove(want);
+      if (!want.isCompaction()) {
+        unsaved.add(want);
+        retention.onFetched();
+      }
+      tick();
+      if (want.isCompaction() && fetches.isEmpty()) {
+        history.requestCheckpoint();
+      }
+      return;
     }
     State state =
         switch (end) {
@@ -344,21 +398,14 @@ public final class Backfill {
           case FAILED -> State.NEEDED;
           case UNANSWERED -> before == State.NEEDED ? State.UNCONFIRMED : before;
         };
-    if (end == Fetch.End.FILLED) {
-      unsaved.add(want);
-      attempts.remove(want);
-      retention.onFetched();
-    } else {
-      attempts.put(
-          want,
-          new Attempt(
-              state,
-              state == last.state ? last.sinceMicros : context.now(),
-              context.now() + (state.isOpen() ? Fetch.RETRY_MICROS : RECHECK_MICROS),
-              state == State.NO_ROOM ? bytes : 0,
-              end == Fetch.End.WITHDRAWN,
-              unasked));
-    }
-    tick();
+    attempts.put(
+        want,
+        new Attempt(
+            state,
+            state == last.state ? last.sinceMicros : context.now(),
+            context.now() + (state.isOpen() ? Fetch.RETRY_MICROS : RECHECK_MICROS),
+            state == State.NO_ROOM ? Math.max(last.bytes, fetch.bytes()) : 0,
+            end == Fetch.End.WITHDRAWN,
+            fetch.unasked()));
   }
 }

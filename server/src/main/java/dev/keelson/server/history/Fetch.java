@@ -2,14 +2,9 @@ package dev.keelson.server.history;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.history.Backfill.Hole;
-import dev.keelson.server.history.Backfill.Pinned;
-import dev.keelson.server.history.Backfill.Want;
-import dev.keelson.server.history.HistoryImage.Stretch;
-import dev.keelson.server.history.ShardHistory.Patch;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.HistoryFileWriter;
-import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
@@ -19,21 +14,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/** One patch, or one copy for a pin, on its way from the peers into files. One call at a time. */
-final class Fetch {
+/** One {@link Want} on its way from the replicas into files. One call at a time. */
+abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
   static final long RETRY_MICROS = 250_000;
 
   /** How long it waits for older history to give way. */
   private static final long CLEARING_MICROS = 3_000_000;
 
-  private static final long FILE_BYTES = 8 << 20;
+  private static final long LEAST_FILE_BYTES = 2 << 20;
   private static final int VERSION_OVERHEAD_BYTES = 64;
+
+  /** What all fetches work with. */
+  record Setting(
+      CoreContext context,
+      History history,
+      Retention retention,
+      Supplier<Pins> pins,
+      HistorySources peers) {}
+
+  /** Makes the query that goes on from a version. */
+  interface Resumable {
+    PeerMessage.Past from(long id, long number);
+  }
 
   enum End {
     FILLED,
-    /** No peer has it, or this node may not keep it. */
+    /** No peer has it. */
     GONE,
     /** A peer offered it, and then none had it. */
     WITHDRAWN,
@@ -45,203 +53,191 @@ final class Fetch {
     FAILED
   }
 
+  final Setting setting;
+  final ShardHistory shard;
   private final CoreContext context;
-  private final History history;
-  private final Retention retention;
-  private final Pins pins;
-  private final HistorySources peers;
   private final Want want;
 
   /** The room without which it does not begin. */
   private final long neededBytes;
-
-  private final ShardHistory shard;
 
   /** Peers that are gone. */
   private final List<Integer> unasked;
 
   private final Consumer<End> then;
   private final List<HistoryFile> files = new ArrayList<>();
-
-  /** For a pin, the copy since which it asks for the changes. */
-  private final @Nullable Patch base;
-
-  /** What is being fetched. Null until a peer has offered something. */
-  private @Nullable Stretch stretch;
-
   private List<Version> unwritten = new ArrayList<>();
   private long unwrittenBytes;
+  private boolean wasOffered;
   private boolean hasBegun;
   private long versions;
-  private long nextId;
-  private long nextNumber = Long.MAX_VALUE;
   private long progressMicros;
   private long retryMicros = Long.MIN_VALUE;
+  private Runnable retry = this::begin;
 
-  Fetch(
-      CoreContext context,
-      History history,
-      Retention retention,
-      Pins pins,
-      HistorySources peers,
-      Want want,
-      long neededBytes,
-      Consumer<End> then) {
-    this.context = context;
-    this.history = history;
-    this.retention = retention;
-    this.pins = pins;
-    this.peers = peers;
+  Fetch(Setting setting, Want want, long neededBytes, Consumer<End> then) {
+    this.setting = setting;
     this.want = want;
     this.neededBytes = neededBytes;
     this.then = then;
+    context = setting.context;
     shard = want.shard();
-    unasked = peers.unawaited(shard.shard);
-    nextId = Ids.firstOf(shard.shard);
-    base = want instanceof Pinned pinned ? pinned.base(pins) : null;
+    unasked = setting.peers.unawaited(shard.shard);
   }
 
-  Want want() {
+  /** It begins with its first tick. */
+  static Fetch of(Setting setting, Want want, long neededBytes, Consumer<End> then) {
+    return switch (want) {
+      case Want.Hole hole -> new PatchFetch(setting, hole, neededBytes, then);
+      case Want.Pinned pinned -> new ArchiveFetch(setting, pinned, neededBytes, then);
+    };
+  }
+
+  abstract void begin();
+
+  /** Whether the ledger still wants it. */
+  abstract boolean isWanted(Pins pins);
+
+  /** Whether it may be written into a full disk's reserve. */
+  boolean mayUseReserve() {
+    return false;
+  }
+
+  final Want want() {
     return want;
   }
 
-  List<Integer> unasked() {
+  final List<Integer> unasked() {
     return unasked;
   }
 
-  boolean wasOffered() {
-    return stretch != null;
+  final boolean wasOffered() {
+    return wasOffered;
   }
 
-  long versions() {
-    return versions;
+  /** How many have come from peers. */
+  final long versions() {
+    return want.isCompaction() ? 0 : versions;
   }
 
-  long bytes() {
+  final long bytes() {
     return HistoryFile.bytesOf(files);
   }
 
-  void tick() {
+  final void tick() {
     if (context.now() >= retryMicros) {
-      askNext();
+      retryMicros = Long.MAX_VALUE;
+      retry.run();
     }
   }
 
-  private void askNext() {
-    retryMicros = Long.MAX_VALUE;
-    if (!isWanted()) {
-      abandon(want instanceof Pinned ? End.FAILED : End.GONE);
-    } else if (wasOffered() && !hasRoom()) {
-      if (want.displacesOlder()
-          && retention.mustMakeRoom()
-          && context.now() - progressMicros < CLEARING_MICROS) {
-        retryMicros = context.now() + RETRY_MICROS;
-      } else {
-        abandon(End.NO_ROOM);
+  /**
+   * @param onTooOld what to do if every replica lacks it
+   */
+  final void ask(PeerMessage.Past query, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
+    retry = () -> ask(query, onAnswer, onTooOld);
+    if (!setting.history.has(shard) || !isWanted(setting.pins.get())) {
+      abandon(End.FAILED);
+    } else if (!wasOffered || hasRoom()) {
+      hasBegun = wasOffered;
+      List<Integer> left = new ArrayList<>(unasked);
+      if (!want.isCompaction()) {
+        left.add(context.node());
       }
-    } else if (want instanceof Pinned) {
-      hasBegun = wasOffered();
-      ask(new PeerMessage.RangeAt(want.number(), nextId, since()), this::onRange);
-    } else if (stretch instanceof Stretch known) {
-      hasBegun = true;
-      ask(
-          new PeerMessage.VersionsIn(known.from(), known.through(), nextId, nextNumber),
-          result -> onVersions(known, result));
+      setting.peers.readWithout(
+          left, shard.shard, query, result -> onResult(result, onAnswer, onTooOld));
+    } else if (want.displacesOlder()
+        && setting.retention.mustMakeRoom()
+        && context.now() - progressMicros < CLEARING_MICROS) {
+      retryMicros = context.now() + RETRY_MICROS;
     } else {
-      ask(new PeerMessage.StretchTo(want.number()), this::onStretch);
+      abandon(End.NO_ROOM);
     }
   }
 
-  private long since() {
-    return base == null ? 0 : base.stretch().from();
+  /** Puts all the answers to a query into files. */
+  final void copy(Resumable query, Runnable onCopied, Runnable onTooOld) {
+    unwritten = new ArrayList<>();
+    unwrittenBytes = 0;
+    copyFrom(Ids.firstOf(shard.shard), Long.MAX_VALUE, query, onCopied, onTooOld);
+  }
+
+  final void finish(Consumer<List<HistoryFile>> keep) {
+    if (setting.history.has(shard)) {
+      keep.accept(List.copyOf(files));
+      end(End.FILLED);
+    } else {
+      abandon(End.FAILED);
+    }
+  }
+
+  final void abandon(End end) {
+    files.forEach(file -> file.references().release());
+    end(end);
+  }
+
+  final void abandonAsGone() {
+    abandon(wasOffered ? End.WITHDRAWN : End.GONE);
+  }
+
+  private void end(End end) {
+    shard.nextBase = Archive.NO_BASE;
+    then.accept(end);
   }
 
   private boolean hasRoom() {
-    return want.displacesOlder()
-        ? retention.hasRoom()
-        : retention.hasPlentyFor(hasBegun ? 0 : neededBytes);
+    Retention retention = setting.retention;
+    return mayUseReserve()
+        || (want.displacesOlder()
+            ? retention.hasRoom()
+            : retention.hasPlentyFor(hasBegun ? 0 : neededBytes));
   }
 
-  private boolean isWanted() {
-    return history.shards().contains(shard)
-        && switch (want) {
-          case Pinned _ -> pins.holds(want.number());
-          case Hole _ ->
-              want.number() > shard.forgotten
-                  && retention.wants(stretch == null ? Long.MAX_VALUE : stretch.closedMillis());
-        };
-  }
-
-  private void ask(PeerMessage.Query query, Consumer<ReadResult> onAnswer) {
-    peers.readFromOthersBut(
-        unasked,
-        shard.shard,
-        query,
-        result -> {
-          boolean tooOld = result.status() == Status.TOO_OLD;
-          if (result.status() == Status.OK) {
-            progressMicros = context.now();
-            onAnswer.accept(result);
-          } else if (!wasOffered()) {
-            abandon(tooOld ? End.GONE : End.UNANSWERED);
-          } else if (tooOld) {
-            abandon(End.WITHDRAWN);
-          } else if (context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {
-            abandon(End.FAILED);
-          } else {
-            // A peer gives only what it has saved, which takes it a checkpoint.
-            retryMicros = context.now() + RETRY_MICROS;
-          }
-        });
-  }
-
-  private void onStretch(ReadResult result) {
-    long through = want.number();
-    Stretch offered = Stretch.in(result).shiftedBy(history.nowMillis());
-    long from = Math.max(offered.from(), shard.forgotten);
-    if (shard.soundRanges(history.spans).atOrBelow(through - 1) instanceof Ranges.Range own) {
-      from = Math.max(from, own.through());
-    }
-    for (Patch older : shard.soundPatches()) {
-      from = older.stretch().through() < through ? Math.max(from, older.stretch().through()) : from;
-    }
-    if (from >= through) {
-      abandon(End.GONE);
-      return;
-    }
-    // A patch is read on top of what follows it, so it must not be dropped later than that.
-    long closedMillis =
-        shard
-            .pieces(history.spans)
-            .filter(piece -> piece.from() <= through && through <= piece.through())
-            .mapToLong(Stretch::closedMillis)
-            .reduce(Math.min(offered.closedMillis(), history.nowMillis()), Math::min);
-    stretch = new Stretch(from, through, offered.part(from, through).openedMillis(), closedMillis);
-    askNext();
-  }
-
-  private void onRange(ReadResult result) {
-    stretch = new Stretch(want.number(), want.number(), Long.MAX_VALUE, Long.MAX_VALUE);
-    onVersions(stretch, result);
-  }
-
-  private void onVersions(Stretch known, ReadResult result) {
-    for (Version version : result.versions()) {
-      unwritten.add(version);
-      unwrittenBytes += VERSION_OVERHEAD_BYTES + version.bytes().length;
-    }
-    versions += result.versions().size();
-    nextId = result.nextId();
-    nextNumber =
-        !result.versions().isEmpty() && result.versions().getLast().id() == nextId
-            ? result.versions().getLast().number() - 1
-            : Long.MAX_VALUE;
-    Runnable goOn = nextId == 0 ? () -> finish(known) : this::askNext;
-    if (unwrittenBytes >= FILE_BYTES || (nextId == 0 && !unwritten.isEmpty())) {
-      write(goOn);
+  private void onResult(ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
+    if (result.status() == Status.OK) {
+      wasOffered = true;
+      progressMicros = context.now();
+      onAnswer.accept(result);
+    } else if (result.status() == Status.TOO_OLD) {
+      onTooOld.run();
+    } else if (!wasOffered) {
+      abandon(End.UNANSWERED);
+    } else if (context.now() - progressMicros > 2 * context.tuning().checkpointMicros()) {
+      abandon(End.FAILED);
     } else {
-      goOn.run();
+      // A peer gives only what it has saved, which takes it a checkpoint.
+      retryMicros = context.now() + RETRY_MICROS;
     }
+  }
+
+  private void copyFrom(
+      long id, long number, Resumable query, Runnable onCopied, Runnable onTooOld) {
+    ask(
+        query.from(id, number),
+        result -> {
+          List<Version> got = result.versions();
+          unwritten.addAll(got);
+          unwrittenBytes += (long) VERSION_OVERHEAD_BYTES * got.size() + ReadResult.valueBytes(got);
+          versions += got.size();
+          long nextId = result.nextId();
+          long nextNumber =
+              !got.isEmpty() && got.getLast().id() == nextId
+                  ? got.getLast().number() - 1
+                  : Long.MAX_VALUE;
+          Runnable goOn =
+              nextId == 0
+                  ? onCopied
+                  : () -> copyFrom(nextId, nextNumber, query, onCopied, onTooOld);
+          // Together the fetches hold as much memory as a checkpoint.
+          long fileBytes =
+              Math.max(LEAST_FILE_BYTES, context.tuning().checkpointBytes() / Backfill.MAX_FETCHES);
+          if (unwrittenBytes >= fileBytes || (nextId == 0 && !unwritten.isEmpty())) {
+            write(goOn);
+          } else {
+            goOn.run();
+          }
+        },
+        onTooOld);
   }
 
   private void write(Runnable goOn) {
@@ -249,40 +245,24 @@ final class Fetch {
     unwritten = new ArrayList<>();
     unwrittenBytes = 0;
     long name = context.randomId();
+    HistoryStore store = context.host().history();
+    if (mayUseReserve()) {
+      store.favour(name);
+    }
     context
         .host()
         .readHistory(
             () ->
                 Optional.ofNullable(
-                    HistoryFileWriter.write(
-                        context.host().history(), name, visitor -> visitAll(batch, visitor))),
+                    HistoryFileWriter.write(store, name, visitor -> visitAll(batch, visitor))),
             file -> {
-              files.addAll(history.open(file.stream().toList()));
               if (file.isPresent()) {
+                files.add(setting.history.open(file.get()));
                 goOn.run();
               } else {
                 abandon(End.NO_ROOM);
               }
             });
-  }
-
-  private void finish(Stretch known) {
-    if (!history.shards().contains(shard)) {
-      abandon(End.GONE);
-    } else if (base != null && shard.copyAt(since()) == null) {
-      abandon(End.FAILED);
-    } else {
-      if (want instanceof Pinned) {
-        shard.dropCopies(base == null ? 0 : since() + 1, want.number());
-      }
-      shard.add(new Patch(known, List.copyOf(files)));
-      then.accept(End.FILLED);
-    }
-  }
-
-  private void abandon(End end) {
-    files.forEach(file -> file.references().release());
-    then.accept(end);
   }
 
   private static void visitAll(List<Version> versions, ObjectVisitor visitor) {

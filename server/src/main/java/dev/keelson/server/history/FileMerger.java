@@ -1,47 +1,99 @@
 package dev.keelson.server.history;
 
 import dev.keelson.server.history.files.DamagedHistoryException;
+import dev.keelson.server.history.files.FileSet;
+import dev.keelson.server.history.files.FileSet.Directory;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.HistoryFileWriter;
 import dev.keelson.server.history.files.MergedFiles;
+import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.support.CoreContext;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Merges a span's small files, of which a light load leaves thousands a day. A read may have to
- * look in each. The large files of a heavy load are never rewritten.
+ * Keeps searches short, with one job at a time. It lists the files of each span and patch in a few
+ * directories, and merges small files, of which a light load leaves thousands a day. The large
+ * files of a heavy load are never rewritten.
  */
-public final class FileMerger {
+final class FileMerger {
+  /** So few files are searched as quickly without a directory. */
+  private static final int MAX_UNLISTED = 3;
+
+  /** Each directory stands for one digit of the count of files, so 999 files have three. */
+  private static final int RADIX = 10;
+
+  /** Bounds the memory and time of one job. */
+  private static final int MAX_LISTED_AT_ONCE = 100;
+
   private static final int MERGED_FILES = 8;
 
-  /** A span may have this many files, and one more for each {@link #BYTES_PER_FILE}. */
+  /** A set may have this many files, and one more for each {@link #BYTES_PER_FILE}. */
   private static final int FREE_FILES = 2 * MERGED_FILES;
 
   private static final long BYTES_PER_FILE = 8 << 20;
   private static final long RETRY_MICROS = 5_000_000;
-  private static final List<HistoryFile.Image> NOTHING = List.of();
 
   private final CoreContext context;
   private final History history;
   private long notBeforeMicros = Long.MIN_VALUE;
 
-  public FileMerger(CoreContext context, History history) {
+  FileMerger(CoreContext context, History history) {
     this.context = context;
     this.history = history;
   }
 
-  public void tick() {
-    for (Span span : history.spans) {
-      if (context.now() >= notBeforeMicros
-          && !span.isDamaged()
-          && span.files.size() > FREE_FILES + span.fileBytes() / BYTES_PER_FILE) {
-        merge(smallestNeighbours(span.files));
-      }
+  void tick() {
+    Stream.concat(
+            history.spans.reversed().stream().map(span -> span.files),
+            history.patches().map(ShardHistory.Patch::files))
+        .forEach(this::tidy);
+  }
+
+  private void tidy(FileSet set) {
+    if (set.files().size() <= MAX_UNLISTED || context.now() < notBeforeMicros || set.isDamaged()) {
+      return;
     }
+    if (set.directories().stream().anyMatch(directory -> directory.file().isDamaged())) {
+      set.dropDirectories();
+    }
+    if (!set.unlisted().isEmpty()) {
+      list(set);
+    } else if (set.files().size() > FREE_FILES + set.bytes() / BYTES_PER_FILE) {
+      List<HistoryFile> small = smallestNeighbours(set.files());
+      write(
+          small,
+          visitor -> MergedFiles.scan(small, 0, Long.MAX_VALUE, visitor),
+          made -> set.replace(small, made),
+          small);
+    }
+  }
+
+  private void list(FileSet set) {
+    List<HistoryFile> next = set.unlisted().stream().limit(MAX_LISTED_AT_ONCE).toList();
+    List<Directory> all = set.directories();
+    int kept = all.size();
+    int weight = next.size();
+    while (kept > 0 && digits(all.get(kept - 1).weight()) <= digits(weight)) {
+      weight += all.get(--kept).weight();
+    }
+    List<Directory> last = List.copyOf(all.subList(kept, all.size()));
+    List<HistoryFile> outdated = last.stream().map(Directory::file).toList();
+    List<HistoryFile> sources = Stream.concat(outdated.stream(), next.stream()).toList();
+    int total = weight;
+    write(
+        sources,
+        visitor -> MergedFiles.list(sources, visitor),
+        made -> set.list(last, next, new Directory(made, total)),
+        outdated);
+  }
+
+  private static int digits(int weight) {
+    return weight < RADIX ? 1 : 1 + digits(weight / RADIX);
   }
 
   private static List<HistoryFile> smallestNeighbours(List<HistoryFile> files) {
@@ -51,43 +103,41 @@ public final class FileMerger {
         .orElseThrow();
   }
 
-  private void merge(List<HistoryFile> files) {
+  /**
+   * @param install fails if the set has been absorbed or dropped meanwhile
+   * @param outdated what the new file replaces
+   */
+  private void write(
+      List<HistoryFile> sources,
+      Checkpoint.Contents contents,
+      Predicate<HistoryFile> install,
+      List<HistoryFile> outdated) {
     long name = context.randomId();
     notBeforeMicros = Long.MAX_VALUE;
-    files.forEach(file -> file.references().retain());
+    sources.forEach(file -> file.references().retain());
     context
         .host()
         .readHistory(
-            () -> write(name, files) instanceof HistoryFile.Image image ? List.of(image) : NOTHING,
+            () -> write(name, contents),
             made -> {
               notBeforeMicros = context.now() + (made.isEmpty() ? RETRY_MICROS : 0);
-              history.open(made).forEach(file -> replace(files, file));
-              files.forEach(file -> file.references().release());
+              if (made.isPresent()) {
+                HistoryFile file = history.open(made.get());
+                if (install.test(file)) {
+                  history.replaced.addAll(outdated);
+                } else {
+                  file.references().release();
+                }
+              }
+              sources.forEach(file -> file.references().release());
             });
   }
 
-  private HistoryFile.@Nullable Image write(long name, List<HistoryFile> files) {
+  private Optional<HistoryFile.Image> write(long name, Checkpoint.Contents contents) {
     try {
-      return HistoryFileWriter.write(
-          context.host().history(),
-          name,
-          visitor -> MergedFiles.scan(files, 0, Long.MAX_VALUE, visitor));
+      return Optional.ofNullable(HistoryFileWriter.write(context.host().history(), name, contents));
     } catch (DamagedHistoryException leftToRetention) {
-      return null;
+      return Optional.empty();
     }
-  }
-
-  /** Their span may have been absorbed or dropped meanwhile. */
-  private void replace(List<HistoryFile> files, HistoryFile merged) {
-    for (Span span : history.spans) {
-      int at = Collections.indexOfSubList(span.files, files);
-      if (at >= 0) {
-        span.files.subList(at, at + files.size()).clear();
-        span.files.add(at, merged);
-        history.replaced.addAll(files);
-        return;
-      }
-    }
-    merged.references().release();
   }
 }

@@ -1,14 +1,14 @@
 package dev.keelson.server.history;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.server.history.HistoryImage.PatchImage;
-import dev.keelson.server.history.HistoryImage.ShardImage;
 import dev.keelson.server.history.HistoryImage.SpanImage;
 import dev.keelson.server.history.ShardHistory.Patch;
 import dev.keelson.server.history.files.CopiedObjects;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.RefCount;
+import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.support.CoreContext;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * A node's versions. The store holds one version of each object, as of the last checkpoint. The
  * rest are in a series of {@link Span}s, each a snapshot of the store and what was applied after
  * it. A snapshot is read from one span, so old versions are collected by dropping whole spans,
- * which {@link Retention} does. What the node missed, {@link Backfill} fetches as patches.
+ * which {@link Retention} does. What the node missed, {@link Backfill} fetches as patches. Pinned
+ * commits that no span or patch reaches are read from {@link Archive}s.
  */
 public final class History {
   /** What a snapshot is read from. It stays readable until it is closed. */
@@ -86,6 +87,8 @@ public final class History {
 
     private final HistoryImage before;
     private final List<HistoryFile> needless = List.copyOf(replaced);
+    private final List<Archive> archives =
+        shards.values().stream().flatMap(shard -> shard.archives.stream()).toList();
     private volatile @Nullable Generation made;
 
     private Cut(Span closed) {
@@ -127,6 +130,7 @@ public final class History {
       files.forEach(file -> file.onStored(spans));
       setStoreSnapshot(storeSnapshot);
       spare = made;
+      archives.forEach(archive -> archive.saved = true);
       needless.forEach(file -> file.references().release());
       replaced.removeAll(needless);
     }
@@ -163,7 +167,7 @@ public final class History {
     chunks = new ChunkSupply(context.host());
     long startMillis = image.cutMillis() == 0 ? context.host().wallMillis() : image.cutMillis();
     originMillis = startMillis - context.steadyClock.millis();
-    recover(image, store, spans, shards);
+    HistoryRecovery.recover(image, store, spans, shards);
     generation = new Generation(0, chunks);
     current = begin(image.generation(), startMillis, generation);
     setStoreSnapshot(stored);
@@ -181,6 +185,10 @@ public final class History {
   boolean requestOnDisk(int shard, long number) {
     checkpointRequested |= indexOnDisk(shard, number) < 0 && number > current.from.get(shard);
     return indexOnDisk(shard, number) >= 0;
+  }
+
+  void requestCheckpoint() {
+    checkpointRequested = true;
   }
 
   public boolean needsCheckpoint() {
@@ -203,10 +211,7 @@ public final class History {
 
   public long fileBytes() {
     return spans.stream().mapToLong(Span::fileBytes).sum()
-        + shards.values().stream()
-            .flatMap(shard -> shard.patchesAndCopies().stream())
-            .mapToLong(Patch::bytes)
-            .sum();
+        + shards.values().stream().flatMap(ShardHistory::fileSets).mapToLong(FileSet::bytes).sum();
   }
 
   /** About when the oldest part begins. */
@@ -229,8 +234,13 @@ public final class History {
     return spans.reversed().stream().flatMap(span -> Stream.ofNullable(span.generation)).toList();
   }
 
-  public Collection<ShardHistory> shards() {
+  Collection<ShardHistory> shards() {
     return shards.values();
+  }
+
+  /** False once the shard has left the node. */
+  boolean has(ShardHistory shard) {
+    return shards.get(shard.shard) == shard;
   }
 
   ShardHistory shard(int shard) {
@@ -255,7 +265,7 @@ public final class History {
   }
 
   public void dropShard(int shard) {
-    Objects.requireNonNull(shards.remove(shard)).patchesAndCopies().forEach(Patch::release);
+    Objects.requireNonNull(shards.remove(shard)).fileSets().forEach(FileSet::release);
     copying.remove(shard);
     copiesFollowAfter.remove(shard);
     for (Span span : spans) {
@@ -266,7 +276,7 @@ public final class History {
 
   /** The shard lacks versions from one number up to, but without, another. */
   public void addGap(int shard, long from, long until) {
-    shard(shard).gaps.add(from, until);
+    shard(shard).addGap(from, until);
   }
 
   /**
@@ -290,9 +300,9 @@ public final class History {
   /** Whether no write is missing that a snapshot at this number could read. */
   public boolean isWholeAt(int shard, long number) {
     ShardHistory history = shard(shard);
-    return !history.gaps.contains(number)
+    return !history.isInGap(number)
         || !history.patchesFrom(number).isEmpty()
-        || history.copyAt(number) != null;
+        || history.archiveOf(number) != null;
   }
 
   /** The view at a number that the shard has applied, or null if that is no longer kept. */
@@ -301,46 +311,83 @@ public final class History {
     return index >= 0
             && spans.get(index).generation != null
             && shard(shard).patchesFrom(number).isEmpty()
-            && shard(shard).copyAt(number) == null
+            && shard(shard).archiveOf(number) == null
         ? inMemory(index)
         : onDisk(shard, number);
   }
 
   /** The same, made of {@link PastObjects} alone, or null if the files do not have it. */
   @Nullable ReadView onDisk(int shard, long number) {
-    if (shard(shard).copyAt(number) != null) {
-      List<HistoryFile> files = shard(shard).copiedFilesThrough(number);
-      StoredObjects objects = new CopiedObjects(files);
-      return new ReadView(
-          List.of(),
-          new PastObjects(number, objects, objects, List.of(), List.of(), objects, number),
-          files.stream().map(HistoryFile::references).toList());
+    if (!(shard(shard).archiveOf(number) instanceof Archive archive)) {
+      return inSpans(shard, number);
     }
+    List<HistoryFile> files = List.copyOf(archive.files.files());
+    List<RefCount> held = new ArrayList<>(files.stream().map(HistoryFile::references).toList());
+    if (archive.base == Archive.NO_BASE) {
+      return new ReadView(List.of(), new CopiedObjects(files).at(number), held);
+    } else if (inSpans(shard, archive.base) instanceof ReadView base) {
+      held.addAll(base.held);
+      ReadView view =
+          new ReadView(List.of(), ((PastObjects) base.stored).rewound(number, files), held);
+      base.close();
+      return view;
+    }
+    return null;
+  }
+
+  private @Nullable ReadView inSpans(int shard, long number) {
     List<Patch> patches = shard(shard).patchesFrom(number);
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
     int index = indexOnDisk(shard, end);
-    if (index < 0 || (end != number && shard(shard).gaps.contains(end))) {
+    if (index < 0 || shard(shard).isInGap(end)) {
       return null;
     }
     Span span = spans.get(index);
     Span later = span.saved ? spans.get(index + 1) : span;
-    List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
-    List<HistoryFile> files = List.copyOf(span.files.reversed());
     Span newest = newestStored();
     List<RefCount> held = new ArrayList<>();
     Stream.of(span, later, newest).forEach(each -> held.add(each.storeSnapshotReferences()));
-    Stream.concat(patched.stream(), files.stream()).forEach(file -> held.add(file.references()));
+    span.filesWith(patches).flatMap(FileSet::all).forEach(file -> held.add(file.references()));
     return new ReadView(
         List.of(),
-        new PastObjects(
-            number,
-            later.storeSnapshot(),
-            newest.storeSnapshot(),
-            patched,
-            files,
-            span.storeSnapshot(),
-            span.from.get(shard)),
+        span.objectsAt(shard, number, patches, later.storeSnapshot(), newest.storeSnapshot()),
         held);
+  }
+
+  /**
+   * The first store snapshot that shows every change to a shard up to this number, or null if that
+   * takes a checkpoint.
+   */
+  @Nullable ReadView storeSnapshotAfter(int shard, long number) {
+    for (int index = 0; index < spans.size(); index++) {
+      Span span = spans.get(index);
+      Span shown = span.saved ? spans.get(index + 1) : span;
+      long reached = span.saved ? span.through.get(shard) : span.from.get(shard);
+      if (span.covers(shard)
+          && reached >= number
+          && !shard(shard).isInGap(reached)
+          && shown.hasStoreSnapshot()) {
+        Span newest = newestStored();
+        return new ReadView(
+            List.of(),
+            new PastObjects(
+                Long.MAX_VALUE,
+                shown.storeSnapshot(),
+                newest.storeSnapshot(),
+                List.of(),
+                List.of()),
+            List.of(shown.storeSnapshotReferences(), newest.storeSnapshotReferences()));
+      }
+    }
+    return null;
+  }
+
+  /** The number at which the last checkpoint has a shard whole, or -1. */
+  long checkpointed(int shard) {
+    Span span = newestStored();
+    return span.covers(shard) && !shard(shard).isInGap(span.from.get(shard))
+        ? span.from.get(shard)
+        : -1;
   }
 
   /**
@@ -353,7 +400,7 @@ public final class History {
     }
     List<HistoryFile> files =
         spans.reversed().stream()
-            .flatMap(span -> span.files.reversed().stream())
+            .flatMap(span -> span.files.files().stream())
             .filter(file -> !file.isDamaged())
             .filter(
                 file ->
@@ -362,7 +409,12 @@ public final class History {
     StoredObjects stored = newestStored().storeSnapshot();
     return new ReadView(
         generations(),
-        new PastObjects(number, stored, stored, files, List.of(), stored, number),
+        new PastObjects(
+            number,
+            stored,
+            stored,
+            files.stream().map(VersionFinder.Place::of).toList(),
+            List.of()),
         Stream.concat(
                 Stream.of(newestStored().storeSnapshotReferences()),
                 files.stream().map(HistoryFile::references))
@@ -398,8 +450,11 @@ public final class History {
   /** The files that may have versions of these ids after one number and up to another. */
   List<HistoryFile> files(int shard, long fromId, long toId, long after, long through) {
     return Stream.concat(
-            spans.stream().flatMap(span -> span.files.stream()),
-            shard(shard).patches.stream().flatMap(patch -> patch.files().stream()))
+            spans.stream().flatMap(span -> span.files.files().stream()),
+            shard(shard).patches.stream()
+                .filter(
+                    patch -> patch.stretch().from() < through && patch.stretch().through() > after)
+                .flatMap(patch -> patch.files().files().stream()))
         .filter(file -> file.mayHold(fromId, toId, after, through))
         .toList();
   }
@@ -423,12 +478,8 @@ public final class History {
     return cut;
   }
 
-  List<HistoryFile> open(List<HistoryFile.Image> files) {
-    return open(store, files);
-  }
-
-  private static List<HistoryFile> open(HistoryStore store, List<HistoryFile.Image> files) {
-    return files.stream().map(file -> new HistoryFile(store, file)).toList();
+  HistoryFile open(HistoryFile.Image file) {
+    return new HistoryFile(store, file);
   }
 
   private Span newestStored() {
@@ -469,54 +520,5 @@ public final class History {
         List.of(own, Objects.requireNonNull(before.generation)),
         before.storeSnapshot(),
         List.of(before.storeSnapshotReferences()));
-  }
-
-  /** What was dropped or absorbed after the checkpoint is listed in it, and is no longer there. */
-  static void recover(
-      HistoryImage image, HistoryStore store, List<Span> spans, Map<Integer, ShardHistory> shards) {
-    HistoryStore.Found found = store.recover();
-    Set<Long> files = new TreeSet<>(found.files());
-    Map<Long, StoredObjects> storeSnapshots = new TreeMap<>(found.storeSnapshots());
-    for (SpanImage listed : image.spans()) {
-      if (take(listed.files(), files)) {
-        Span span = Span.of(listed, open(store, listed.files()));
-        if (storeSnapshots.remove(span.first) instanceof StoredObjects storeSnapshot) {
-          span.setStoreSnapshot(storeSnapshot);
-          spans.add(span);
-        } else if (!spans.isEmpty() && spans.getLast().canAbsorb(span)) {
-          spans.getLast().absorb(span);
-        } else {
-          span.release();
-        }
-      }
-    }
-    for (ShardImage listed : image.shards()) {
-      ShardHistory shard = new ShardHistory(listed.shard());
-      shard.forgotten = listed.forgotten();
-      for (int i = 0; i < listed.gaps().length; i += 2) {
-        shard.gaps.add(listed.gaps()[i], listed.gaps()[i + 1]);
-      }
-      long lostCopy = Long.MAX_VALUE;
-      for (PatchImage patch : listed.patches()) {
-        if (take(patch.files(), files)) {
-          shard.add(new Patch(patch.stretch(), open(store, patch.files())));
-        } else if (patch.stretch().from() == patch.stretch().through()) {
-          lostCopy = Math.min(lostCopy, patch.stretch().from());
-        }
-      }
-      shard.dropCopies(lostCopy, Long.MAX_VALUE);
-      shards.put(listed.shard(), shard);
-    }
-    files.forEach(store::delete);
-    storeSnapshots.values().forEach(StoredObjects::release);
-  }
-
-  private static boolean take(List<HistoryFile.Image> wanted, Set<Long> found) {
-    List<Long> names = wanted.stream().map(HistoryFile.Image::name).toList();
-    boolean whole = found.containsAll(names);
-    if (whole) {
-      names.forEach(found::remove);
-    }
-    return whole;
   }
 }

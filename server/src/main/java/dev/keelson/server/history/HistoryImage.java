@@ -4,6 +4,7 @@ import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Version;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param generation the number of the generation that the checkpoint begins
  * @param commitNumber the last that the commit log had
+ * @param pins those of release 0.4.0, until the ledger has taken them over
  */
 public record HistoryImage(
     long generation,
@@ -52,9 +54,11 @@ public record HistoryImage(
       long openedMillis,
       long closedMillis,
       List<Coverage> coverage,
-      List<HistoryFile.Image> files) {
+      List<HistoryFile.Image> files,
+      @Since(FormatVersion.V0_5) FileSet.Listing listing) {
     SpanImage with(List<HistoryFile.Image> written) {
-      return new SpanImage(first, last, openedMillis, closedMillis, coverage, written);
+      return new SpanImage(
+          first, last, openedMillis, closedMillis, coverage, written, FileSet.Listing.NONE);
     }
   }
 
@@ -66,10 +70,24 @@ public record HistoryImage(
    *
    * @param gaps the start and the end of each
    */
-  public record ShardImage(int shard, long forgotten, long[] gaps, List<PatchImage> patches) {}
+  public record ShardImage(
+      int shard,
+      long forgotten,
+      long[] gaps,
+      List<PatchImage> patches,
+      @Since(FormatVersion.V0_5) List<ArchiveImage> archives) {}
 
-  /** A {@link ShardHistory.Patch}. */
-  public record PatchImage(Stretch stretch, List<HistoryFile.Image> files) {}
+  /** An {@link Archive}. */
+  public record ArchiveImage(long[] numbers, long base, List<HistoryFile.Image> files) {}
+
+  /**
+   * A {@link ShardHistory.Patch}. Up to 0.4.0, one without length was a copy of the shard for a
+   * pin.
+   */
+  public record PatchImage(
+      Stretch stretch,
+      List<HistoryFile.Image> files,
+      @Since(FormatVersion.V0_5) FileSet.Listing listing) {}
 
   /**
    * The commits after one number and through another. Its times are those of {@link

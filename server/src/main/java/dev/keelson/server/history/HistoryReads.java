@@ -8,6 +8,7 @@ import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.MergedFiles;
 import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.ledger.LedgerView;
@@ -18,8 +19,14 @@ import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +34,12 @@ import org.jspecify.annotations.Nullable;
  * Answers for the commit log and for an object's versions, and gives peers the history that they
  * lack.
  */
-public final class HistoryReads {
+final class HistoryReads {
   private static final int MAX_IN_FLIGHT = 64;
   private static final int MAX_BYTES = 1 << 20;
   private static final int VERSION_OVERHEAD_BYTES = 32;
 
-  /** Bounds the time of an answer that leaves out most of what it visits. */
-  private static final long MAX_VISITED_BYTES = 64 << 20;
-
-  private static final int VISIT_BYTES = 64;
-
-  /** A peer fetches about this many files' worth as one patch. */
+  /** A peer is sent this many files' versions at a time. Each answer seeks in all of them. */
   private static final int PATCH_FILES = 16;
 
   /** Bounds the time of an answer about an object that seldom changes. */
@@ -52,30 +54,31 @@ public final class HistoryReads {
   /** By shard, how far it has applied, or -1 if it cannot serve. */
   private final IntToLongFunction applied;
 
-  private int inFlight;
+  /** A call that is repeated while it waits or runs is not worked on twice. */
+  private final Set<Asked> inFlight = new HashSet<>();
 
-  public HistoryReads(
-      CoreContext context, LedgerView feed, History history, IntToLongFunction applied) {
+  HistoryReads(CoreContext context, LedgerView feed, History history, IntToLongFunction applied) {
     this.context = context;
     this.feed = feed;
     this.history = history;
     this.applied = applied;
   }
 
-  public void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
+  void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
     Asked asked = new Asked(from, read.call());
     int shard = read.shard();
     if (read.identity() != feed.identity() || applied.applyAsLong(shard) < query.needed()) {
       decline(asked, Status.NOT_READY);
-    } else if (inFlight >= MAX_IN_FLIGHT) {
+    } else if (inFlight.size() >= MAX_IN_FLIGHT) {
       decline(asked, Status.BUSY);
-    } else {
+    } else if (!inFlight.contains(asked)) {
       switch (query) {
         case PeerMessage.CommitsAfter commits -> readCommits(asked, commits);
         case PeerMessage.CommitsAt commits -> readCommits(asked, commits);
         case PeerMessage.VersionsOf versions -> readVersions(asked, shard, versions);
         case PeerMessage.StretchTo(long through) -> findStretch(asked, shard, through);
-        case PeerMessage.Earliest earliest -> findEarliest(asked, shard, earliest);
+        case PeerMessage.Replaced replaced -> readReplaced(asked, shard, replaced);
+        case PeerMessage.VersionsAt versions -> readVersions(asked, shard, versions);
         case PeerMessage.VersionsIn versions -> readVersions(asked, shard, versions);
       }
     }
@@ -105,7 +108,7 @@ public final class HistoryReads {
     run(
         asked,
         files,
-        null,
+        List.of(),
         () -> {
           Commits commits = new Commits(firstId, endId);
           MergedFiles.scan(files, firstId, Long.MAX_VALUE, commits);
@@ -121,7 +124,7 @@ public final class HistoryReads {
     run(
         asked,
         files,
-        null,
+        List.of(),
         () -> {
           Answer answer = new Answer();
           for (long number : query.numbers()) {
@@ -154,7 +157,7 @@ public final class HistoryReads {
     run(
         asked,
         files,
-        null,
+        List.of(),
         () -> {
           NewestVersions found = new NewestVersions(id, after, through, query.most(), MAX_BYTES);
           found.search(generations, files);
@@ -189,13 +192,82 @@ public final class HistoryReads {
     answer(asked, piece.part(from, through));
   }
 
-  private void findEarliest(Asked asked, int shard, PeerMessage.Earliest query) {
-    if (rangeOf(shard, query.atMost(), query.needed()) instanceof Ranges.Range range) {
-      Stretch piece = pieceWith(shard, range.from(), range.from());
-      answer(asked, piece.part(range.from(), query.needed()));
+  private void readVersions(Asked asked, int shard, PeerMessage.VersionsAt query) {
+    long first = Arrays.stream(query.numbers()).min().orElseThrow();
+    if (rangeOf(shard, first, query.needed()) != null
+        && history.at(shard, first) instanceof History.ReadView start) {
+      List<HistoryFile> files =
+          new ArrayList<>(files(shard, Ids.firstOf(shard), first, query.needed()));
+      history.spans.stream()
+          .filter(span -> span.generation != null)
+          .forEach(span -> files.removeAll(span.files.files()));
+      VersionBatch batch = new VersionBatch(query, first, start, history.generations(), files);
+      run(
+          asked,
+          files,
+          List.of(start),
+          () -> new ReadResult(asked.call, Status.OK, batch.gather(), 0));
     } else {
       decline(asked, Status.TOO_OLD);
     }
+  }
+
+  private void readReplaced(Asked asked, int shard, PeerMessage.Replaced query) {
+    List<History.ReadView> views = new ArrayList<>();
+    Status status = openAll(shard, query.numbers(), views);
+    History.ReadView later =
+        status == Status.OK ? history.storeSnapshotAfter(shard, query.needed()) : null;
+    if (later == null) {
+      views.forEach(History.ReadView::close);
+      if (status != Status.TOO_OLD) {
+        history.requestCheckpoint();
+      }
+      decline(asked, status == Status.OK ? Status.NOT_READY : status);
+      return;
+    }
+    Map<HistoryFile, VersionFinder.Place> places = new LinkedHashMap<>();
+    Set<VersionFinder.Base> bases = new LinkedHashSet<>();
+    for (History.ReadView view : views) {
+      PastObjects past = (PastObjects) view.stored();
+      past.places().forEach(place -> places.put(place.file(), place));
+      bases.addAll(past.earlier());
+    }
+
+    views.add(later);
+    run(
+        asked,
+        List.of(),
+        views,
+        () -> {
+          FetchAnswer answer = new FetchAnswer(shard, query.fromId());
+          return answer.gather(
+              asked.call,
+              () ->
+                  answer.addReplaced(
+                      query,
+                      later.stored(),
+                      new VersionFinder(places.values(), bases, _ -> Ids.ALL_SLOTS)));
+        });
+  }
+
+  /** Adds views on the disk that together show all these commits, or says why there are none. */
+  private Status openAll(int shard, long[] numbers, List<History.ReadView> views) {
+    ShardHistory past = history.shard(shard);
+    Ranges ranges = past.ranges(history.spans);
+    Set<Archive> archives = new HashSet<>();
+    LongPredicate beginsSource = past.changesOfSource(history.spans);
+    for (long number : numbers) {
+      Archive archive = past.archiveOf(number);
+      if (archive == null && !ranges.contains(number)) {
+        return Status.TOO_OLD;
+      } else if (archive == null ? beginsSource.test(number) : archives.add(archive)) {
+        if (!(history.onDisk(shard, number) instanceof History.ReadView view)) {
+          return archive == null ? Status.NOT_READY : Status.TOO_OLD;
+        }
+        views.add(view);
+      }
+    }
+    return Status.OK;
   }
 
   private void answer(Asked asked, Stretch stretch) {
@@ -227,23 +299,14 @@ public final class HistoryReads {
         history.requestOnDisk(shard, query.through());
       }
       decline(asked, soon ? Status.NOT_READY : Status.TOO_OLD);
-    } else if (history.onDisk(shard, query.after()) instanceof History.ReadView before) {
+    } else {
       List<HistoryFile> files = files(shard, query.fromId(), query.after(), query.through());
+      FetchAnswer answer = new FetchAnswer(shard, query.fromId());
       run(
           asked,
           files,
-          before,
-          () -> {
-            Versions versions = new Versions(shard, query, (PastObjects) before.stored());
-            try {
-              MergedFiles.scan(files, query.fromId(), query.fromNumber(), versions);
-              return versions.finish(asked);
-            } catch (DamagedBlockException | DamagedHistoryException e) {
-              return versions.beforeDamage(asked);
-            }
-          });
-    } else {
-      decline(asked, Status.TOO_OLD);
+          List.of(),
+          () -> answer.gather(asked.call, () -> answer.addVersions(query, files)));
     }
   }
 
@@ -254,9 +317,9 @@ public final class HistoryReads {
   private void run(
       Asked asked,
       List<HistoryFile> files,
-      History.@Nullable ReadView view,
+      List<History.ReadView> views,
       Supplier<ReadResult> work) {
-    inFlight++;
+    inFlight.add(asked);
     files.forEach(file -> file.references().retain());
     context
         .host()
@@ -269,11 +332,9 @@ public final class HistoryReads {
               }
             },
             result -> {
-              inFlight--;
+              inFlight.remove(asked);
               files.forEach(file -> file.references().release());
-              if (view != null) {
-                view.close();
-              }
+              views.forEach(History.ReadView::close);
               context.send(asked.from, result);
             });
   }
@@ -292,10 +353,7 @@ public final class HistoryReads {
     }
 
     final boolean add(long id, long number, byte[] value, int offset, int length) {
-      versions.add(
-          length == ObjectVisitor.DELETED
-              ? Version.deleted(id, number)
-              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+      versions.add(ObjectVisitor.copyOf(id, number, value, offset, length));
       bytes += VERSION_OVERHEAD_BYTES + Math.max(0, length);
       return true;
     }
@@ -327,76 +385,6 @@ public final class HistoryReads {
       }
       add(id, number, bytes, offset, length);
       return ++nextId < endId && !isFull();
-    }
-  }
-
-  /** Each object's versions within the stretch, and then the one that it had before. */
-  private static final class Versions extends Answer implements ObjectVisitor {
-    private final int shard;
-    private final PeerMessage.VersionsIn query;
-    private final PastObjects.Finder before;
-
-    /** The object whose earlier version is still to come, or 0. */
-    private long openId;
-
-    private long nextId;
-    private long visitedBytes;
-
-    /** All objects below this one are complete. */
-    private long reachedId;
-
-    Versions(int shard, PeerMessage.VersionsIn query, PastObjects before) {
-      this.shard = shard;
-      this.query = query;
-      this.before = before.finder();
-      reachedId = query.fromId();
-    }
-
-    @Override
-    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
-      if (id != openId) {
-        closeObject();
-      }
-      boolean wanted = number > query.after() && number <= query.through();
-      if (CommitLog.shardOf(id) != shard) {
-        return false;
-      }
-      reachedId = id;
-      visitedBytes += VISIT_BYTES + Math.max(0, length);
-      if (wanted ? isFull() : (visitedBytes > MAX_VISITED_BYTES && openId == 0 && id != lastId())) {
-        nextId = id;
-        return false;
-      } else if (wanted) {
-        openId = id;
-        add(id, number, bytes, offset, length);
-      }
-      return true;
-    }
-
-    ReadResult finish(Asked asked) {
-      if (nextId == 0) {
-        closeObject();
-      }
-      return new ReadResult(asked.call, Status.OK, versions, nextId);
-    }
-
-    /** What is complete. If nothing is, only another node can give what comes next. */
-    ReadResult beforeDamage(Asked asked) {
-      versions.removeIf(version -> version.id() >= reachedId);
-      return reachedId == query.fromId()
-          ? new ReadResult(asked.call, Status.TOO_OLD, List.of(), 0)
-          : new ReadResult(asked.call, Status.OK, versions, reachedId);
-    }
-
-    private long lastId() {
-      return versions.isEmpty() ? query.fromId() : versions.getLast().id();
-    }
-
-    private void closeObject() {
-      if (openId != 0 && shard != CommitLog.SHARD) {
-        before.visit(openId, this::add);
-      }
-      openId = 0;
     }
   }
 }

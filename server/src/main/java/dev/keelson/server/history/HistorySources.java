@@ -6,11 +6,11 @@ import java.util.function.Consumer;
 
 /** The nodes from which a shard's history can be fetched. */
 public interface HistorySources {
-  /** Asks the shard's other replicas, except these. The result always comes. */
-  void readFromOthersBut(
-      List<Integer> left,
+  /** Asks the shard's replicas, except those on these nodes. The result always comes. */
+  void readWithout(
+      List<Integer> unasked,
       int shard,
-      PeerMessage.Query query,
+      PeerMessage.Past query,
       Consumer<PeerMessage.ReadResult> then);
 
   /** The peers that are not expected back, whose word no fetch should wait for. */

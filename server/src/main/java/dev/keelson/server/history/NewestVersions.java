@@ -5,7 +5,6 @@ import dev.keelson.protocol.Version;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.MergedFiles;
 import dev.keelson.server.host.ObjectVisitor;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -56,11 +55,7 @@ final class NewestVersions implements ObjectVisitor {
     if (visited != id || number <= after) {
       return false;
     } else if (number <= through && !byNumber.containsKey(number)) {
-      byNumber.put(
-          number,
-          length == DELETED
-              ? Version.deleted(id, number)
-              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+      byNumber.put(number, ObjectVisitor.copyOf(id, number, value, offset, length));
       bytes += Math.max(0, length);
       while (byNumber.size() > most || bytes > maxBytes) {
         Version oldest = Objects.requireNonNull(byNumber.pollFirstEntry()).getValue();

@@ -1,67 +1,64 @@
 package dev.keelson.server.history;
 
 import dev.keelson.server.history.ShardHistory.Patch;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.LongUnaryOperator;
 
-/** The spans, patches and copies from which the pinned snapshots are read. */
+/** The spans, patches and archives from which some pinned commits are read. */
 final class PinnedParts {
-  /** Gives the lowest pin at or above a number, or {@link Long#MAX_VALUE}. */
-  static final LongUnaryOperator NO_PINS = _ -> Long.MAX_VALUE;
-
-  /** For each shard, oldest first. */
   final Set<Span> spans = new LinkedHashSet<>();
+  final Set<Patch> patches = new HashSet<>();
+  final Set<Archive> archives = new HashSet<>();
+  private final History history;
 
-  final Set<Patch> patches = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** Of all shards. The pins ascend. */
+  PinnedParts(History history, long[] pins) {
+    this(history, history.shards(), pins);
+  }
 
-  /**
-   * @param nextPin see {@link #NO_PINS}
-   */
-  PinnedParts(History history, LongUnaryOperator nextPin) {
-    long first = nextPin.applyAsLong(0);
-    for (ShardHistory shard : history.shards()) {
-      if (first != Long.MAX_VALUE && shard.shard != CommitLog.SHARD) {
-        // Between two of these, all pins are read from the same parts.
-        NavigableSet<Long> changes = changesOfSource(history, shard);
-        for (long pin = first; pin != Long.MAX_VALUE; ) {
-          add(history, shard, pin);
-          pin =
-              changes.higher(pin) instanceof Long next ? nextPin.applyAsLong(next) : Long.MAX_VALUE;
-        }
+  PinnedParts(History history, Collection<ShardHistory> shards, long[] pins) {
+    this.history = history;
+    if (pins.length > 0) {
+      shards.stream()
+          .filter(shard -> shard.shard != CommitLog.SHARD)
+          .forEach(shard -> addAll(shard, pins));
+    }
+  }
+
+  private void addAll(ShardHistory shard, long[] pins) {
+    long[] left = pins;
+    for (Archive archive : shard.archives.reversed()) {
+      long[] others = Arrays.stream(left).filter(pin -> !archive.has(pin)).toArray();
+      if (others.length < left.length && addBase(shard, archive.base)) {
+        archives.add(archive);
+        left = archive.saved && !archive.files.isDamaged() ? others : left;
       }
     }
+    addBase(shard, shard.nextBase);
+    Arrays.stream(left)
+        .filter(shard.changesOfSource(history.spans))
+        .forEach(pin -> add(shard, pin));
   }
 
-  private static NavigableSet<Long> changesOfSource(History history, ShardHistory shard) {
-    NavigableSet<Long> changes = new TreeSet<>();
-    shard.copies.keySet().forEach(number -> Collections.addAll(changes, number, number + 1));
-    shard
-        .pieces(history.spans)
-        .forEach(
-            piece ->
-                Collections.addAll(changes, piece.from(), piece.through(), piece.through() + 1));
-    return changes;
+  private boolean addBase(ShardHistory shard, long base) {
+    return base == Archive.NO_BASE || add(shard, base);
   }
 
-  private void add(History history, ShardHistory shard, long pin) {
-    if (shard.copyAt(pin) instanceof Patch copy) {
-      patches.add(copy);
-      return;
-    }
-    List<Patch> chain = shard.patchesFrom(pin);
+  /** Returns whether the spans and patches have this commit. */
+  private boolean add(ShardHistory shard, long number) {
+    List<Patch> chain = shard.patchesFrom(number);
     patches.addAll(chain);
     int index =
         chain.isEmpty()
-            ? history.indexOf(shard.shard, pin)
+            ? history.indexOf(shard.shard, number)
             : history.indexOnDisk(shard.shard, chain.getLast().stretch().through());
     if (index >= 0) {
       spans.add(history.spans.get(index));
     }
+    return index >= 0;
   }
 }

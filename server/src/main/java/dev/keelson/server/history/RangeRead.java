@@ -11,7 +11,6 @@ import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -99,10 +98,7 @@ public final class RangeRead {
     visitedId = id;
     visitedBytes += VISIT_BYTES + Math.max(0, length);
     if (number > range.since() && number <= range.snapshot()) {
-      add(
-          length == ObjectVisitor.DELETED
-              ? Version.deleted(id, number)
-              : Version.value(id, number, Arrays.copyOfRange(value, offset, offset + length)));
+      add(ObjectVisitor.copyOf(id, number, value, offset, length));
     }
     return true;
   }

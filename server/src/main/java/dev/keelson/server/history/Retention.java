@@ -7,24 +7,29 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongUnaryOperator;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link History} within its time, its share of the disk and its memory.
+ * Drops the parts of a {@link History} that lie before the ledger's horizon and that no pin needs,
+ * and says how far the horizon should rise for this node's time and share of the disk.
  *
  * <p>Every store snapshot splits the store's merges, so spans are joined until each holds up to a
- * quarter of what may be kept, and the oldest is dropped whole. A pinned span is neither joined nor
- * dropped: it costs one store snapshot and usually one file, however much is written later.
+ * quarter of what may be kept, and the oldest is dropped whole. A pinned span is not joined: it
+ * costs one store snapshot and usually one file, until an {@link Archive} replaces it.
  *
- * <p>Only what goes for its age or for the share is forgotten. What goes for lack of room is
- * fetched again, and what is damaged stays until it has been. What pins hold is outside the share.
+ * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. That is a
+ * loss like any other, which {@link Backfill} makes good once there is room.
  */
-public final class Retention {
+final class Retention {
+  /** The horizon that a node asks for, which had been reached at least this long ago. */
+  record Wish(long horizon, long ageMillis) {}
+
+  /** A closed span or a patch. */
+  private record Part(long closedMillis, long lastCommit, long chargedBytes) {}
+
   private static final int PARTS = 4;
 
   /** More pinned spans than this are joined like any others. They stay readable. */
@@ -32,9 +37,6 @@ public final class Retention {
 
   /** Long enough for the pin of a snapshot that is in use to arrive. */
   private static final long YOUNG_MICROS = 5_000_000;
-
-  /** After a start, gateways may first have to find this node again. */
-  private static final long STARTING_MICROS = 10_000_000;
 
   /** Fetching leaves this fraction of the share free, so that what it brings need not go again. */
   private static final int SLACK_PARTS = 32;
@@ -47,67 +49,109 @@ public final class Retention {
   private final CoreContext context;
   private final History history;
   private final List<Span> spans;
-  private long startedMicros;
+
   private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
   private long unpinMicros = Long.MAX_VALUE;
   private long displacedBytes;
 
-  public Retention(CoreContext context, History history) {
+  Retention(CoreContext context, History history) {
     this.context = context;
     this.history = history;
     spans = history.spans;
-    startedMicros = context.now();
-    pinned = new PinnedParts(history, PinnedParts.NO_PINS);
-  }
-
-  /** No client could have named its pins to this node yet. */
-  public void awaitPins() {
-    startedMicros = context.now();
+    pinned = new PinnedParts(history, new long[0]);
   }
 
   /**
    * Does what is due.
    *
-   * @param nextPin see {@link PinnedParts#NO_PINS}
+   * @param areCurrent false while the node may still be applying its log after a start
    */
-  public void collect(LongUnaryOperator nextPin) {
+  void collect(Pins pins, boolean areCurrent) {
     dropReplacedDamage();
-    pinned = new PinnedParts(history, nextPin);
-    lendReserveToPins();
+    pinned =
+        new PinnedParts(history, mustMakeRoom() && areCurrent ? pins.heard().get() : pins.all());
+    lendReserve();
     freeMemory();
-    unpinIfNeeded(context.host().diskSpace().state());
-    HistoryStore.Budget budget = context.host().history().budget();
-    boolean knowsPins = context.now() - startedMicros > STARTING_MICROS;
-    // The last checkpoint may lack a pin. Only writes that wait for room are more pressing.
-    boolean makesRoom = mustMakeRoom() && (knowsPins || context.host().diskSpace().overdrawn());
-    if (knowsPins || makesRoom) {
-      dropUnpinnedCopies();
-    }
-    if (knowsPins) {
-      forgetClosedBy(history.nowMillis() - budget.keepMillis());
-      keepWithinShare(budget);
-    }
-    if (makesRoom && context.now() >= nextDropMicros) {
+    DiskSpace space = context.host().diskSpace();
+    unpinIfNeeded(space.state(), pins);
+    HistoryStore store = context.host().history();
+    HistoryStore.Budget budget = store.budget();
+    dropThrough(pins.horizon());
+    // An outdated ledger may lack a pin. Only writes that wait for room are more pressing.
+    if (mustMakeRoom() && (areCurrent || space.overdrawn()) && context.now() >= nextDropMicros) {
       makeRoom(-budget.spareBytes());
     }
     join(budget);
-    context.host().history().chargeFrom(oldestCharged());
+    store.chargeFrom(oldestCharged());
+    store.setClearable(!space.isShort() || !holdsOnly(pins.baselines()));
+  }
+
+  /** How far the horizon must rise for the history to be within its time and its share. */
+  Wish wish(long horizon) {
+    HistoryStore.Budget budget = context.host().history().budget();
+    List<Part> parts =
+        parts()
+            .filter(part -> part.lastCommit > horizon)
+            .sorted(
+                Comparator.comparingLong(Part::lastCommit).thenComparingLong(Part::closedMillis))
+            .toList();
+    long fileBytes = parts.stream().mapToLong(Part::chargedBytes).sum();
+    // What a drop frees of these shows only afterwards, so they cost one part at a time.
+    long snapshotBytes = context.now() >= nextDropMicros ? budget.snapshotBytes() : 0;
+    Wish wish = new Wish(horizon, 0);
+    for (Part part : parts) {
+      long ageMillis = history.nowMillis() - part.closedMillis;
+      if (ageMillis <= YOUNG_MICROS / 1000
+          || (ageMillis < budget.keepMillis()
+              && fileBytes + snapshotBytes <= budget.shareBytes())) {
+        break;
+      }
+      wish = part.lastCommit > wish.horizon ? new Wish(part.lastCommit, ageMillis) : wish;
+      fileBytes -= part.chargedBytes;
+      snapshotBytes = 0;
+    }
+    return wish;
+  }
+
+  /** What pins hold, and what is there twice since it is damaged, is outside the share. */
+  private Stream<Part> parts() {
+    return Stream.concat(
+        closed().stream()
+            .map(
+                span ->
+                    new Part(
+                        span.closedMillis,
+                        span.lastCommit(),
+                        pinned.spans.contains(span) || span.isDamaged() ? 0 : span.fileBytes())),
+        history
+            .patches()
+            .map(
+                patch ->
+                    new Part(
+                        patch.stretch().closedMillis(),
+                        patch.stretch().through(),
+                        pinned.patches.contains(patch) || patch.isDamaged()
+                            ? 0
+                            : patch.files().bytes())));
+  }
+
+  /** Whether there are baselines, and they need all that is left. */
+  private boolean holdsOnly(long[] baselines) {
+    PinnedParts needed = new PinnedParts(history, baselines);
+    return baselines.length > 0
+        && needed.spans.containsAll(closed())
+        && history.shards().stream()
+            .allMatch(
+                shard ->
+                    needed.patches.containsAll(shard.patches)
+                        && needed.archives.containsAll(shard.archives));
   }
 
   /** Not on a disk that would be full even so, unless the node has no room left to work in. */
-  public boolean mustMakeRoom() {
+  boolean mustMakeRoom() {
     DiskSpace space = context.host().diskSpace();
     return space.isFull() ? space.overdrawn() : !hasRoom();
-  }
-
-  /**
-   * Whether history from peers that ends at this time may be kept. A full share is no reason to
-   * refuse it: the oldest part then goes, whichever shard that is of.
-   */
-  boolean wants(long closedMillis) {
-    HistoryStore.Budget budget = context.host().history().budget();
-    return budget.shareBytes() > 0 && closedMillis > history.nowMillis() - budget.keepMillis();
   }
 
   boolean hasRoom() {
@@ -134,35 +178,13 @@ public final class Retention {
     displacedBytes = 0;
   }
 
-  private void keepWithinShare(HistoryStore.Budget budget) {
-    while (chargedBytes() + (context.now() >= nextDropMicros ? budget.snapshotBytes() : 0)
-            > budget.shareBytes()
-        && oldestClosing() instanceof Long millis) {
-      forgetClosedBy(millis);
-    }
-  }
-
   private void makeRoom(long bytes) {
     long goal = history.fileBytes() - Math.max(1, bytes);
     while (history.fileBytes() > goal && oldestClosing() instanceof Long millis) {
       long before = history.fileBytes();
-      dropClosedBy(
-          millis, (shard, through) -> shard.displaced = Math.max(shard.displaced, through));
+      displaceClosedBy(millis);
       displacedBytes = before - history.fileBytes();
     }
-  }
-
-  private long chargedBytes() {
-    return spans.stream().filter(this::isCharged).mapToLong(Span::fileBytes).sum()
-        + history
-            .patches()
-            .filter(patch -> !pinned.patches.contains(patch) && !patch.isDamaged())
-            .mapToLong(Patch::bytes)
-            .sum();
-  }
-
-  private boolean isCharged(Span span) {
-    return !pinned.spans.contains(span) && !span.isDamaged();
   }
 
   private long oldestCharged() {
@@ -173,24 +195,24 @@ public final class Retention {
         .first;
   }
 
-  /** Pinned history goes only if that makes room, and once the young spans have had their turn. */
-  private void unpinIfNeeded(DiskSpace.State state) {
+  /** Snapshots go only if that makes room, and once the young spans have had their turn. */
+  private void unpinIfNeeded(DiskSpace.State state, Pins pins) {
     switch (state) {
       case ENOUGH, FULL -> unpinMicros = Long.MAX_VALUE;
       case CLEARING -> {}
       case HELD_BY_HISTORY -> {
         unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);
         if (context.now() >= unpinMicros) {
-          pinned = new PinnedParts(history, PinnedParts.NO_PINS);
+          pinned = new PinnedParts(history, pins.baselines());
         }
       }
     }
   }
 
-  /** A full disk refuses files, but not one that a pin needs. That goes again with its pin. */
-  private void lendReserveToPins() {
+  /** A full disk saves commits in its reserve. They go again within seconds, unless pinned. */
+  private void lendReserve() {
     DiskSpace space = context.host().diskSpace();
-    spans.forEach(span -> span.favoured = pinned.spans.contains(span) && !space.overdrawn());
+    spans.forEach(span -> span.favoured = !space.overdrawn());
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
       if (span.onReserve && mayDrop(span)) {
@@ -238,13 +260,25 @@ public final class Retention {
     return shard.soundRanges(spans).covers(damaged.from(), damaged.through());
   }
 
-  /** A copy rests on those below it. */
-  private void dropUnpinnedCopies() {
-    for (ShardHistory shard : history.shards()) {
-      while (shard.copies.lastEntry() instanceof Map.Entry<Long, Patch> last
-          && !pinned.patches.contains(last.getValue())) {
-        shard.dropCopies(last.getKey(), last.getKey());
+  private void dropThrough(long horizon) {
+    for (Span span : closed()) {
+      if (mayDrop(span) && span.lastCommit() <= horizon) {
+        drop(span);
         awaitBudget();
+      }
+    }
+    for (ShardHistory shard : history.shards()) {
+      for (Patch patch : List.copyOf(shard.patches)) {
+        if (patch.stretch().through() <= horizon && !pinned.patches.contains(patch)) {
+          shard.drop(patch);
+          awaitBudget();
+        }
+      }
+      for (Archive archive : List.copyOf(shard.archives)) {
+        if (!pinned.archives.contains(archive)) {
+          shard.drop(archive);
+          awaitBudget();
+        }
       }
     }
   }
@@ -261,15 +295,10 @@ public final class Retention {
         .orElse(null);
   }
 
-  private void forgetClosedBy(long millis) {
-    dropClosedBy(millis, ShardHistory::forget);
-  }
-
-  /** Tells through which number each shard loses a part. */
-  private void dropClosedBy(long millis, ObjLongConsumer<ShardHistory> onLost) {
+  private void displaceClosedBy(long millis) {
     for (Span span : closed()) {
       if (span.closedMillis <= millis && mayDrop(span)) {
-        history.shards().forEach(shard -> onLost.accept(shard, span.through.get(shard.shard)));
+        history.shards().forEach(shard -> shard.displace(span.through.get(shard.shard)));
         drop(span);
         awaitBudget();
       }
@@ -277,7 +306,7 @@ public final class Retention {
     for (ShardHistory shard : history.shards()) {
       for (Patch patch : List.copyOf(shard.patches)) {
         if (patch.stretch().closedMillis() <= millis && !pinned.patches.contains(patch)) {
-          onLost.accept(shard, patch.stretch().through());
+          shard.displace(patch.stretch().through());
           shard.drop(patch);
           awaitBudget();
         }

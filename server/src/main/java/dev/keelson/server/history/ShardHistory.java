@@ -3,102 +3,139 @@ package dev.keelson.server.history;
 import dev.keelson.server.history.HistoryImage.PatchImage;
 import dev.keelson.server.history.HistoryImage.ShardImage;
 import dev.keelson.server.history.HistoryImage.Stretch;
-import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node's spans lack of one shard's past, and what it has fetched of that from peers. */
-public final class ShardHistory {
+final class ShardHistory {
   /**
    * Every version that a stretch of commits made, and the version that each of those objects had
    * before it. So the shard can be read within the stretch if it can be read at the stretch's end.
    */
-  record Patch(Stretch stretch, List<HistoryFile> files) {
-    long bytes() {
-      return HistoryFile.bytesOf(files);
-    }
-
+  record Patch(Stretch stretch, FileSet files) {
     boolean isDamaged() {
-      return files.stream().anyMatch(HistoryFile::isDamaged);
-    }
-
-    void release() {
-      files.forEach(file -> file.references().release());
+      return files.isDamaged();
     }
   }
 
-  public final int shard;
-  final Gaps gaps = new Gaps();
+  /** More gaps than this are joined, oldest first. */
+  private static final int MAX_GAPS = 256;
+
+  final int shard;
 
   /** In ascending order. */
   final List<Patch> patches = new ArrayList<>();
 
-  /**
-   * The shard at pinned numbers that no span or patch reaches. The stretch of such a patch begins
-   * and ends at its number. It has only what changed since a lower one, so it rests on all those.
-   */
-  final NavigableMap<Long, Patch> copies = new TreeMap<>();
+  /** Oldest first. */
+  final List<Archive> archives = new ArrayList<>();
 
-  /** What came before this number went for its age or the share, and is not fetched again. */
+  /** The base of the archive that is being made, which must stay readable. */
+  long nextBase = Archive.NO_BASE;
+
+  /** Release 0.4.0 or an earlier one dropped what came before this number, for good. */
   long forgotten;
 
   /** What came before this number went for lack of room, and is fetched once there is plenty. */
   long displaced;
 
+  /** All numbers but the gaps, in which the replica missed versions that were replaced since. */
+  private final Ranges applied = new Ranges();
+
+  private long lastGapEnd;
+
   ShardHistory(int shard) {
     this.shard = shard;
+    applied.add(0, Long.MAX_VALUE);
   }
 
-  void forget(long through) {
-    forgotten = Math.max(forgotten, through);
+  /**
+   * The spans lack versions from one number up to, but without, another. If the two are equal, that
+   * number can be read, but what its commit did is not known.
+   */
+  void addGap(long from, long until) {
+    if (from <= until && until > 0) {
+      applied.remove(from, until);
+      lastGapEnd = Math.max(lastGapEnd, until);
+      List<Ranges.Range> ranges = applied.newestFirst();
+      if (ranges.size() > MAX_GAPS + 1) {
+        Ranges.Range second = ranges.get(ranges.size() - 2);
+        applied.remove(second.from(), second.through() + 1);
+      }
+    }
+  }
+
+  boolean isInGap(long number) {
+    return number < lastGapEnd && !applied.contains(number);
+  }
+
+  void displace(long through) {
+    displaced = Math.max(displaced, through);
   }
 
   void add(Patch patch) {
-    if (patch.stretch.from() == patch.stretch.through()) {
-      copies.put(patch.stretch.from(), patch);
-    } else {
-      patches.add(patch);
-      patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
-    }
+    patches.add(patch);
+    patches.sort(Comparator.comparingLong(each -> each.stretch.from()));
   }
 
   void drop(Patch patch) {
     patches.remove(patch);
-    patch.release();
+    patch.files.release();
   }
 
-  /** From one number through another. */
-  void dropCopies(long from, long through) {
-    Map<Long, Patch> dropped = copies.subMap(from, true, through, true);
-    dropped.values().forEach(Patch::release);
-    dropped.clear();
+  void drop(Archive archive) {
+    archives.remove(archive);
+    archive.files.release();
   }
 
-  List<Patch> patchesAndCopies() {
-    return Stream.concat(patches.stream(), copies.values().stream()).toList();
+  /** Those of its patches and archives. */
+  Stream<FileSet> fileSets() {
+    return Stream.concat(
+        patches.stream().map(Patch::files), archives.stream().map(archive -> archive.files));
   }
 
-  @Nullable Patch copyAt(long number) {
-    return copies.get(number);
-  }
-
-  List<HistoryFile> copiedFilesThrough(long number) {
-    return copies.headMap(number, true).values().stream()
-        .flatMap(copy -> copy.files.stream())
-        .toList();
+  /** The newest archive that has this commit. */
+  @Nullable Archive archiveOf(long number) {
+    for (int i = archives.size() - 1; i >= 0; i--) {
+      if (archives.get(i).has(number)) {
+        return archives.get(i);
+      }
+    }
+    return null;
   }
 
   /** What each patch, and each of these spans, covers. */
   Stream<Stretch> pieces(List<Span> spans) {
     return Stream.concat(
         patches.stream().map(Patch::stretch), spans.stream().map(span -> span.stretch(shard)));
+  }
+
+  /** Given ascending numbers, passes each that may be read from other parts than the one before. */
+  LongPredicate changesOfSource(List<Span> spans) {
+    NavigableSet<Long> changes = new TreeSet<>();
+    pieces(spans)
+        .forEach(
+            piece ->
+                Collections.addAll(
+                    changes, piece.from(), piece.from() + 1, piece.through(), piece.through() + 1));
+    long[] next = {0};
+    return number -> {
+      boolean isNew = number >= next[0];
+      if (isNew) {
+        next[0] = Objects.requireNonNullElse(changes.higher(number), Long.MAX_VALUE);
+      }
+      return isNew;
+    };
   }
 
   /** The patches that lead from a number up to one that the spans must supply. */
@@ -130,7 +167,7 @@ public final class ShardHistory {
   private Ranges ranges(List<Span> spans, List<Patch> patches) {
     Ranges ranges = new Ranges();
     spans.forEach(span -> ranges.add(span.from.get(shard), span.through.get(shard)));
-    long[] ends = gaps.toArray();
+    long[] ends = gaps();
     for (int i = 0; i < ends.length; i += 2) {
       ranges.remove(ends[i], ends[i + 1]);
     }
@@ -146,12 +183,25 @@ public final class ShardHistory {
     return new ShardImage(
         shard,
         forgotten,
-        gaps.toArray(),
-        patchesAndCopies().stream()
+        gaps(),
+        patches.stream()
             .map(
-                patch ->
-                    new PatchImage(
-                        patch.stretch, patch.files.stream().map(HistoryFile::image).toList()))
-            .toList());
+                patch -> new PatchImage(patch.stretch, patch.files.images(), patch.files.listing()))
+            .toList(),
+        archives.stream().map(Archive::image).toList());
+  }
+
+  /** The start and the end of each. */
+  private long[] gaps() {
+    LongArrayList ends = new LongArrayList();
+    long next = 0;
+    for (Ranges.Range range : applied.newestFirst().reversed()) {
+      if (range.from() > 0) {
+        ends.add(next);
+        ends.add(range.from());
+      }
+      next = range.through() + 1;
+    }
+    return ends.toLongArray();
   }
 }

@@ -3,14 +3,17 @@ package dev.keelson.server.history;
 import dev.keelson.server.history.HistoryImage.Coverage;
 import dev.keelson.server.history.HistoryImage.SpanImage;
 import dev.keelson.server.history.HistoryImage.Stretch;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.RefCount;
+import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.StoredObjects;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +38,12 @@ final class Span {
   /** Null once it has left memory. */
   @Nullable Generation generation;
 
-  /** Oldest first. */
-  final List<HistoryFile> files = new ArrayList<>();
+  final FileSet files = new FileSet(List.of());
 
   /** Whether the files hold all its versions. */
   boolean saved;
 
-  /** Whether its file may take some of a full disk's reserve, since a pin needs it. */
+  /** Whether its file may take some of a full disk's reserve. A pin may yet need it. */
   boolean favoured;
 
   /** Whether a checkpoint has been given that leave. */
@@ -78,7 +80,7 @@ final class Span {
       span.from.put(coverage.shard(), coverage.from());
       span.through.put(coverage.shard(), coverage.through());
     }
-    span.files.addAll(files);
+    files.forEach(span.files::add);
     span.saved = true;
     return span;
   }
@@ -92,12 +94,7 @@ final class Span {
             .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
             .toList();
     return new SpanImage(
-        first,
-        last,
-        openedMillis,
-        closedMillis,
-        coverage,
-        files.stream().map(HistoryFile::image).toList());
+        first, last, openedMillis, closedMillis, coverage, files.images(), files.listing());
   }
 
   void close(long millis, long micros) {
@@ -144,12 +141,17 @@ final class Span {
     return from.get(shard) <= number && number <= through.get(shard);
   }
 
+  /** The last commit that it has of any shard, once it is closed. */
+  long lastCommit() {
+    return through.values().longStream().max().orElse(0);
+  }
+
   long memoryBytes() {
     return generation == null ? 0 : generation.bytes();
   }
 
   long fileBytes() {
-    return HistoryFile.bytesOf(files);
+    return files.bytes();
   }
 
   /** A shard that arrived later begins at a commit that had not been made when the span opened. */
@@ -158,8 +160,28 @@ final class Span {
     return new Stretch(from.get(shard), through.get(shard), reachedMillis, closedMillis);
   }
 
+  /** Its files, and those of some patches that lead up to it. */
+  Stream<FileSet> filesWith(List<ShardHistory.Patch> patches) {
+    return Stream.concat(patches.stream().map(ShardHistory.Patch::files), Stream.of(files));
+  }
+
+  /** A shard at a number that it covers, or from which these patches lead to one. */
+  PastObjects objectsAt(
+      int shard,
+      long number,
+      List<ShardHistory.Patch> patches,
+      StoredObjects later,
+      StoredObjects newest) {
+    return new PastObjects(
+        number,
+        later,
+        newest,
+        filesWith(patches).flatMap(set -> set.places().stream()).toList(),
+        List.of(new VersionFinder.Base(storeSnapshot(), from.get(shard))));
+  }
+
   boolean isDamaged() {
-    return files.stream().anyMatch(HistoryFile::isDamaged);
+    return files.isDamaged();
   }
 
   /** Not across a copy of a shard that both cover, since no file has the copied versions. */
@@ -179,16 +201,16 @@ final class Span {
         through.put(shard, next.through.get(shard));
       }
     }
-    files.addAll(next.files);
+    files.absorb(next.files);
     last = next.last;
     onReserve &= next.onReserve;
     closedMillis = next.closedMillis;
-    next.files.clear();
+
     next.release();
   }
 
   void release() {
-    files.forEach(file -> file.references().release());
+    files.release();
     if (hasStoreSnapshot()) {
       storeSnapshotReferences().release();
     }

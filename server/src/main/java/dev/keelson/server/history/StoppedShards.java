@@ -40,7 +40,7 @@ public final class StoppedShards {
       StoredObjects store, ShardsImage image, HistoryStore files, HistoryImage history) {
     this.store = store;
     this.image = image;
-    History.recover(history, files, spans, shards);
+    HistoryRecovery.recover(history, files, spans, shards);
     for (ReplicaImage replica : image.replicas()) {
       if (replica.wholeThrough() != replica.applied()) {
         spans.forEach(span -> span.endAtCopy(replica.shard(), replica.wholeThrough()));
@@ -75,8 +75,10 @@ public final class StoppedShards {
       past.ranges(spans)
           .newestFirst()
           .forEach(range -> stretches.add(range.from(), range.through()));
-      spans.stream().filter(span -> span.covers(shard)).forEach(span -> files.addAll(span.files));
-      past.patches.forEach(patch -> files.addAll(patch.files()));
+      spans.stream()
+          .filter(span -> span.covers(shard))
+          .forEach(span -> files.addAll(span.files.files()));
+      past.patches.forEach(patch -> files.addAll(patch.files().files()));
     }
   }
 
@@ -95,13 +97,26 @@ public final class StoppedShards {
     }
     for (Span span : spans) {
       long from = span.from.get(shard);
-      if (span.covers(shard) && !past.gaps.contains(from) && beganWhole(span, shard)) {
+      if (span.covers(shard) && !past.isInGap(from) && beganWhole(span, shard)) {
         StoredObjects then = span.storeSnapshot();
         parts.add(new Part(newestIn(then, shard, from), from, _ -> then));
       }
     }
-    for (long number : past.copies.keySet()) {
-      parts.add(new Part(number, number, _ -> new CopiedObjects(past.copiedFilesThrough(number))));
+    for (Archive archive : past.archives) {
+      List<HistoryFile> files = archive.files.files();
+      boolean isWhole = archive.base == Archive.NO_BASE;
+      if (isWhole || past.ranges(covering).contains(archive.base)) {
+        for (long number : archive.numbers) {
+          parts.add(
+              new Part(
+                  number,
+                  number,
+                  _ ->
+                      isWhole
+                          ? new CopiedObjects(files).at(number)
+                          : at(past, covering, archive.base).rewound(number, files)));
+        }
+      }
     }
   }
 
@@ -116,7 +131,7 @@ public final class StoppedShards {
     boolean[] whole = {true};
     try {
       MergedFiles.scan(
-          span.files.stream().filter(file -> file.mayHold(fromId, toId, 0, from)).toList(),
+          span.files.files().stream().filter(file -> file.mayHold(fromId, toId, 0, from)).toList(),
           fromId,
           from,
           toId,
@@ -131,24 +146,22 @@ public final class StoppedShards {
   }
 
   /** As {@link History#onDisk}. */
-  private StoredObjects at(ShardHistory past, List<Span> covering, long number) {
+  private PastObjects at(ShardHistory past, List<Span> covering, long number) {
     List<Patch> patches = new ArrayList<>(past.patchesFrom(number));
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
-    while (!patches.isEmpty() && (past.gaps.contains(end) || indexOf(past, covering, end) < 0)) {
+    while (!patches.isEmpty() && (past.isInGap(end) || indexOf(past, covering, end) < 0)) {
       patches.removeLast(); // It leads nowhere, so the number is among the ranges without it.
       end = patches.isEmpty() ? number : patches.getLast().stretch().through();
     }
     int index = indexOf(past, covering, end);
     Span span = covering.get(index);
-    List<HistoryFile> patched = patches.stream().flatMap(each -> each.files().stream()).toList();
-    return new PastObjects(
+
+    return span.objectsAt(
+        past.shard,
         number,
+        patches,
         index + 1 < covering.size() ? covering.get(index + 1).storeSnapshot() : store,
-        store,
-        patched,
-        List.copyOf(span.files.reversed()),
-        span.storeSnapshot(),
-        span.from.get(past.shard));
+        store);
   }
 
   private static int indexOf(ShardHistory past, List<Span> covering, long number) {

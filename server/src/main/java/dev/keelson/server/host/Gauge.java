@@ -23,12 +23,16 @@ public enum Gauge implements Metric {
   HISTORY_BYTES("Bytes of memory that history takes."),
   HISTORY_DISK_BYTES("Bytes of disk that history takes, with the snapshots that it keeps."),
   HISTORY_SECONDS("Seconds since about the start of the oldest history that this node keeps."),
+  HISTORY_OLDEST_COMMIT(
+      "The commit at which the history begins. Every later one can be read and undone."),
+  HISTORY_REACH_SECONDS("Seconds for which the cluster has served since that commit, at least."),
   HISTORY_VERSIONS_FETCHED("Versions of history fetched from other nodes since this node started."),
   HISTORY_FETCHING(
       "Shards whose history this node may still lack, or has fetched and not yet saved."),
   REPLICATION("Copies of each shard that the cluster is set to keep."),
   DAMAGED_PAGES("Damaged pages that wait for repair from another replica."),
-  PINNED_SNAPSHOTS("Snapshots that are pinned at this node, so that their versions are kept."),
+  PINNED_SNAPSHOTS("Commits that open snapshots pin, so that their versions are kept."),
+  BASELINES("Named baselines."),
   UNAPPLIED_DECISIONS(
       "Decided commits that this node's replicas have yet to apply, summed over replicas."),
   RESTORING("1 while a restore into this database is unfinished, and otherwise 0."),

@@ -53,6 +53,9 @@ public interface HistoryStore {
   /** Store snapshots with a lower name are kept only for pins, and are not charged to the share. */
   default void chargeFrom(long name) {}
 
+  /** Says whether any of the history could still give way. If not, it counts as data. */
+  default void setClearable(boolean clearable) {}
+
   /** Has a store snapshot outlast restarts, from the next checkpoint until it is released. */
   default void keep(long name, StoredObjects storeSnapshot) {}
 

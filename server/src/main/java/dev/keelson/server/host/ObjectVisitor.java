@@ -1,5 +1,8 @@
 package dev.keelson.server.host;
 
+import dev.keelson.protocol.Version;
+import java.util.Arrays;
+
 /** Receives objects without copying them. The bytes are valid during the call only. */
 @FunctionalInterface
 public interface ObjectVisitor {
@@ -8,4 +11,11 @@ public interface ObjectVisitor {
 
   /** Returns whether to go on. */
   boolean visit(long id, long number, byte[] bytes, int offset, int length);
+
+  /** What a visitor is shown, as a version that outlasts the visit. */
+  static Version copyOf(long id, long number, byte[] bytes, int offset, int length) {
+    return length == DELETED
+        ? Version.deleted(id, number)
+        : Version.value(id, number, Arrays.copyOfRange(bytes, offset, offset + length));
+  }
 }

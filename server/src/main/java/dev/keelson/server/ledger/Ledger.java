@@ -73,7 +73,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_2) List<Command.Defer> deferred,
       @Since(FormatVersion.V0_4) Times.Image times,
       @Since(FormatVersion.V0_4) List<Command.Silent> silent,
-      @Since(FormatVersion.V0_5) Releases releases) {
+      @Since(FormatVersion.V0_5) Releases releases,
+      @Since(FormatVersion.V0_5) KeptHistory.Image history) {
 
     public FormatVersion version() {
       return releases.version();
@@ -96,7 +97,8 @@ public final class Ledger {
           List.of(),
           Times.Image.NONE,
           List.of(),
-          identity == 0 ? Releases.NONE : Releases.FOUNDING);
+          identity == 0 ? Releases.NONE : Releases.FOUNDING,
+          KeptHistory.Image.NEW);
     }
   }
 
@@ -110,6 +112,7 @@ public final class Ledger {
 
   private final Map<Integer, Command.Silent> silent = new TreeMap<>();
 
+  private final KeptHistory history;
   private Releases releases;
   private Times times;
   private ClientOutcomes clients;
@@ -138,6 +141,7 @@ public final class Ledger {
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
     releases = image.releases;
+    history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
     unpromoted = revoked.remove(UNPROMOTED);
@@ -211,7 +215,8 @@ public final class Ledger {
         waiting,
         times.image(),
         List.copyOf(silent.values()),
-        releases);
+        releases,
+        history.image());
   }
 
   private List<String> revokedAndMarks() {
@@ -255,6 +260,10 @@ public final class Ledger {
   /** The last commit of a restore, or 0. Earlier ones show it half loaded, and are not history. */
   public long restoredAt() {
     return restoredAt;
+  }
+
+  public KeptHistory history() {
+    return history;
   }
 
   public List<Epoch> epochs() {
@@ -423,6 +432,7 @@ public final class Ledger {
       }
       case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
       case Command.Writes _, Command.Message _ -> {}
+      case Command.OfHistory change -> history.apply(change, timeMillis);
       case Command.Timestamp stamp -> times.onLogged(stamp.millis(), commitNumber);
       case Command.Undated _ -> times.onUndated(commitNumber);
       case Command.TimeAsked first -> times.onAsked(first);
@@ -466,6 +476,9 @@ public final class Ledger {
       case Command.FixCopies _ -> topology = topology.withFixedCopies();
       case Command.Restoring(boolean begins) -> {
         restoredAt = restoring && !begins ? commitNumber : restoredAt;
+        if (history.hasHorizon()) {
+          history.raise(restoredAt, timeMillis);
+        }
         restoring = begins;
         if (begins) {
           forgetClients();

@@ -48,6 +48,7 @@ final class Sequencer {
   private final Tickets tickets;
   private final LockLeases leases;
   private final Upgrades upgrades;
+  private final HistoryKeeper history;
   private final Period expiring = new Period(50_000);
 
   /** What has come in while the time or the voters were unknown, in order. */
@@ -68,6 +69,7 @@ final class Sequencer {
     this.tickets = new Tickets(speculative.ledger().epoch());
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
+    this.history = new HistoryKeeper(context, speculative);
     this.placer = new Placer(context, log, speculative, deferred);
   }
 
@@ -113,7 +115,12 @@ final class Sequencer {
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
-      case PeerMessage.Started started -> placer.onStarted(from, started);
+      case PeerMessage.Started started -> {
+        placer.onStarted(from, started);
+        history.onStarted(from);
+      }
+      case PeerMessage.Pins pins -> history.onPins(from, pins);
+      case PeerMessage.HistoryReport report -> history.onReport(from, report);
       case PeerMessage.Running running -> upgrades.onRunning(from, running);
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
@@ -156,6 +163,7 @@ final class Sequencer {
       reservations.sweep();
     }
     leases.tick();
+    history.tick();
     placer.tick();
   }
 
@@ -388,6 +396,10 @@ final class Sequencer {
         yield new Reply.Registered(client);
       }
       case Request.Now now -> speculative.now(now);
+      case Request.Pin pin -> history.pins.pin(name, pin);
+      case Admin.DropPins(long holder) -> history.pins.drop(holder);
+      case Request.KeepBaseline keep -> history.baselines.keep(name, keep);
+      case Request.DropBaseline drop -> history.baselines.drop(forward.principal(), drop);
       case Request.Allocate allocate -> placer.allocate(allocate);
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
       case Request.Lock lock -> lock(name, lock);

@@ -46,6 +46,10 @@ public final class SequencerContext extends AgentContext {
     return randomId(random);
   }
 
+  long silentPinMillis() {
+    return host.history().silentPinMillis();
+  }
+
   boolean usesTls() {
     return usesTls;
   }

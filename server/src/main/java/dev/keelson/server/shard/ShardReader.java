@@ -86,12 +86,9 @@ public final class ShardReader implements HistorySources {
     readFromOthers(shard, query, 0, then);
   }
 
-  /** The same without some of them. */
   @Override
-  public void readFromOthersBut(
-      List<Integer> left, int shard, Query query, Consumer<ReadResult> then) {
-    List<Integer> unasked = new ArrayList<>(left);
-    unasked.add(context.node());
+  public void readWithout(
+      List<Integer> unasked, int shard, PeerMessage.Past query, Consumer<ReadResult> then) {
     start(shard, query, PeerMessage.Read.ANY_SIZE, likelyBytes(query, 0), unasked, then);
   }
 
@@ -184,7 +181,8 @@ public final class ShardReader implements HistorySources {
           case PeerMessage.PagesAt pages ->
               pages.queries().stream().mapToLong(page -> Long.bitCount(page.mask())).sum();
           case PeerMessage.Exactly versions -> versions.ids().length;
-          case PeerMessage.RangeAt _, PeerMessage.VersionsIn _ -> 2048;
+          case PeerMessage.RangeAt _, PeerMessage.VersionsIn _, PeerMessage.Replaced _ -> 2048;
+          case PeerMessage.VersionsAt versions -> versions.ids().length;
           case PeerMessage.CommitsAt commits -> commits.numbers().length;
           case PeerMessage.VersionsOf versions -> versions.most();
           case PeerMessage.Past _ -> 64;
@@ -317,11 +315,23 @@ public final class ShardReader implements HistorySources {
       owes[nodes.indexOf(from)] = false;
       notBefore[nodes.indexOf(from)] =
           result.status() == Status.TOO_OLD ? NEVER : context.now() + AFTER_DECLINE_MICROS;
-      if (tooOld() == nodes.size()) {
+      if (tooOld() == nodes.size() || (result.status() == Status.TOO_OLD && isBeforeHorizon())) {
         fail(Status.TOO_OLD);
       } else if (from == awaited) {
         askNext();
       }
+    }
+
+    /** No replica is bound to have such a commit, so a silent one is not waited for. */
+    private boolean isBeforeHorizon() {
+      long commit =
+          switch (read.query()) {
+            case PeerMessage.PagesAt pages -> pages.snapshot();
+            case PeerMessage.RangeAt range -> range.snapshot();
+            case PeerMessage.CommitsAfter commits -> commits.after();
+            default -> Long.MAX_VALUE;
+          };
+      return !feed.ledger().history().keeps(commit);
     }
 
     private long tooOld() {

@@ -4,6 +4,7 @@ import static dev.keelson.protocol.FormatVersion.V0_5;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
@@ -160,4 +161,26 @@ public sealed interface Command {
   /** What its author said of the commit in this batch that has this stage key. */
   @Tag(41)
   record Message(long stageKey, String text) implements Command {}
+
+  /** A change to what is kept of the past. */
+  sealed interface OfHistory extends Command {}
+
+  /** The history begins at this commit, which had been made by this time on the log's clock. */
+  @Tag(120)
+  @Since(V0_5)
+  record Horizon(long commit, long reachedMillis) implements OfHistory {}
+
+  /** Replaces all that its holder has pinned, and shows that the holder is alive. */
+  @Tag(121)
+  @Since(V0_5)
+  record Pin(PinHold hold) implements OfHistory {}
+
+  /** Adds a baseline, or confirms the one that has this name. */
+  @Tag(122)
+  @Since(V0_5)
+  record KeepBaseline(Reply.Baselines.Entry baseline) implements OfHistory {}
+
+  @Tag(123)
+  @Since(V0_5)
+  record DropBaseline(String name) implements OfHistory {}
 }

@@ -303,6 +303,38 @@ public sealed interface PeerMessage {
   record Renew(String name, long lockingClient, Reply.Stamp stamp, long[] reservations)
       implements ToSequencer {}
 
+  /**
+   * The snapshots that a gateway's clients have open. Answered {@link CommitResult} once logged.
+   */
+  @Tag(22)
+  record Pins(long call, List<PinHold> holds) implements ToSequencer {}
+
+  /**
+   * A node's periodic word on its history.
+   *
+   * @param horizon where the history should begin, for this node's time and share of the disk
+   * @param ageMillis that commit had been made this long ago
+   * @param knowsItsStart false after an upgrade from 0.4.0, until it has compared its history with
+   *     its peers'
+   * @param inherited the pins that such a release stored there
+   */
+  @Tag(24)
+  record HistoryReport(
+      long identity,
+      long horizon,
+      long ageMillis,
+      List<Loss> losses,
+      List<Saved> baselines,
+      boolean knowsItsStart,
+      List<PinHold> inherited)
+      implements ToSequencer {
+    /** The node cannot get the history of a shard, or of the commit log, before this commit. */
+    public record Loss(int shard, long before) {}
+
+    /** The shards that the node has on disk as an unconfirmed baseline shows them. */
+    public record Saved(long serial, List<Integer> shards) {}
+  }
+
   /** The leader's stamp, for the receiver's gateways to answer heartbeats with. */
   @Tag(69)
   record LeaseStamp(Reply.Stamp stamp) implements PeerMessage {}
@@ -427,18 +459,6 @@ public sealed interface PeerMessage {
   @Tag(27)
   record UseReserve(long identity, int shard) implements ToShards {}
 
-  /**
-   * The snapshots that a node's clients are using.
-   *
-   * @param relay whether the receiver should tell all nodes, in case the sender cannot reach one
-   */
-  @Tag(22)
-  record Pins(List<PinHold> holds, boolean relay) implements ToShards {}
-
-  /** Pins that the receiver may not have heard of. It answers with any later word of them. */
-  @Tag(24)
-  record KnownPins(List<PinHold> holds) implements ToShards {}
-
   /** Answered {@link ReadResult}. */
   @Tag(23)
   record Read(long identity, long call, int shard, Query query, long creditBytes)
@@ -495,9 +515,22 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** Where the unbroken history up to a number begins, if that is no later than another. */
+  /**
+   * The versions that any of these commits shows and that were replaced by a later one, and perhaps
+   * some that were replaced after it. In the order of {@link VersionsIn}, and as many as fit.
+   *
+   * @param numbers in ascending order
+   */
   @Tag(11)
-  record Earliest(long needed, long atMost) implements Past {}
+  record Replaced(long[] numbers, long needed, long fromId, long fromNumber) implements Past {}
+
+  /**
+   * As {@link Request.VersionsAt}, for one shard.
+   *
+   * @param maxBytes values past this many bytes are withheld
+   */
+  @Tag(16)
+  record VersionsAt(long needed, long[] ids, long[] numbers, long maxBytes) implements Past {}
 
   /** A stretch of history that ends at a number, and is of a size to be fetched as a whole. */
   @Tag(12)
@@ -505,7 +538,7 @@ public sealed interface PeerMessage {
 
   /**
    * The versions after one number and up to another, by id and then newest first, from one version
-   * on and as many as fit. Each object's are followed by the version that it had before.
+   * on and as many as fit.
    */
   @Tag(13)
   record VersionsIn(long after, long through, long fromId, long fromNumber) implements Past {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.files.DamagedHistoryException;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
@@ -30,6 +31,8 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
   private static final long ID = Ids.of(2, 5);
@@ -45,6 +48,8 @@ class HistoryTest {
   private History history;
   private Retention retention;
   private long number;
+  private long horizon;
+  private long[] baselines = {};
 
   HistoryTest() {
     host.history = disk;
@@ -61,7 +66,7 @@ class HistoryTest {
       }
       checkpoint();
       collect();
-      new FileMerger(context, history).tick();
+      tidy();
       if (random.nextInt(10) == 0) {
         restart();
       }
@@ -88,7 +93,7 @@ class HistoryTest {
   void aSnapshotIsReadWhileItsCheckpointIsBeingWritten() {
     writeGenerations(2);
     write(ID, 1);
-    history.cut(Map.of(0, number));
+    history.cut(Map.of(0, number, CommitLog.SHARD, number));
     write(ID, -1);
     collect();
     LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
@@ -145,7 +150,7 @@ class HistoryTest {
     for (long written = 0; written < 2 * allowed; written += 8 << 20) {
       history.add(ID, ++number, false, new byte[8 << 20]);
       checkpoint();
-      retention.collect(from -> from <= number ? Math.max(1, from) : Long.MAX_VALUE);
+      collectNow(LongStream.rangeClosed(1, number).toArray());
       assertThat(history.memoryBytes()).isLessThanOrEqualTo(allowed);
     }
     for (long pin = 1; pin <= number; pin++) {
@@ -176,10 +181,10 @@ class HistoryTest {
     write(ID, 1000);
     checkpoint();
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
-    retention.collect(PinnedParts.NO_PINS);
+    collectNow();
     assertReadsAsItWas(1);
     host.space = new DiskSpace(DiskSpace.State.CLEARING, true);
-    retention.collect(PinnedParts.NO_PINS);
+    collectNow();
     assertThat(disk.files).isEmpty();
   }
 
@@ -187,6 +192,7 @@ class HistoryTest {
   void aGenerationThatCouldNotBeSavedLeavesAHoleAndNoWrongAnswer() {
     writeGenerations(2);
     disk.refusesWrites = true;
+    disk.hasReserve = false;
     writeGenerations(1);
     disk.refusesWrites = false;
     writeGenerations(2);
@@ -197,6 +203,7 @@ class HistoryTest {
 
   @Test
   void aSnapshotThatIsOpenedOnAFullDiskOutlastsARestart() {
+    host.space = DiskSpace.FULL;
     disk.refusesWrites = true;
     write(ID, 1);
     long pin = number;
@@ -225,7 +232,7 @@ class HistoryTest {
   @Test
   void aFileIsNotLeftBehindIfItsPinEndsWhileItIsWritten() {
     collect(writeDeclinedCommit());
-    History.Cut cut = history.cut(Map.of(0, number));
+    History.Cut cut = history.cut(Map.of(0, number, CommitLog.SHARD, number));
     cut.save();
     host.now += 3600 * SECOND;
     collect();
@@ -266,7 +273,7 @@ class HistoryTest {
     collect();
     assertThat(history.shard(0).soundRanges(history.spans).covers(3, 3)).isFalse();
     assertThat(history.at(0, 3)).isNotNull();
-    assertThat(history.shard(0).forgotten).isZero();
+    assertThat(horizon).isZero();
   }
 
   @Test
@@ -289,7 +296,7 @@ class HistoryTest {
     collect();
     assertThat(history.at(0, 1)).isNull();
     assertReadsAsItWas(60);
-    assertThat(history.shard(0).forgotten).isZero();
+    assertThat(horizon).isZero();
   }
 
   @Test
@@ -363,7 +370,7 @@ class HistoryTest {
     restart();
     assertThat(history.fileBytes()).isLessThan(30_000);
     assertThat(history.spans).hasSize(2);
-    assertThat(history.shard(0).forgotten).isZero();
+    assertThat(horizon).isZero();
     LongStream.rangeClosed(whole, number).forEach(this::assertReadsAsItWas);
   }
 
@@ -394,6 +401,109 @@ class HistoryTest {
     LongStream.rangeClosed(6, number).forEach(this::assertReadsAsItWas);
   }
 
+  @Test
+  void aFullDiskSavesACommitBeforeAnybodyHasPinnedIt() {
+    host.space = DiskSpace.FULL;
+    disk.refusesWrites = true;
+    collect();
+    write(ID, 1);
+    write(ID, -1);
+    checkpoint();
+
+    restart();
+
+    assertReadsAsItWas(1);
+  }
+
+  @Test
+  void aBaselineNeverGivesWayAndThenCountsAsData() {
+    baselines = new long[] {7};
+    writeGenerations(4, 7, 12);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    host.space = new DiskSpace(DiskSpace.State.HELD_BY_HISTORY, true);
+    collect(7, 12);
+    assertThat(disk.clearable).isTrue();
+
+    collect(7, 12);
+
+    assertReadsAsItWas(7);
+    assertThat(history.at(0, 12)).isNull();
+    assertThat(disk.clearable).isFalse();
+  }
+
+  @Test
+  void nothingGoesForTheShareUntilTheHorizonHasPassedIt() {
+    writeGenerations(20);
+    disk.budget = new HistoryStore.Budget(1, 1, 0, ROOMY);
+
+    retention.collect(new Pins(0, baselines, () -> baselines, baselines), true);
+
+    assertReadsAsItWas(1);
+    assertThat(retention.wish(0).horizon()).isEqualTo(number);
+  }
+
+  @Test
+  void anOldVersionTakesUnderTenReadsAmongHundredsOfFiles() {
+    Random random = new Random(2);
+    for (int file = 0; file < 640; file++) {
+      for (int i = 0; i < 20; i++) {
+        write(Ids.of(2 + random.nextInt(100), random.nextInt(64)), 30);
+      }
+      checkpoint();
+      collect();
+      new FileMerger(context, history).tick(); // It lists the new file, and has no turn to merge.
+    }
+    checkpoint();
+    assertThat(history.spans.getFirst().files.files()).hasSizeGreaterThan(600);
+    assertReadsAsItWas(number / 2);
+    assertReadsAsItWas(number - 1); // The roots are now in memory.
+
+    for (long id : model.keySet()) {
+      long snapshot = random.nextLong(number);
+      History.ReadView view = history.at(0, snapshot);
+      disk.reads = 0;
+      Version found = view.page(Ids.page(id)).readOne(id, snapshot);
+      view.close();
+      assertThat(describe(found))
+          .isEqualTo(describe(model.get(id).get(floor(model.get(id), snapshot))));
+      assertThat(disk.reads).isLessThan(10);
+    }
+  }
+
+  @Test
+  void aDamagedDirectoryCostsNoVersionAndIsMadeAgain() {
+    writeGenerations(6);
+    tidy();
+    FileSet files = history.spans.getFirst().files;
+    long name = files.directories().getFirst().file().image().name();
+    disk.files.get(name)[3] ^= 1;
+
+    LongStream.rangeClosed(0, number).forEach(this::assertReadsAsItWas);
+    tidy();
+
+    assertThat(disk.files).doesNotContainKey(name);
+    assertThat(files.unlisted()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 100_000})
+  void smallChangesToOneObjectAreStoredAsDifferences(int length) {
+    Random random = new Random(length);
+    byte[] value = new byte[length];
+    random.nextBytes(value);
+    for (int i = 0; i < 1000; i++) {
+      value = Arrays.copyOf(value, value.length + random.nextInt(2));
+      value[random.nextInt(length)]++;
+      history.add(ID, ++number, false, value);
+      model.computeIfAbsent(ID, _ -> new TreeMap<>()).put(number, Version.value(ID, number, value));
+    }
+    checkpoint();
+    restart();
+
+    assertThat(history.fileBytes()).isLessThan(100L * length);
+    LongStream.rangeClosed(0, number / 37).forEach(i -> assertReadsAsItWas(37 * i));
+  }
+
   /** Five commits each, ten seconds apart. */
   private void writeGenerations(int count, long... pins) {
     for (int i = 0; i < count; i++) {
@@ -421,12 +531,25 @@ class HistoryTest {
 
   private void collect(long... pins) {
     host.now += 10 * SECOND;
-    retention.collect(
-        from -> LongStream.of(pins).filter(pin -> pin >= from).min().orElse(Long.MAX_VALUE));
+    collectNow(pins);
+  }
+
+  /** As with a leader that raises the horizon as soon as it is asked. */
+  private void collectNow(long... pins) {
+    retention.collect(new Pins(horizon, pins, () -> pins, baselines), true);
+    horizon = retention.wish(horizon).horizon();
+    retention.collect(new Pins(horizon, pins, () -> pins, baselines), true);
+  }
+
+  /** One tick lists the new files, and the next may merge some. */
+  private void tidy() {
+    FileMerger merger = new FileMerger(context, history);
+    merger.tick();
+    merger.tick();
   }
 
   private void checkpoint() {
-    History.Cut cut = history.cut(Map.of(0, number));
+    History.Cut cut = history.cut(Map.of(0, number, CommitLog.SHARD, number));
     image = HistoryImage.CODEC.decode(HistoryImage.CODEC.encode(cut.save()));
     Stored next = stored.copy();
     cut.generation.forEachNewest(
@@ -448,6 +571,7 @@ class HistoryTest {
     stored = stored.copy();
     history = new History(context, stored, image);
     history.startShard(0, number, 0);
+    history.startShard(CommitLog.SHARD, number, 0);
     retention = new Retention(context, history);
   }
 
@@ -513,8 +637,16 @@ class HistoryTest {
     final Map<Long, StoredObjects> views = new HashMap<>();
     Budget budget = new Budget(ROOMY, ROOMY, 0, ROOMY);
     boolean refusesWrites;
+    boolean hasReserve = true;
+    int reads;
     long favoured;
     int longestRead;
+    boolean clearable;
+
+    @Override
+    public void setClearable(boolean now) {
+      clearable = now;
+    }
 
     @Override
     public Found recover() {
@@ -544,7 +676,7 @@ class HistoryTest {
 
     @Override
     public boolean write(long file, Consumer<Sink> contents) {
-      boolean fits = !refusesWrites || file == favoured;
+      boolean fits = !refusesWrites || (hasReserve && file == favoured);
       if (fits) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         contents.accept(bytes::write);
@@ -560,6 +692,7 @@ class HistoryTest {
 
     @Override
     public boolean read(long file, long offset, byte[] into) {
+      reads++;
       longestRead = Math.max(longestRead, into.length);
       System.arraycopy(files.get(file), (int) offset, into, 0, into.length);
       return true;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.server.history.HistoryImage.Coverage;
 import dev.keelson.server.history.HistoryImage.ShardImage;
 import dev.keelson.server.history.HistoryImage.SpanImage;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFileWriter;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
@@ -36,9 +37,17 @@ class StoppedShardsTest {
   void aShardThatWasBeingCopiedIsNotWholeInTheSpansOfThatTime(long wholeThrough) {
     var spans =
         List.of(
-            new SpanImage(1, 1, 0, 1, List.of(new Coverage(0, wholeThrough, 50)), List.of()),
-            new SpanImage(2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of()));
-    var past = new ShardImage(0, 0, new long[0], List.of());
+            new SpanImage(
+                1,
+                1,
+                0,
+                1,
+                List.of(new Coverage(0, wholeThrough, 50)),
+                List.of(),
+                FileSet.Listing.NONE),
+            new SpanImage(
+                2, 2, 1, 2, List.of(new Coverage(0, 50, 60)), List.of(), FileSet.Listing.NONE));
+    var past = new ShardImage(0, 0, new long[0], List.of(), List.of());
     HistoryStore files =
         new HistoryStore() {
           @Override
@@ -80,8 +89,10 @@ class StoppedShardsTest {
           }
         };
     var copied = HistoryFileWriter.write(files, 9, each -> each.visit(7, 30, new byte[1], 0, 1));
-    var span = new SpanImage(1, 1, 0, 1, List.of(new Coverage(0, 50, 60)), List.of(copied));
-    var past = new ShardImage(0, 0, new long[] {1, 50}, List.of());
+    var span =
+        new SpanImage(
+            1, 1, 0, 1, List.of(new Coverage(0, 50, 60)), List.of(copied), FileSet.Listing.NONE);
+    var past = new ShardImage(0, 0, new long[] {1, 50}, List.of(), List.of());
     StoredObjects store =
         new StoredObjects() {
           @Override

@@ -16,8 +16,11 @@ import dev.keelson.testkit.TestDatabase;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,45 @@ class HistoryTest {
     ANN.close();
     BOB.close();
     CLUSTER.close();
+  }
+
+  @Test
+  void aFollowerGetsEveryChangeInFewCallsAndResumesFromItsPosition() {
+    Random random = new Random(1);
+    Map<Long, byte[]> present = new TreeMap<>(Map.of(id, new byte[] {1}));
+    Map<Long, byte[]> mirror = new TreeMap<>(present);
+    for (int i = 0; i < 300; i++) {
+      long some = List.copyOf(present.keySet()).get(random.nextInt(present.size()));
+      byte[] value = new byte[i == 200 ? 9 << 20 : random.nextInt(300)];
+      random.nextBytes(value);
+      if (i % 5 == 0) {
+        present.put(ANN.update(tx -> tx.createApart(value)), value);
+      } else if (i % 11 == 0) {
+        ANN.write(tx -> tx.delete(some));
+        present.remove(some);
+      } else {
+        ANN.write(tx -> tx.put(some, value));
+        present.put(some, value);
+      }
+    }
+    long requests = BOB.stats().requests();
+
+    for (long position = created; position < created + 300; ) {
+      History.Follower follower = history.follow(position);
+      for (int i = 0; i < 150; i++) {
+        for (History.Change change :
+            BOB.history().changes(follower.next(Duration.ZERO).orElseThrow().number())) {
+          assertThat(Arrays.equals(change.before(), mirror.get(change.id()))).isTrue();
+          mirror.compute(change.id(), (key, before) -> change.after());
+        }
+      }
+      position = follower.position();
+    }
+
+    assertThat(mirror.keySet())
+        .isEqualTo(present.keySet())
+        .allMatch(key -> Arrays.equals(mirror.get(key), present.get(key)));
+    assertThat(BOB.stats().requests() - requests).isLessThan(100);
   }
 
   @Test

@@ -377,6 +377,13 @@ public final class Session {
     flush();
   }
 
+  /** The call that has the readers' pins logged, this commit among them. */
+  public Request.Pin pinning(long commit) {
+    Request.Heartbeat all =
+        callInOrder(() -> leases.heartbeat(cache.pins(platform.nanoTime()), platform::randomLong));
+    return new Request.Pin(commit, all.pins(), all.holder(), all.turn());
+  }
+
   private void postHeartbeat() {
     send(
         new Exchange(

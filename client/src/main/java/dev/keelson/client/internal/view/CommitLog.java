@@ -4,7 +4,6 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.platform.Platform;
-import dev.keelson.client.internal.session.Caller;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -24,11 +23,18 @@ public record CommitLog(PastReads reads) {
   private static final Duration LONGEST_WAIT = Duration.ofDays(36_500);
 
   public CommitRecord record(long number) {
+    return records(number, 1).getFirst();
+  }
+
+  /** Of this commit, and of some that follow it. */
+  public List<CommitRecord> records(long number, int most) {
     reads.checkHappened(number);
     if (number == 0) {
       throw new IllegalArgumentException("Commits are numbered from 1");
     }
-    return CommitRecord.CODEC.decode(fetch(number - 1, 1).getFirst().bytes());
+    return fetch(number - 1, most).stream()
+        .map(each -> CommitRecord.CODEC.decode(each.bytes()))
+        .toList();
   }
 
   public Commit commit(long number) {
@@ -61,33 +67,14 @@ public record CommitLog(PastReads reads) {
     return new Follower(this, after);
   }
 
-  /** Where the history begins, once every node that may have more has said that it does not. */
   public long oldest() {
-    long[] found = {reads.newest()};
-    reads.persist(() -> found[0] = earliest(found[0], true).number());
-    return found[0];
+    return earliest().number();
   }
 
-  /** Where it begins on the nodes that answer. */
-  public Reply.Earliest earliest(long newest) {
-    return earliest(newest, false);
-  }
-
-  /** Each node may have a different part, so it asks until none has more. */
-  private Reply.Earliest earliest(long newest, boolean ofAllNodes) {
-    Reply.Earliest earliest = new Reply.Earliest(newest, Long.MAX_VALUE, 0);
-    for (long atMost = newest; atMost >= 0; atMost = earliest.number() - 1) {
-      Reply reply =
-          new Caller(reads.session(), reads.fetcher().newDeadline())
-              .call(reads.cache(), new Request.Earliest(earliest.number(), atMost));
-      if (reply instanceof Reply.Refused refused
-          && (refused.reason() == Reply.Reason.TOO_OLD
-              || (refused.reason() == Reply.Reason.OUT_OF_REACH && !ofAllNodes))) {
-        break;
-      }
-      earliest = Caller.expect(reply, Reply.Earliest.class);
-    }
-    return earliest;
+  /** Where the history begins. */
+  public Reply.Earliest earliest() {
+    long newest = reads.newest(); // The gateway's horizon is then up to date.
+    return reads.call(newest, new Request.Earliest(), Reply.Earliest.class);
   }
 
   /** The next records, or none if the gateway has seen no later commit. */

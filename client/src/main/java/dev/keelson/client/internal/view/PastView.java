@@ -7,6 +7,7 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,13 +45,13 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
 
   private boolean closed;
 
-  /** Reads the roots, which most often shows at once if the history does not reach that far. */
+  /** Returns once the pin is in the log, so that every replica keeps the commit. */
   public static PastView open(PastReads reads, long commit) {
     reads.checkHappened(commit);
     PastView view = new PastView(reads, commit);
     reads.session().openReader(reads.cache(), view);
     try {
-      reads.session().announcePins();
+      reads.call(commit, reads.session().pinning(commit), Reply.Done.class);
       view.load(List.of(Ids.ROOT_PAGE));
       return view;
     } catch (RuntimeException e) {

@@ -46,14 +46,14 @@ public record Timeline(PastReads reads) {
 
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
-    Reply.Earliest earliest = new CommitLog(reads).earliest(reads.newest());
+    Reply.Earliest earliest = new CommitLog(reads).earliest();
     while (true) {
       try {
         return commitAt(time, earliest);
       } catch (SnapshotTooOldException e) {
         // What the search began with may have been dropped under it.
         long before = earliest.number();
-        earliest = new CommitLog(reads).earliest(reads.newest());
+        earliest = new CommitLog(reads).earliest();
         if (earliest.number() <= before) {
           throw e;
         }
@@ -95,9 +95,7 @@ public record Timeline(PastReads reads) {
       found.add(confirmed(oldest.after, time, earliest, now));
     }
     if (!found.isEmpty() && found.last() < earliest.number()) {
-      if (new CommitLog(reads).oldest() < earliest.number()) {
-        return commitAt(time); // A node that has more has only now answered.
-      }
+
       throw new SnapshotTooOldException(
           "The history does not reach back to %s. It begins after commit %d."
               .formatted(time, earliest.number()));

@@ -6,9 +6,14 @@ import java.util.List;
 
 /**
  * A shard at one commit, read as a store snapshot from history files that have each object's
- * version then, and perhaps older ones.
+ * version then, and perhaps older ones. Releases up to 0.4.0 made such copies for pins.
  */
 public record CopiedObjects(List<HistoryFile> files) implements StoredObjects {
+  /** The shard at one of the commits that the files were copied for. */
+  public PastObjects at(long number) {
+    return new PastObjects(number, this, this, List.of(), List.of()).rewound(number, files);
+  }
+
   @Override
   public void scan(long fromId, long toId, ObjectVisitor visitor) {
     scanNewer(fromId, toId, 0, visitor);

@@ -1,5 +1,7 @@
 package dev.keelson.server.history.files;
 
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Since;
 import dev.keelson.server.host.HistoryStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,38 +12,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * Versions sorted by id, and each object's newest first. It never changes.
  *
- * <p>It is a tree of two index levels over blocks of about 16 KiB, of which only the root stays in
- * memory. Each is a section that ends in a checksum. Numbers are little-endian.
+ * <p>It is a tree of two index levels over blocks of about 4 KiB, of which only the root stays in
+ * memory. Each is a section that ends in a checksum, and so is each large value.
  *
  * <pre>
- * block  for each version: id (8 bytes), number (8), length or -1 if deleted (4), value
- * index  for each child: its last id (8) and number (8), its offset (8) and length (4)
+ * index  for each child: its last id (8) and number (8), its offset (8) and length (4), little-endian
+ * block  for each version, as varints: the id less the last one, the number less the last one
+ *        (zigzag), and 8 times a length plus a {@link Form}, which says what follows
  * </pre>
+ *
+ * <p>Releases up to 0.4.0 wrote plain blocks of 16 KiB. They have for each version its id (8),
+ * number (8), length or -1 if deleted (4) and value. A longer block holds one version.
  */
 public final class HistoryFile {
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   static final int NUMBER = 8;
-  static final int VALUE_LENGTH = 16;
-  static final int VALUE = 20;
   static final int CHILD_OFFSET = 16;
   static final int CHILD_LENGTH = 24;
   static final int CHILD_BYTES = 28;
   static final int CHECKSUM_BYTES = Integer.BYTES;
+  static final int FORM_BITS = 3;
 
-  /** A block ends before a value that would take it past this. */
-  static final int BLOCK_BYTES = 16 << 10;
-
-  /** So a longer block than this holds one version. */
-  static final int SHARED_BLOCK_BYTES = BLOCK_BYTES + VALUE + CHECKSUM_BYTES;
+  /** How a block gives a version's value. The order is part of the format. */
+  enum Form {
+    /** The value follows. */
+    WHOLE,
+    /** Nothing follows. */
+    DELETED,
+    /** A {@link dev.keelson.protocol.Delta} follows, from the block's entry before this one. */
+    DIFFERENCE,
+    /** The offset of the value's own section follows. */
+    APART
+  }
 
   /**
    * What a checkpoint records of a file.
    *
    * @param rootBytes the length of the root, which ends the file
    * @param lowest with {@code highest}, the range of its commit numbers
+   * @param packed false if its blocks are plain
    */
   public record Image(
-      long name, long bytes, int rootBytes, long firstId, long lastId, long lowest, long highest) {}
+      long name,
+      long bytes,
+      int rootBytes,
+      long firstId,
+      long lastId,
+      long lowest,
+      long highest,
+      @Since(FormatVersion.V0_5) boolean packed) {}
 
   private final HistoryStore store;
   private final Image image;
@@ -56,7 +75,12 @@ public final class HistoryFile {
   }
 
   public static long bytesOf(List<HistoryFile> files) {
-    return files.stream().mapToLong(file -> file.image.bytes).sum();
+    return files.stream().mapToLong(HistoryFile::bytes).sum();
+  }
+
+  /** What it takes on the disk. */
+  public long bytes() {
+    return image.bytes;
   }
 
   /** Whether a read of it has failed. */
@@ -94,7 +118,7 @@ public final class HistoryFile {
     ByteBuffer section = ByteBuffer.allocate(length).order(ORDER);
     int end = length - CHECKSUM_BYTES;
     if (!store.read(image.name, offset, section.array())
-        || section.getInt(end) != checksum(image.name, offset, section.array(), end)) {
+        || section.getInt(end) != checksum(image.name, offset, section.array(), 0, end)) {
       damaged = true;
       throw new DamagedHistoryException(image.name, offset, lastId);
     }
@@ -102,9 +126,9 @@ public final class HistoryFile {
   }
 
   /** It covers the section's place too, so bytes that belong elsewhere do not pass. */
-  static int checksum(long name, long offset, byte[] bytes, int length) {
+  static int checksum(long name, long offset, byte[] bytes, int start, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
+    crc.update(bytes, start, length);
     return (int) crc.getValue() + 31 * Long.hashCode(name) + Long.hashCode(offset);
   }
 

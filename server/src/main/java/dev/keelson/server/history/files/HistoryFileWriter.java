@@ -3,24 +3,36 @@ package dev.keelson.server.history.files;
 import static dev.keelson.server.history.files.HistoryFile.CHECKSUM_BYTES;
 import static dev.keelson.server.history.files.HistoryFile.CHILD_BYTES;
 
+import dev.keelson.protocol.Delta;
+import dev.keelson.protocol.Output;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.support.AgentContext;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link HistoryFile}. */
 public final class HistoryFileWriter implements ObjectVisitor {
   private static final int LEAF_BYTES = 128 * CHILD_BYTES;
 
-  /** A block, a leaf of the index or its root, while it is filled. */
+  /** A block ends before a value that would take it past this. A longer value stands apart. */
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  /** A difference must be in the block of the value that it rests on, which may grow to this. */
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
+
+  /** Bounds the bytes that a read copies as it applies one difference after another. */
+  private static final long MAX_CHAIN_BYTES = 64 << 20;
+
+  /** A leaf of the index or its root, while it is filled. */
   private static final class Section {
     ByteBuffer bytes = ByteBuffer.allocate(1 << 10).order(HistoryFile.ORDER);
 
     ByteBuffer room(int more) {
       if (bytes.remaining() < more) {
-        int capacity = Math.max(2 * bytes.capacity(), bytes.position() + more + CHECKSUM_BYTES);
+        int capacity = Math.max(2 * bytes.capacity(), bytes.position() + more);
         bytes = ByteBuffer.allocate(capacity).order(HistoryFile.ORDER).put(bytes.flip());
       }
       return bytes;
@@ -29,7 +41,7 @@ public final class HistoryFileWriter implements ObjectVisitor {
 
   private final long name;
   private final HistoryStore.Sink sink;
-  private final Section block = new Section();
+  private final Output block = new Output();
   private final Section leaf = new Section();
   private final Section root = new Section();
   private long offset;
@@ -39,6 +51,12 @@ public final class HistoryFileWriter implements ObjectVisitor {
   private long lowest = Long.MAX_VALUE;
   private long highest;
 
+  // The last version's value, and the sum of the lengths since one was written whole.
+  private byte[] lastBytes = {};
+  private int lastStart;
+  private int lastLength;
+  private long chainBytes;
+
   private HistoryFileWriter(long name, HistoryStore.Sink sink) {
     this.name = name;
     this.sink = sink;
@@ -47,7 +65,8 @@ public final class HistoryFileWriter implements ObjectVisitor {
   /**
    * Writes a file, or returns null if there is no room. It waits for the disk.
    *
-   * @param versions in the file's order. One that is repeated is written once.
+   * @param versions in the file's order. One that is repeated is written once. A value's bytes must
+   *     not change before the next visit has ended.
    */
   public static HistoryFile.@Nullable Image write(
       HistoryStore store, long name, Checkpoint.Contents versions) {
@@ -71,18 +90,17 @@ public final class HistoryFileWriter implements ObjectVisitor {
       return true;
     }
     int size = Math.max(0, length);
-    if (block.bytes.position() + size > HistoryFile.BLOCK_BYTES) {
-      end(block, leaf);
-      if (leaf.bytes.position() >= LEAF_BYTES) {
-        end(leaf, root);
-      }
+    if (id == lastId && differenceFromLast(bytes, start, size) instanceof byte[] difference) {
+      chainBytes += size;
+      writeHead(id, number, difference.length, HistoryFile.Form.DIFFERENCE);
+      block.append(difference, 0, difference.length);
+    } else {
+      chainBytes = 0;
+      writeWhole(id, number, bytes, start, length);
     }
-    block
-        .room(HistoryFile.VALUE + size)
-        .putLong(id)
-        .putLong(number)
-        .putInt(length)
-        .put(bytes, start, size);
+    lastBytes = bytes;
+    lastStart = start;
+    lastLength = size;
     firstId = Math.min(firstId, id);
     lastId = id;
     lastNumber = number;
@@ -91,29 +109,87 @@ public final class HistoryFileWriter implements ObjectVisitor {
     return true;
   }
 
-  private HistoryFile.Image finish() {
-    end(block, leaf);
-    end(leaf, root);
-    int rootBytes = flush(root);
-    return new HistoryFile.Image(name, offset, rootBytes, firstId, lastId, lowest, highest);
+  private byte @Nullable [] differenceFromLast(byte[] bytes, int start, int length) {
+    if (length == 0 || lastLength == 0 || chainBytes + length > MAX_CHAIN_BYTES) {
+      return null;
+    }
+    byte[] difference =
+        Delta.between(
+            Arrays.copyOfRange(lastBytes, lastStart, lastStart + lastLength),
+            Arrays.copyOfRange(bytes, start, start + length));
+    return difference != null
+            && block.size() + difference.length <= Math.clamp(length, BLOCK_BYTES, MAX_BLOCK_BYTES)
+        ? difference
+        : null;
   }
 
-  private void end(Section child, Section parent) {
-    if (child.bytes.position() > 0) {
-      parent.room(CHILD_BYTES).putLong(lastId).putLong(lastNumber).putLong(offset);
-      parent.bytes.putInt(flush(child));
+  private void writeWhole(long id, long number, byte[] bytes, int start, int length) {
+    boolean apart = length > BLOCK_BYTES;
+    if (block.size() + (apart ? 0 : length) > BLOCK_BYTES) {
+      endBlock();
+    }
+    if (length == DELETED) {
+      writeHead(id, number, 0, HistoryFile.Form.DELETED);
+    } else if (apart) {
+      writeHead(id, number, length, HistoryFile.Form.APART);
+      block.writeVarLong(offset);
+      writeSection(bytes, start, length);
+    } else {
+      writeHead(id, number, length, HistoryFile.Form.WHOLE);
+      block.append(bytes, start, length);
     }
   }
 
-  /** Returns the section's length. */
+  @SuppressWarnings("EnumOrdinal") // The order of the forms is part of the format.
+  private void writeHead(long id, long number, long length, HistoryFile.Form form) {
+    boolean isFirst = block.size() == 0;
+    long step = isFirst ? number : number - lastNumber;
+    block.writeVarLong(isFirst ? id : id - lastId);
+    block.writeVarLong((step << 1) ^ (step >> 63));
+    block.writeVarLong((length << HistoryFile.FORM_BITS) | form.ordinal());
+  }
+
+  private HistoryFile.Image finish() {
+    endBlock();
+    endLeaf();
+    int rootBytes = flush(root);
+    return new HistoryFile.Image(name, offset, rootBytes, firstId, lastId, lowest, highest, true);
+  }
+
+  private void endBlock() {
+    if (block.size() > 0) {
+      leaf.room(CHILD_BYTES).putLong(lastId).putLong(lastNumber).putLong(offset);
+      leaf.bytes.putInt(writeSection(block.array(), 0, block.size()));
+      block.clear();
+    }
+    if (leaf.bytes.position() >= LEAF_BYTES) {
+      endLeaf();
+    }
+  }
+
+  private void endLeaf() {
+    if (leaf.bytes.position() > 0) {
+      root.room(CHILD_BYTES).putLong(lastId).putLong(lastNumber).putLong(offset);
+      root.bytes.putInt(flush(leaf));
+    }
+  }
+
   @SuppressWarnings("ByteBufferBackingArray") // A section is a whole array.
   private int flush(Section section) {
-    ByteBuffer bytes = section.room(CHECKSUM_BYTES);
-    bytes.putInt(HistoryFile.checksum(name, offset, bytes.array(), bytes.position()));
-    int length = bytes.position();
-    sink.write(bytes.array(), 0, length);
-    bytes.clear();
-    offset += length;
+    int length = writeSection(section.bytes.array(), 0, section.bytes.position());
+    section.bytes.clear();
     return length;
+  }
+
+  /** Returns the section's length. */
+  private int writeSection(byte[] bytes, int start, int length) {
+    byte[] checksum = new byte[CHECKSUM_BYTES];
+    ByteBuffer.wrap(checksum)
+        .order(HistoryFile.ORDER)
+        .putInt(HistoryFile.checksum(name, offset, bytes, start, length));
+    sink.write(bytes, start, length);
+    sink.write(checksum, 0, CHECKSUM_BYTES);
+    offset += length + CHECKSUM_BYTES;
+    return length + CHECKSUM_BYTES;
   }
 }

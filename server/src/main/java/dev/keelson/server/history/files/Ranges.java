@@ -39,7 +39,12 @@ public final class Ranges {
   }
 
   public boolean covers(long from, long through) {
-    return atOrBelow(from) instanceof Range range && range.through >= through;
+    return throughByFrom.floorEntry(from) instanceof Map.Entry<Long, Long> range
+        && range.getValue() >= through;
+  }
+
+  public boolean contains(long number) {
+    return covers(number, number);
   }
 
   public List<Range> newestFirst() {

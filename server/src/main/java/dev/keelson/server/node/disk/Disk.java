@@ -366,7 +366,8 @@ public final class Disk implements Closeable {
   }
 
   private Space.Clearable clearable() {
-    return store.clearable().plus(history.clearable());
+    Space.Clearable all = store.clearable().plus(history.clearable());
+    return all.onlyHistory() && !history.isClearable() ? new Space.Clearable(0, true) : all;
   }
 
   private void watch() throws IOException, InterruptedException {

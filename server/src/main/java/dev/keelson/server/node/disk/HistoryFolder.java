@@ -52,7 +52,8 @@ final class HistoryFolder implements HistoryStore, Closeable {
   /** On a disk that is short of room, no file is begun once the history has this size. */
   private volatile long mostBytes = Long.MAX_VALUE;
 
-  private volatile long favoured;
+  private final Set<Long> favoured = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClearable = true;
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -101,12 +102,21 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   @Override
   public void favour(long file) {
-    favoured = file;
+    favoured.add(file);
+  }
+
+  @Override
+  public void setClearable(boolean clearable) {
+    isClearable = clearable;
+  }
+
+  boolean isClearable() {
+    return isClearable;
   }
 
   @Override
   public boolean write(long file, Consumer<Sink> contents) {
-    if (mostBytes != Long.MAX_VALUE && bytes() >= mostBytes && file != favoured) {
+    if (!favoured.remove(file) && mostBytes != Long.MAX_VALUE && bytes() >= mostBytes) {
       return false;
     }
     try {

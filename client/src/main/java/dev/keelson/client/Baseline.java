@@ -1,0 +1,13 @@
+package dev.keelson.client;
+
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * A commit that the servers keep under a name until it is dropped, however old it gets and however
+ * full their disks are. Backups do not carry baselines.
+ *
+ * @param author who named it
+ * @param keptAt when, unless too few of the servers' clocks agreed
+ */
+public record Baseline(String name, long commit, String author, Optional<Instant> keptAt) {}

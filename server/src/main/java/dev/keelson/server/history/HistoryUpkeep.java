@@ -1,0 +1,218 @@
+package dev.keelson.server.history;
+
+import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.host.Gauge;
+import dev.keelson.server.ledger.KeptHistory;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.CoreContext;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.HistoryReport;
+import dev.keelson.server.wire.PinHold;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Makes a node's {@link History} match the ledger's horizon and pins, answers questions about it,
+ * and tells the leader how it stands.
+ */
+public final class HistoryUpkeep {
+  /**
+   * What a move must know of one shard's history.
+   *
+   * @param isFetching whether the node may still need a peer for it
+   * @param mayWantMore whether it ran out of room only a moment ago, or has yet to hear whether a
+   *     node has more of the commit log
+   */
+  public record Progress(boolean isFetching, boolean mayWantMore) {}
+
+  private final CoreContext context;
+  private final LedgerView feed;
+  private final History history;
+  private final IntToLongFunction applied;
+  private final Retention retention;
+  private final FileMerger merger;
+  private final Backfill backfill;
+  private final HistoryReads reads;
+
+  /** The pins that release 0.4.0 stored here. */
+  private final List<PinHold> inherited;
+
+  /** The serial of the newest baseline in the ledger of the last checkpoint begun, and stored. */
+  private long cutBaseline;
+
+  private long storedBaseline;
+  private boolean hasSeenPresent;
+
+  /**
+   * @param applied by shard, the number up to which its replica is ready, or -1
+   * @param served the same, for a replica that may be starved
+   */
+  public HistoryUpkeep(
+      CoreContext context,
+      LedgerView feed,
+      History history,
+      List<PinHold> inherited,
+      HistorySources peers,
+      IntToLongFunction applied,
+      IntToLongFunction served) {
+    this.context = context;
+    this.feed = feed;
+    this.history = history;
+    this.inherited = inherited;
+    this.applied = applied;
+    retention = new Retention(context, history);
+    merger = new FileMerger(context, history);
+    backfill =
+        new Backfill(new Fetch.Setting(context, history, retention, this::pins, peers), applied);
+    reads = new HistoryReads(context, feed, history, served);
+  }
+
+  /**
+   * Does what is due.
+   *
+   * @param isCurrent whether the node has applied everything that was committed when it started
+   */
+  public void tick(boolean isCurrent) {
+    hasSeenPresent = isCurrent;
+    retention.collect(pins(), isCurrent);
+    merger.tick();
+    if (isCurrent) {
+      backfill.tick();
+    }
+  }
+
+  public void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
+    reads.onRead(from, read, query);
+  }
+
+  public boolean needsCheckpoint() {
+    return backfill.needsCheckpoint()
+        || history.needsCheckpoint()
+        || kept().unconfirmed().stream().anyMatch(baseline -> baseline.serial() > cutBaseline);
+  }
+
+  /** What to do once a checkpoint that starts now is stored. */
+  public Runnable afterCheckpoint() {
+    Runnable fetchesSaved = backfill.afterCheckpoint();
+    long serial = kept().lastSerial();
+    cutBaseline = serial;
+    return () -> {
+      fetchesSaved.run();
+      storedBaseline = serial;
+    };
+  }
+
+  /** The pins of an earlier release, until the ledger has taken them over. */
+  public List<PinHold> inheritedPins() {
+    return kept().hasHorizon() ? List.of() : inherited;
+  }
+
+  /** Gives each shard's, for one report. */
+  public IntFunction<Progress> progress() {
+    Backfill.Standing log = backfill.standingOf(CommitLog.SHARD);
+    return shard -> {
+      Backfill.Standing own = backfill.standingOf(shard);
+      return new Progress(
+          backfill.hasUnsavedFetches() || own.mayLack() || log.lacks(),
+          own.awaitsRoom() || log.awaitsRoom() || log.mayLack());
+    };
+  }
+
+  /** Whether a peer may have versions after one number and up to another that this disk lacks. */
+  public boolean mayLackBetween(int shard, long after, long through) {
+    return backfill.mayLackBetween(shard, after, through);
+  }
+
+  /** Whether the other nodes have history that this one should have too. */
+  public boolean lacksHistory() {
+    return backfill.hasUnsavedFetches() || standings().anyMatch(Backfill.Standing::lacks);
+  }
+
+  /** Whether a baseline or an open snapshot has too few copies, since this node has no room. */
+  public boolean lacksRoomForPin() {
+    return backfill
+        .troubledShards()
+        .anyMatch(shard -> backfill.standingOf(shard).lacksRoomForPin());
+  }
+
+  public HistoryReport report() {
+    Retention.Wish wish = retention.wish(kept().horizon());
+    List<HistoryReport.Loss> losses =
+        backfill
+            .troubledShards()
+            .mapToObj(
+                shard -> new HistoryReport.Loss(shard, backfill.standingOf(shard).lostBefore()))
+            .filter(loss -> loss.before() > 0)
+            .toList();
+    List<HistoryReport.Saved> saved =
+        kept().unconfirmed().stream()
+            .filter(baseline -> baseline.serial() <= storedBaseline)
+            .map(
+                baseline ->
+                    new HistoryReport.Saved(baseline.serial(), shardsThatSaved(baseline.commit())))
+            .toList();
+    boolean knowsItsStart =
+        kept().hasHorizon()
+            || (hasSeenPresent
+                && history.shards().stream()
+                    .allMatch(shard -> applied.applyAsLong(shard.shard) >= 0)
+                && standings().noneMatch(Backfill.Standing::mayLack));
+    return new HistoryReport(
+        feed.identity(),
+        hasSeenPresent ? wish.horizon() : 0,
+        wish.ageMillis(),
+        losses,
+        saved,
+        knowsItsStart,
+        inheritedPins());
+  }
+
+  public List<NodeStatus.Measure> gauges() {
+    return List.of(
+        Gauge.HISTORY_BYTES.of(history.memoryBytes()),
+        Gauge.HISTORY_DISK_BYTES.of(
+            history.fileBytes() + context.host().history().budget().snapshotBytes()),
+        Gauge.HISTORY_SECONDS.of((history.nowMillis() - history.sinceMillis()) / 1000),
+        Gauge.HISTORY_OLDEST_COMMIT.of(kept().horizon()),
+        Gauge.HISTORY_REACH_SECONDS.of(
+            (feed.ledger().timeMillis() - kept().reachedMillis()) / 1000),
+        Gauge.HISTORY_VERSIONS_FETCHED.of(backfill.fetchedVersions()),
+        Gauge.HISTORY_FETCHING.of(
+            standings().filter(each -> backfill.hasUnsavedFetches() || each.mayLack()).count()),
+        Gauge.PINNED_SNAPSHOTS.of(kept().snapshotCommits().length),
+        Gauge.BASELINES.of(kept().baselines().size()));
+  }
+
+  /** The shards that this disk has at a commit. It asks for a checkpoint if that would add one. */
+  private List<Integer> shardsThatSaved(long commit) {
+    List<Integer> shards = new ArrayList<>();
+    for (ShardHistory past : history.shards()) {
+      if (past.shard != CommitLog.SHARD && applied.applyAsLong(past.shard) >= commit) {
+        if (history.onDisk(past.shard, commit) instanceof History.ReadView view) {
+          view.close();
+          if (!backfill.hasUnsavedFetches(past)) {
+            shards.add(past.shard);
+          }
+        } else {
+          history.requestOnDisk(past.shard, commit);
+        }
+      }
+    }
+    return shards;
+  }
+
+  private Stream<Backfill.Standing> standings() {
+    return history.shards().stream().map(past -> backfill.standingOf(past.shard));
+  }
+
+  private KeptHistory kept() {
+    return feed.ledger().history();
+  }
+
+  private Pins pins() {
+    return Pins.of(feed.ledger(), context.tuning());
+  }
+}

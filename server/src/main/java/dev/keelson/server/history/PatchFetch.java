@@ -1,0 +1,118 @@
+package dev.keelson.server.history;
+
+import dev.keelson.server.history.HistoryImage.Stretch;
+import dev.keelson.server.history.ShardHistory.Patch;
+import dev.keelson.server.history.files.FileSet;
+import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.wire.PeerMessage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches one {@link Patch}, which reaches back to the start of a peer's span at most. The peer
+ * reads its shard's part of a few files at a time, in order. The versions from before the patch
+ * come last, and once.
+ */
+final class PatchFetch extends Fetch {
+  private final long through;
+
+  /** The commits whose versions are in the files. */
+  private @Nullable Stretch done;
+
+  PatchFetch(Setting setting, Want.Hole hole, long neededBytes, Consumer<End> then) {
+    super(setting, hole, neededBytes, then);
+    through = hole.number();
+  }
+
+  @Override
+  void begin() {
+    askForStretch(through);
+  }
+
+  @Override
+  boolean isWanted(Pins pins) {
+    return through > pins.horizon();
+  }
+
+  private void askForStretch(long end) {
+    ask(
+        new PeerMessage.StretchTo(end),
+        result -> onStretch(end, Stretch.in(result).shiftedBy(setting.history().nowMillis())),
+        () -> onTooOld(end));
+  }
+
+  private void onStretch(long end, Stretch offered) {
+    long least = holeStart();
+    long from = Math.max(offered.from(), least);
+    if (from >= end) {
+      onTooOld(offered.from());
+      return;
+    }
+    // A patch is read on top of what follows it, so it must not be dropped later than that.
+    long closedMillis =
+        done != null
+            ? done.closedMillis()
+            : shard
+                .pieces(setting.history().spans)
+                .filter(piece -> piece.from() <= through && through <= piece.through())
+                .mapToLong(Stretch::closedMillis)
+                .reduce(Math.min(offered.closedMillis(), setting.history().nowMillis()), Math::min);
+    long openedMillis = offered.part(from, end).openedMillis();
+    copy(
+        (id, number) -> new PeerMessage.VersionsIn(from, end, id, number),
+        () -> {
+          Stretch all = new Stretch(from, through, openedMillis, closedMillis);
+          done = all;
+          // Only the start of a span has a time.
+          if (from > least && openedMillis == Long.MAX_VALUE) {
+            askForStretch(from);
+          } else {
+            close(all);
+          }
+        },
+        () -> onTooOld(from));
+  }
+
+  /** The horizon, or the end of what the node has before the hole. */
+  private long holeStart() {
+    long from = setting.pins().get().horizon();
+    if (shard.soundRanges(setting.history().spans).atOrBelow(through - 1)
+        instanceof Ranges.Range own) {
+      from = Math.max(from, own.through());
+    }
+    for (Patch older : shard.soundPatches()) {
+      from = older.stretch().through() < through ? Math.max(from, older.stretch().through()) : from;
+    }
+    return from;
+  }
+
+  private void onTooOld(long from) {
+    if (done != null) {
+      close(done);
+    } else {
+      giveUp(from);
+    }
+  }
+
+  /** That peers lack what the horizon has passed says nothing about the rest. */
+  private void giveUp(long from) {
+    if (from < setting.pins().get().horizon()) {
+      abandon(End.FAILED);
+    } else {
+      abandonAsGone();
+    }
+  }
+
+  private void close(Stretch stretch) {
+    Runnable finish = () -> finish(files -> shard.add(new Patch(stretch, new FileSet(files))));
+    if (shard.shard == CommitLog.SHARD) {
+      finish.run(); // A commit's record replaces nothing.
+    } else {
+      copy(
+          (id, number) ->
+              new PeerMessage.Replaced(new long[] {stretch.from()}, through, id, number),
+          finish,
+          () -> giveUp(stretch.from()));
+    }
+  }
+}

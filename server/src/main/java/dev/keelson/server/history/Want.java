@@ -1,0 +1,27 @@
+package dev.keelson.server.history;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/** Something that one shard's history should have, and a {@link Fetch} brings. */
+sealed interface Want {
+  ShardHistory shard();
+
+  /** The commits that lead up to a number, where the history breaks off after the horizon. */
+  record Hole(ShardHistory shard, long number) implements Want {}
+
+  /**
+   * An {@link Archive} for these pinned commits, in ascending order.
+   *
+   * @param isCompaction whether the node can read them already, only at more cost in room
+   */
+  record Pinned(ShardHistory shard, LongList numbers, boolean isCompaction) implements Want {}
+
+  default boolean isCompaction() {
+    return false;
+  }
+
+  /** Whether older history gives way to it where room is short. */
+  default boolean displacesOlder() {
+    return this instanceof Hole(ShardHistory shard, long number) && number > shard.displaced;
+  }
+}
