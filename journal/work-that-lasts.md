@@ -34,6 +34,22 @@ A session is a sequence of `Step`s, the same in a file and in an alternative. A 
 The simulation's `LastingWork` kills the workstation within 20 ms of one commit in ten. It has a world of its own, since the oracle must know the body behind each commit.
 The torture run kills two processes every few seconds beside its other faults.
 
+## Numbers
+
+One node in the same process, on four cores of a busy machine that were also compiling. One run each, so a factor of two means little. Each edit creates a pipe, files it in an index and a set,
+and adds to a sum. All results were checked. Times are in ms.
+
+| session | edits | an edit | reopening | showing the index | a discard | save | file |
+|---|---|---|---|---|---|---|---|
+| In memory | 10 | 0.6 | | 0.5 | 0.2 | 7 | |
+| In a file | 10 | 1.5 | 4 | 2.3 | 0.9 | 6 | 3 kB |
+| An alternative | 10 | 2.7 | 12 | 0.7 | 2.4 | 7 | |
+| In memory | 50,000 | 0.4 | | 178 | 561 | 2,180 | |
+| In a file | 50,000 | 0.8 | 1,603 | 173 | 446 | 1,319 | 15.5 MB |
+| An alternative | 50,000 | 1.6 | 795 | 74 | 575 | 753 | |
+
+So an edit costs one sync or one commit more, at any size. A laptop's sync is slower than this machine's. A discard still rebuilds the whole log in memory.
+
 ## Left to do
 
 - An alternative takes no edit offline, and a view of one does not follow its writer. A file cannot become an alternative.

@@ -54,6 +54,14 @@ class AlternativesTest {
   }
 
   @Test
+  void aMergeCanBeUndoneAfterOtherAlternativesHaveBegun() {
+    long merged = trial.save();
+    bob.alternative("after " + name).close();
+    bob.history().undo(merged);
+    assertThat(bob.<List<Integer>>read(zone::bores)).isEmpty();
+  }
+
+  @Test
   void anotherNameWritesOnlyOnceItIsClosed() {
     assertThatThrownBy(() -> bob.alternative(name)).isInstanceOf(LockedException.class);
     assertThatThrownBy(() -> bob.dropAlternative(name)).isInstanceOf(LockedException.class);

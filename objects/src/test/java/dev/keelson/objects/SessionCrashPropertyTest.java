@@ -131,9 +131,9 @@ class SessionCrashPropertyTest {
   /** The file then says that a save was under way, as after a crash before its commit. */
   private void failToSave() throws IOException {
     if (!unsaved.isEmpty()) {
-      try (var _ = bob.raw().lock(zone.weight().id())) {
-        crashIn(() -> assertThatThrownBy(session::save).isInstanceOf(LockedException.class), false);
-      }
+      bob.raw().claim("weight", zone.weight().id());
+      crashIn(() -> assertThatThrownBy(session::save).isInstanceOf(LockedException.class), false);
+      bob.releaseClaim("weight");
     }
   }
 
