@@ -136,7 +136,7 @@ final class TrafficOptions {
       names = "--review-rate",
       paramLabel = "N",
       description =
-          "In drift and aged, changes a second to assemblies under review; in crowd, to the common zone. Default: 100; 10 in crowd.")
+          "In drift and aged, changes a second to assemblies under review; in crowd, to the common zone; in swarm, further ones to the busy area. Default: 100; 10 in crowd; 0 in swarm.")
   @Nullable Double reviewRate;
 
   @Option(
@@ -275,7 +275,7 @@ final class TrafficOptions {
         Require.within("--home-skew", homeSkew, 0, 10),
         Require.within("--compute-ms", compute, 0, 60_000),
         Require.within("--hot-rate", hotRate, 0, 100_000),
-        workload.reviewRate() > 0 ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
+        workload.reviewRate() > 0 || workload == Workload.SWARM ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
         share("--rewrite-share", rewriteShare),
         workload == Workload.CROWD ? crowd(size.workstations()) : Crowd.NONE,
         workload == Workload.SWARM ? swarmOptions.swarm() : Swarm.NONE,

@@ -120,7 +120,7 @@ final class Walks {
     return true;
   }
 
-  /** A change of an assembly under review, or of parts of the common zone and their heads. */
+  /** A change of an assembly under review, of the common zone, or of the busy area. */
   void reviewer(Walk walk, double seconds, RandomGenerator random) {
     walk.begin(Kind.REVIEW);
     if (crowd.zone() > 0) {
@@ -131,6 +131,12 @@ final class Walks {
       walk.editsHeads = true;
 
       walk.seed = random.nextLong();
+      return;
+    }
+    if (swarms) {
+      int first = busyArea.draw(seconds, random);
+      visitRun(walk, first, busyArea.end(seconds) - first, true, random);
+      write(walk, Workload.PEAK_A.drawWrites(random), random);
       return;
     }
     int assembly = underReview(random.nextInt(UNDER_REVIEW), seconds);
@@ -238,15 +244,21 @@ final class Walks {
         }
         writable = !writesBusy;
       }
-      int length = Math.min(random.nextInt(swarm.longestRun()) + 1, Math.min(left, end - first));
-      for (int next = first, link = Walk.NO_LINK; next < first + length; next++, left--) {
-        int visit = walk.visit(next, -1L, link);
-        link = Walk.link(visit, Graph.NEXT);
-        if (writable) {
-          walk.writable.add(visit);
-        }
+      left -= visitRun(walk, first, Math.min(left, end - first), writable, random);
+    }
+  }
+
+  /** Reads a run of at most this many whole assemblies, and returns its length. */
+  private int visitRun(Walk walk, int first, int most, boolean writable, RandomGenerator random) {
+    int length = Math.min(random.nextInt(traffic.swarm().longestRun()) + 1, most);
+    for (int next = first, link = Walk.NO_LINK; next < first + length; next++) {
+      int visit = walk.visit(next, -1L, link);
+      link = Walk.link(visit, Graph.NEXT);
+      if (writable) {
+        walk.writable.add(visit);
       }
     }
+    return length;
   }
 
   private void visit(Walk walk, long mask, int homeStart, double seconds, RandomGenerator random) {
