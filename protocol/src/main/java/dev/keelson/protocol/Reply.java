@@ -58,8 +58,14 @@ public sealed interface Reply {
   /** A write of a commit that is durable and cannot abort. The key names that commit. */
   record DeferredWrite(long key, Write write) {}
 
+  /**
+   * The pages of a fetch.
+   *
+   * @param snapshot the number at which they were read. It is the fetch's own, unless that allowed
+   *     a later one, and never past the answer's {@code through}
+   */
   @Tag(4)
-  record Pages(List<PageImage> pages) implements Reply {}
+  record Pages(long snapshot, List<PageImage> pages) implements Reply {}
 
   /** Some objects with their values, and the id to go on from, which is 0 at the end. */
   @Tag(5)

@@ -101,11 +101,14 @@ public sealed interface Request {
    *
    * @param guess whether it only reads ahead. It then gets no large value, and a busy gateway
    *     refuses it.
+   * @param orLater whether a later number will do. Pages that have changed since then come as they
+   *     are now, and not stale
    */
   @Tag(4)
-  record Fetch(long snapshot, List<PageQuery> queries, boolean guess) implements Request {
+  record Fetch(long snapshot, List<PageQuery> queries, boolean guess, boolean orLater)
+      implements Request {
     public Fetch(long snapshot, List<PageQuery> queries) {
-      this(snapshot, queries, false);
+      this(snapshot, queries, false, false);
     }
   }
 

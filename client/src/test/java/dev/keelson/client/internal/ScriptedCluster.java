@@ -168,6 +168,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public final class Incoming {
     public final Connection connection;
     final Call call;
+    private final long arrivedAt = model.number;
 
     Incoming(Connection connection, Call call) {
       this.connection = connection;
@@ -181,7 +182,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
     /** Carries the call out, and returns the reply without sending it. */
     public Reply carryOut() {
       synchronized (ScriptedCluster.this) {
-        return handle(connection, call.request());
+        return handle(connection, call.request(), arrivedAt);
       }
     }
 
@@ -281,7 +282,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // The cluster's lock is held.
-  private Reply handle(Connection from, Request request) {
+  private Reply handle(Connection from, Request request, long arrivedAt) {
     return switch (request) {
       case Request.Open open -> {
         from.session = model.open();
@@ -293,10 +294,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       case Request.Reserve reserve -> new Reply.Refreshed(newest(from, reserve.wanted()));
       case Request.Fetch fetch when fetch.snapshot() < model.floor -> tooOld();
       case Request.Fetch fetch -> {
+        long snapshot = fetch.orLater() ? arrivedAt : fetch.snapshot();
         List<PageImage> images =
-            fetch.queries().stream().map(q -> from.session.fetch(fetch.snapshot(), q)).toList();
+            fetch.queries().stream().map(q -> from.session.fetch(snapshot, q)).toList();
         images.forEach(i -> i.versions().forEach(v -> from.valueBytes += v.bytes().length));
-        yield new Reply.Pages(images);
+        yield new Reply.Pages(snapshot, images);
       }
       case Request.Forget forget -> {
         Arrays.stream(forget.pages()).forEach(page -> from.session.forget(page, Ids.ALL_SLOTS));
@@ -305,7 +307,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       }
       case Request.Claims _ -> new Reply.Claims(List.of(), ObjectSet.EMPTY);
       case Request.Ticket _ -> new Reply.Ticket(1, 0);
-      case Request.Ticketed ticketed -> handle(from, ticketed.change());
+      case Request.Ticketed ticketed -> handle(from, ticketed.change(), arrivedAt);
       case Request.Register _ -> new Reply.Registered(++lastClient);
       case Request.Allocate allocate -> {
         nextPage += allocate.pages();

@@ -138,7 +138,7 @@ final class SyntheticGateway implements Platform {
       case Request.Sync _ -> new Reply.Synced(List.of());
       case Request.Refresh _ -> new Reply.Refreshed(List.of());
       case Request.Fetch fetch ->
-          new Reply.Pages(fetch.queries().stream().map(this::image).toList());
+          new Reply.Pages(fetch.snapshot(), fetch.queries().stream().map(this::image).toList());
       default -> Reply.DONE;
     };
   }

@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import java.util.Arrays;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
@@ -37,6 +38,7 @@ final class Seat {
     READ(8),
     UPDATE(12),
     PLANS(3),
+    GLANCE(2),
     BULK(1),
     EXPLICIT(4),
     SNAPSHOT(1),
@@ -70,6 +72,7 @@ final class Seat {
   private final boolean keepsIndex;
   private @Nullable Database database;
   private long lastCommit;
+  private long countedPulls;
   private int busyThreads;
   private boolean leaving;
 
@@ -254,6 +257,7 @@ final class Seat {
         } else {
           perform(workload.nextTask());
         }
+        countPulls();
         busyThreads--;
       }
     }
@@ -271,6 +275,7 @@ final class Seat {
         }
       }
       case PLANS -> workOnPlans();
+      case GLANCE -> glance();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
         write((body, tx) -> body.load(tx, ids));
@@ -336,6 +341,40 @@ final class Seat {
             body.revise(tx, reads, writes);
           });
     }
+  }
+
+  /** Reads many objects, and again after a while in which their pages may have become pulled. */
+  private void glance() {
+    long[] ids = catalogue.some(12);
+    getAll(ids);
+    for (int left = world.random().nextInt(3, 12); left > 0 && !workload.isResting(); left--) {
+      workstation.sleep(world.spread(20 * MILLIS, 400 * MILLIS));
+      getAll();
+    }
+    if (world.chance(0.3) && !workload.isResting()) {
+      write((body, tx) -> body.revise(tx, ids, Arrays.copyOf(ids, world.random().nextInt(2))));
+    } else {
+      getAll(ids);
+    }
+  }
+
+  /** A read that asks for no commit number, and so makes no round trip for one. */
+  private void getAll(long... ids) {
+    transact(
+        Kind.READ,
+        operation ->
+            database()
+                .read(
+                    view -> {
+                      body(operation).get(view, ids);
+                      return 0L;
+                    }));
+  }
+
+  private void countPulls() {
+    long pulls = database().stats().pulls();
+    world.trace().count("pages pulled", pulls - countedPulls);
+    countedPulls = pulls;
   }
 
   private long explicit(Operation operation) {

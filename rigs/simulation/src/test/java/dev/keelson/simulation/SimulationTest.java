@@ -27,6 +27,7 @@ class SimulationTest {
             "update in_doubt",
             "runs with 50 changes a second",
             "differences checked",
+            "pages pulled",
             "way BLIND",
             "index way SAVE",
             "sessions saved",

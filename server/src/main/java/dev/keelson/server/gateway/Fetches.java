@@ -141,6 +141,18 @@ final class Fetches {
         result.nextId() != 0 || !more ? result.nextId() : Ids.firstOf(shard + 1));
   }
 
+  /**
+   * The lowest number at which the fetch's objects are as they are now. The gateway's own number
+   * would do as well, but a replica may not have applied that yet.
+   */
+  private long lastChangeOf(Request.Fetch request) {
+    long last = request.snapshot();
+    for (PageQuery query : request.queries()) {
+      last = feed.changes().lastChange(query.page(), query.mask(), last);
+    }
+    return last;
+  }
+
   private boolean isKnown(long snapshot) {
     return snapshot >= 0 && snapshot <= feed.ledger().commitNumber();
   }
@@ -194,7 +206,7 @@ final class Fetches {
     Fetch(Session session, long call, Request.Fetch request) {
       this.session = session;
       this.credit = credits.new Read(session, call);
-      this.snapshot = request.snapshot();
+      this.snapshot = request.orLater() ? lastChangeOf(request) : request.snapshot();
       this.guess = request.guess();
       this.queries = request.queries();
     }
@@ -453,7 +465,7 @@ final class Fetches {
       List<PageImage> images = trackAndShow();
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
-      credit.answer(new Reply.Pages(images));
+      credit.answer(new Reply.Pages(snapshot, images));
       shareTrends(images);
     }
 

@@ -175,12 +175,26 @@ public final class ChangeLog {
   /** A number, no lower than {@code after}, past which none of these objects has changed. */
   public long lastChange(ObjectSet objects, long after) {
     long last = Math.max(after, floor);
-    List<Version> later = new ArrayList<>();
     for (int i = 0; i < objects.pageCount(); i++) {
-      if (newest(objects.page(i), objects.mask(i), last, Long.MAX_VALUE, later) != 0) {
-        last = later.getFirst().number();
-        later.clear();
+      last = lastChange(objects.page(i), objects.mask(i), last);
+    }
+    return last;
+  }
+
+  /** The same for some slots of one page. */
+  public long lastChange(long page, long mask, long after) {
+    long last = Math.max(after, floor);
+    int bucket = bucketOf(page);
+    long position = buckets[bucket + 1];
+    while (buckets[bucket] > last && nextPosition - position <= capacity) {
+      int at = placeOf(position);
+      long id = ring[at + ID] < 0 ? ~ring[at + ID] : ring[at + ID];
+      if (Ids.page(id) == page && (mask & Ids.bit(id)) != 0) {
+        return Math.max(last, ring[at + NUMBER]);
+      } else if (ring[at + NUMBER] <= last || ring[at + STEP] == 0) {
+        break;
       }
+      position -= ring[at + STEP];
     }
     return last;
   }

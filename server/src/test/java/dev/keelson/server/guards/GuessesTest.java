@@ -43,6 +43,6 @@ class GuessesTest {
     writer.commit(put(cluster.a, "x".repeat(length)));
     reader.ask(Request.Sync.PLAIN);
     var query = new PageQuery(Ids.page(cluster.a), Ids.bit(cluster.a), 0, true);
-    return reader.ask(new Request.Fetch(reader.through, List.of(query), true));
+    return reader.ask(new Request.Fetch(reader.through, List.of(query), true, false));
   }
 }

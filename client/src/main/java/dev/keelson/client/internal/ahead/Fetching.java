@@ -10,5 +10,5 @@ public interface Fetching {
   /** The queries for these objects where the cache stands. */
   List<Ask> asksFor(Cache cache, long page, long slots);
 
-  void install(Cache cache, long snapshot, List<Ask> asks, Reply reply);
+  void install(Cache cache, List<Ask> asks, Reply reply);
 }

@@ -61,7 +61,7 @@ final class Guess {
     if ((slots & ~known) != 0) {
       return cache.granularity.slotsToFetch(id, known, slots & ~known, together);
     }
-    return page == null || page.verified() >= cache.through() ? 0 : page.known();
+    return page != null && (page.isPulled() || page.verified() < cache.through()) ? known : 0;
   }
 
   /** Whether a fetch of these objects would leave the rest of their page. */

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.ahead;
 
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
@@ -206,16 +207,16 @@ final class GuessSender {
   }
 
   private void post(Cache cache, Call call) {
-    long snapshot = cache.through();
+    List<PageQuery> queries = call.asks.stream().map(Ask::query).toList();
     call.sentNanos = session.platform.nanoTime();
     inFlight.add(call);
     pagesInFlight += call.pages;
     session.post(
-        new Request.Fetch(snapshot, call.asks.stream().map(Ask::query).toList(), true),
-        reply -> onReply(cache, snapshot, call, reply));
+        new Request.Fetch(cache.through(), queries, true, cache.mayReadersAdvance()),
+        reply -> onReply(cache, call, reply));
   }
 
-  private void onReply(Cache cache, long snapshot, Call call, Reply reply) {
+  private void onReply(Cache cache, Call call, Reply reply) {
     long now = session.platform.nanoTime();
     if (!(reply instanceof Reply.Pages answer)) {
       refused = true;
@@ -231,7 +232,7 @@ final class GuessSender {
             .filter(
                 guess -> Guess.slotsToFetch(cache, guess.page, guess.slots, guess.together) != 0)
             .toList();
-    fetching.install(cache, snapshot, call.asks, reply);
+    fetching.install(cache, call.asks, reply);
     long bytes = answer.pages().stream().mapToLong(GuessSender::sizeOf).sum();
     List<Guess> cached = new ArrayList<>();
     for (Guess guess : lacking) {

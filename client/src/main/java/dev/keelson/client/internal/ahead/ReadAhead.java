@@ -16,10 +16,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses what a client will read next, in three ways: it {@linkplain Follower follows references},
- * it continues {@link Runs} of pages, and it takes up the pages that the gateway sees many others
- * miss. Each is split into {@linkplain Source sources} that are judged apart, so no rule needs to
- * know the workload.
+ * Guesses what a client will read next. It {@linkplain Follower follows references}, continues
+ * {@link Runs} of pages, pulls together the pages that were last read together, and takes up those
+ * that the gateway sees many others miss. Each way is split into {@linkplain Source sources} that
+ * are judged apart, so no rule needs to know the workload.
  *
  * <p>A guess only fills the cache. It is in no read set, and so causes no conflict. Guesses leave
  * in the same socket write as the next request, unless there are enough to be worth their own.
@@ -41,6 +41,7 @@ public final class ReadAhead implements Session.Tenant {
   private final Follower follower = new Follower(distance);
   private final Runs runs = new Runs(distance);
   private final Source popular = new Source(distance);
+  private final Source readTogether = Source.trusted(distance);
   private final GuessSender sender;
 
   public ReadAhead(Session session, Fetching fetching) {
@@ -66,7 +67,6 @@ public final class ReadAhead implements Session.Tenant {
       return false;
     }
     session.flush();
-    session.counters.onFetchWaits(1);
     arrival.signal.await(arrival.deadlineNanos);
     return true;
   }
@@ -170,12 +170,19 @@ public final class ReadAhead implements Session.Tenant {
     if (lacking == 0 || cache.isVoid()) {
       return null;
     }
+    Page pulled = cache.page(Ids.page(id)) instanceof Page page && page.isPulled() ? page : null;
+    if (pulled != null && guesses.of(id) instanceof Guess early && early.state == State.CACHED) {
+      guesses.drop(early); // It went stale unread, and has saved no wait.
+    }
     Guess guess = guesses.of(id);
     if (guess == null || guess.state == State.NOTED) {
       Batch batch = guesses.new Batch(cache);
       if (guess != null) {
         guesses.confirm(guess, cache);
         batch.addSiblingsOf(guess);
+      }
+      if (pulled != null) {
+        addReadTogether(batch, pulled);
       }
       follower.onMiss(batch, id, trail.recentReads(reads));
       if (guess != null && guess.run != null) {
@@ -187,6 +194,16 @@ public final class ReadAhead implements Session.Tenant {
       guess = guesses.of(id);
     }
     return guess == null ? null : arrivalOf(guess);
+  }
+
+  private void addReadTogether(Batch batch, Page pulled) {
+    batch.cache.pullPolicy.forEachReadWith(
+        pulled,
+        id -> {
+          if (batch.cache.page(id) instanceof Page other && other.isPulled()) {
+            batch.add(readTogether, id, other.known(), 1);
+          }
+        });
   }
 
   private @Nullable Arrival arrivalOf(Guess missed) {

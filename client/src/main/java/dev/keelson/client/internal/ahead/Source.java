@@ -41,6 +41,14 @@ final class Source {
     this.distance = distance;
   }
 
+  /** One whose guesses are imminent, and which is believed until they prove wrong. */
+  static Source trusted(Distance distance) {
+    Source source = new Source(distance, 1, true);
+    source.credit = MAX_SAVINGS;
+    source.readShare = 1;
+    return source;
+  }
+
   /** See {@link Guess#imminent}. */
   boolean isImminent() {
     return imminent;

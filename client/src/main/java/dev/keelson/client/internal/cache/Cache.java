@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every copy has a range of numbers over which it is known to be current (I5). For a head that
  * ends at its page's verified number, which keeps up with the cache while the gateway tracks the
- * page and is frozen when that stops, for whatever reason. So eviction, a cold page, a new session
+ * page and is frozen when that stops, for whatever reason. So eviction, a pulled page, a new session
  * and the cache file are all one case: ask what has changed since the frozen number (I6).
  *
  * <p>A page may know only some of its slots. They share its verified number, and while it is
@@ -41,17 +41,6 @@ import org.jspecify.annotations.Nullable;
  * and so does looking at a page's heads, unless an open view does it.
  */
 public final class Cache {
-  /**
-   * A page goes cold after this many changes, if {@link #COLD_TRANSACTIONS} have not read it. One
-   * that many hold is likelier to be read again and cheaper to follow, so it goes cold only once
-   * its changes have cost as much as fetching it would.
-   */
-  private static final int COLD_CHANGES = 8;
-
-  /** What any change costs, beside its value. */
-  private static final int CHANGE_BYTES = 32;
-
-  private static final int COLD_TRANSACTIONS = 128;
   private static final int FAVOURITE_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
   private static final int POOL_SHARE = 64;
@@ -68,6 +57,16 @@ public final class Cache {
 
     /** Whether the servers should keep the versions at its snapshot too. */
     boolean needsPin(long nowNanos);
+
+    /** Whether a later snapshot is of any use to it. From another thread, only a hint. */
+    default boolean gainsByAdvancing() {
+      return false;
+    }
+
+    /** The cache's clock when it began. */
+    default long clock() {
+      return 0;
+    }
   }
 
   /** A query, and the copy that its {@code since} names if it asks for a delta. */
@@ -79,6 +78,7 @@ public final class Cache {
 
   public final Unloaded unloaded = new Unloaded();
 
+  public final PullPolicy pullPolicy = new PullPolicy();
   public final Granularity granularity;
 
   public final DecodedShare decodedShare;
@@ -251,6 +251,11 @@ public final class Cache {
 
   public boolean hasReaders() {
     return !readers.isEmpty();
+  }
+
+  /** Whether all open views could use pages that are newer than their snapshots. */
+  public boolean mayReadersAdvance() {
+    return readers.keySet().stream().allMatch(Reader::gainsByAdvancing);
   }
 
   /** Whether an open view's snapshot is in this range, both ends included. */
@@ -467,7 +472,7 @@ public final class Cache {
     return taken;
   }
 
-  // Watches. A watched page stays tracked: it never goes cold, and eviction takes only its values.
+  // Watches. A watched page stays tracked: it is never pulled, and eviction takes only its values.
 
   public long watchedSlots(long page) {
     return watched.isEmpty() ? 0 : watched.getOrDefault(page, 0L);
@@ -496,13 +501,14 @@ public final class Cache {
           "the gateway went back from " + through + " to " + changes.through());
     }
     Set<Page> changed = changes.versions().isEmpty() ? Set.of() : new LinkedHashSet<>();
+    PageMasks hot = new PageMasks();
+    changes.hot().forEach(object -> hot.add(object.id()));
     for (Version version : changes.versions()) {
       Page page = pages.get(Ids.page(version.id()));
       if (page != null && page.isTracked() && (page.known() & Ids.bit(version.id())) != 0) {
         supersede(page, version, through);
         changed.add(page);
-        page.getsDifferences |= version.kind() == Version.Kind.DELTA;
-        page.changedBytes += page.getsDifferences ? CHANGE_BYTES + version.bytes().length : 0;
+        pullPolicy.onPushed(page, version, hot.contains(version.id()), changes.through());
         if (page.length(Ids.slot(version.id())) == Cursor.WITHHELD && !isLongUnread(page)) {
           toRefresh.addLast(page.id);
         }
@@ -515,12 +521,10 @@ public final class Cache {
     through = changes.through();
     for (Page page : changed) {
       settle(page);
-      page.changedBytes += page.getsDifferences ? 0 : Math.ceilDiv(page.weight(), COLD_CHANGES);
-      if (page.changedBytes >= page.weight()
-          && !picture.isKept()
-          && isLongUnread(page)
-          && watchedSlots(page.id) == 0) {
+      if (pullPolicy.shouldPull(page, clock) && mayPull(page)) {
         untrack(page);
+        page.pulled = true;
+        pullPolicy.onPulled(page);
       }
     }
     while (readers.isEmpty() && !toTidy.isEmpty()) {
@@ -560,6 +564,10 @@ public final class Cache {
     if (image.tracked()) {
       if (covers && page.verified() >= snapshot) {
         verify(page, Page.TRACKED, image.later());
+        if (page.pulled) {
+          page.pulled = false;
+          pullPolicy.onPushedAgain(page, image.versions().size(), clock);
+        }
       }
       long followed = page.isTracked() ? page.known() : 0;
       long before = toForget.maskOf(page.id);
@@ -820,6 +828,7 @@ public final class Cache {
   }
 
   private void fillOwn(Page page, long number, List<Write> writes) {
+    pullPolicy.onWritten(page);
     for (Write write : writes) {
       int slot = Ids.slot(write.id());
       if (page.number(slot) == number && page.length(slot) == Cursor.WITHHELD) {
@@ -853,7 +862,24 @@ public final class Cache {
   }
 
   private boolean isLongUnread(Page page) {
-    return clock - page.lastUsed > COLD_TRANSACTIONS;
+    return clock - page.lastUsed > PullPolicy.COLD_TRANSACTIONS;
+  }
+
+  /**
+   * What is watched or kept for offline work stays pushed. So does what an open view may have read,
+   * and would have to ask about, unless that view is long.
+   */
+  private boolean mayPull(Page page) {
+    if (picture.isKept() || watchedSlots(page.id) != 0) {
+      return false;
+    }
+    for (Reader reader : readers.keySet()) {
+      if (reader.clock() <= page.lastUsed
+          && clock - reader.clock() <= PullPolicy.COLD_TRANSACTIONS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void settle(Page page) {

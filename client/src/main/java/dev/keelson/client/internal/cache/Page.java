@@ -65,11 +65,10 @@ public final class Page {
   /** The slots that came as a guess and have not been read. */
   public long guessedSlots;
 
-  /** What its changes since its last use count for, against its weight. */
-  long changedBytes;
+  /** Whether the {@link PullPolicy} has ended its tracking, and no fetch has begun it again. */
+  boolean pulled;
 
-  /** Whether a change has come as a difference, which shows that many hold the page. */
-  boolean getsDifferences;
+  PullPolicy.@Nullable Unread unread;
 
   // The periods of {@link DecodedShare} in which it was last read and last decoded from, and
   // whether
@@ -114,6 +113,11 @@ public final class Page {
 
   public boolean isTracked() {
     return verified == TRACKED;
+  }
+
+  /** Whether it has probably changed since it was verified. Without the lock, only a hint. */
+  public boolean isPulled() {
+    return pulled;
   }
 
   /** No head has a higher number. */
@@ -162,7 +166,6 @@ public final class Page {
     if (lastUsed < clock || (uses == 0 && lastUsed != clock)) {
       lastUsed = clock;
       uses = Math.min(uses + 1, MAX_USES);
-      changedBytes = 0;
     }
     if (readIn != period) {
       readIn = period;

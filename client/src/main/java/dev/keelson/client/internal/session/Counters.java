@@ -12,6 +12,7 @@ public final class Counters {
   private final AtomicLong hits = new AtomicLong();
   private final AtomicLong misses = new AtomicLong();
   private final AtomicLong fetchWaits = new AtomicLong();
+  private final AtomicLong pulls = new AtomicLong();
   private final AtomicLong failedCacheSaves = new AtomicLong();
   private final AtomicLong reservationWaitNanos = new AtomicLong();
 
@@ -40,6 +41,10 @@ public final class Counters {
 
   public void onFetchWaits(int roundTrips) {
     fetchWaits.addAndGet(roundTrips);
+  }
+
+  public void onPull() {
+    pulls.incrementAndGet();
   }
 
   public void onReservationWait(long nanos) {
@@ -77,6 +82,7 @@ public final class Counters {
         reservationWaitNanos.get(),
         Math.max(0, sessions - 1),
         fetchWaits.get(),
-        failedCacheSaves.get());
+        failedCacheSaves.get(),
+ pulls.get());
   }
 }

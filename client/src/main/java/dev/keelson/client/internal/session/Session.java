@@ -308,9 +308,16 @@ public final class Session {
   /** Sends a call as soon as a session is open. The first one starts the connecting. */
   public Exchange submit(
       @Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
+    Exchange exchange = submitUnflushed(history, request, onReply);
+    flush();
+    return exchange;
+  }
+
+  /** Like {@link #submit}, but it leaves with the next call or {@link #flush}. */
+  public Exchange submitUnflushed(
+      @Nullable Cache history, Request request, @Nullable Consumer<Reply> onReply) {
     Exchange exchange = new Exchange(request, history, onReply, platform.newSignal());
     runInOrder(() -> enqueue(exchange));
-    flush();
     return exchange;
   }
 

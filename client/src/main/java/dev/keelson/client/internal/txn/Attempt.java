@@ -41,6 +41,9 @@ public class Attempt extends OnlineView {
 
   private static final int MAX_CONFLICTS = 4096;
 
+  /** How old a read index may be for a read that met stale copies to end on it. */
+  private static final long RECENT_INDEX_NANOS = 100_000_000;
+
   final PageMasks reads = cache.takeReadSet();
 
   /** The newer versions that are known to have replaced what was read. */
@@ -62,6 +65,12 @@ public class Attempt extends OnlineView {
 
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
+
+  /** When that number came. */
+  private long presentNanos = beganNanos;
+
+  /** Whether it is a {@code read} that has pulled a page, or whose first run was stale. */
+  private boolean metStaleCopies;
 
   /** A read index that was asked for after this call will do. */
   private long afterCall = Request.Sync.NOW;
@@ -96,6 +105,9 @@ public class Attempt extends OnlineView {
       pageIndex = reads.indexOf(Ids.page(id));
       hotSlots = hotObjects.maskOf(Ids.page(id));
       indexedPage = Ids.page(id);
+      if (isOnPulledPage() && reads.mask(pageIndex) == 0) {
+        pull(id);
+      }
     }
     boolean first = (reads.mask(pageIndex) & Ids.bit(id)) == 0 && need != Need.EXISTENCE;
     pointAtCommitted(id, need, first);
@@ -168,6 +180,8 @@ public class Attempt extends OnlineView {
    */
   final void beLastAfter(Attempt earlier) {
     mayRunAgain = false;
+    metStaleCopies = true;
+    presentNanos = earlier.presentNanos;
     if (earlier.interrupted) {
       pinned = true;
       announcePin();
@@ -253,10 +267,20 @@ public class Attempt extends OnlineView {
     return deadline != null ? deadline : fetcher.newDeadline();
   }
 
-  /** Tells whether an attempt whose reading has ended stands. Either way a server has answered. */
+  /**
+   * Tells whether a {@code read} whose body has ended stands. Either way a server has answered:
+   * just now, or a moment ago if the read has spent its round trip on stale copies.
+   */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
-      fetcher.refresh(cache, 0, false, deadline()); // It has its place in the order already.
+      boolean isAnswered =
+          metStaleCopies
+              && endedNanos() - presentNanos <= RECENT_INDEX_NANOS
+              && session.isOpen()
+              && !cache.isVoid();
+      if (!isAnswered) {
+        fetcher.refresh(cache, 0, false, deadline()); // It has its place in the order already.
+      }
     } else if (!confirm()) {
       return false;
     }
@@ -392,8 +416,8 @@ public class Attempt extends OnlineView {
     return false;
   }
 
-  /** Whether a later snapshot is of any use. */
-  boolean gainsByAdvancing() {
+  @Override
+  public boolean gainsByAdvancing() {
     return !isConfirmed();
   }
 
@@ -435,18 +459,47 @@ public class Attempt extends OnlineView {
     return stuck();
   }
 
+  @Override
+  protected final boolean mayAdvance() {
+    return gainsByAdvancing() && !isKnownStale() && !standsStill();
+  }
+
+  @Override
+  protected final void advanceIfReplaced(long id) {
+    if (mayAdvance()) {
+      advanceIfCheap(isReplaced(id));
+    }
+  }
+
+  private boolean isReplaced(long id) {
+    return cache.page(Ids.page(id)) instanceof Page cached
+        && cached.peek(Ids.slot(id), at) > snapshot()
+        && at.number() != Page.UNKNOWN_NUMBER;
+  }
+
+  /**
+   * A {@code read} makes its one round trip as it meets the first pulled page. For any other
+   * attempt, and any later page, a copy whose range ends before the snapshot is an ordinary miss.
+   */
+  private void pull(long id) {
+    session.counters.onPull();
+    metStaleCopies = true;
+    if (afterCall != Request.Sync.NOW && mayAdvance()) {
+      long start = session.platform.nanoTime();
+      onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
+      advance(true);
+      waitedNanos += session.platform.nanoTime() - start;
+    }
+  }
+
   private void locateSlowly(long id, Need need, boolean first) {
     long start = session.platform.nanoTime() - waitedNanos;
-    Page cached = cache.page(Ids.page(id));
-    boolean newer =
-        cached != null
-            && cached.peek(Ids.slot(id), at) > snapshot()
-            && at.number() != Page.UNKNOWN_NUMBER;
+    boolean newer = isReplaced(id);
     boolean hot = first && (hotSlots & Ids.bit(id)) != 0;
     if (hot) {
       noteHotRead(id);
     }
-    if (gainsByAdvancing() && !isKnownStale() && !standsStill()) {
+    if (mayAdvance()) {
       if (hot && movesForHotObject(id)) {
         advance(true);
       } else {
@@ -474,6 +527,7 @@ public class Attempt extends OnlineView {
 
   private void onReadIndex(long number) {
     present = Math.min(present, number);
+    presentNanos = session.platform.nanoTime();
   }
 
   /** Takes the lock, since the reading may have ended. Returns the slots that it could judge. */

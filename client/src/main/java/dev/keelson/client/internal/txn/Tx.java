@@ -788,6 +788,11 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
   }
 
   @Override
+  public boolean wantsLaterPages() {
+    return deferred == null;
+  }
+
+  @Override
   boolean gainsByAdvancing() {
     return !restsOnDeferredValues();
   }

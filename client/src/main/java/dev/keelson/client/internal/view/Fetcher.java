@@ -94,29 +94,56 @@ public final class Fetcher {
   }
 
   /**
-   * Finds an object's version at the snapshot of a view that is open.
+   * Brings an object's pulled page up to date, and asks for a read index in the same round trip.
    *
-   * @param reads what the view has read so far, if it keeps a record
+   * @return as {@link #readIndex(Cache, long, long, Deadline)}
+   */
+  public long pullWithReadIndex(OnlineView view, long id, long afterCall) {
+    Cache cache = view.cache;
+    Caller caller = new Caller(session, view.deadline());
+    Exchange index = session.submitUnflushed(cache, new Request.Sync(List.of(), afterCall), null);
+    readAhead.onMiss(cache, id, view.trail, view.readSet());
+    long through = cache.through();
+    List<Ask> asks =
+        session.callInOrder(
+            () ->
+                cache.page(Ids.page(id)) instanceof Page page && page.isPulled()
+                    ? List.of(Asks.check(page, through))
+                    : List.of());
+    if (asks.isEmpty()) {
+      session.flush();
+    } else {
+      // If it is refused, the page stays as it was, and the read is an ordinary miss.
+      caller.finish(submit(cache, request(through, asks, true), asks, () -> {}));
+    }
+    Caller.expect(caller.finish(index), Reply.Synced.class);
+    return cache.through();
+  }
+
+  /**
+   * Finds an object's version at the snapshot of a view that is open. A view that may advance gets
+   * the page as it is now, and moves on if the object is too new for it.
+   *
    * @param onArrival is given the page if it was waited for, under the client's lock
    */
-  Found load(
-      Cache cache,
-      long snapshot,
-      long id,
-      boolean withValue,
-      Trail trail,
-      @Nullable PageMasks reads,
-      Consumer<Page> onArrival) {
+  Found load(OnlineView view, long id, boolean withValue, Consumer<Page> onArrival) {
+    Cache cache = view.cache;
     cache.unloaded.load(Ids.page(id));
-    boolean waited = readAhead.onMiss(cache, id, trail, reads);
+    boolean waited = readAhead.onMiss(cache, id, view.trail, view.readSet());
+    if (waited) {
+      session.counters.onFetchWaits(1);
+      view.advanceIfReplaced(id);
+    }
     Caller caller = new Caller(session, timeoutNanos);
     @Nullable Found[] latest = {null};
-    while (true) {
+    for (boolean first = true; ; first = false) {
+      long snapshot = view.snapshot();
       List<Ask> asks = new ArrayList<>();
+      boolean hasWaited = waited || !first;
       Found found =
           session.<@Nullable Found>callInOrder(
               () -> {
-                Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, waited);
+                Found known = latest[0] != null ? latest[0] : look(cache, snapshot, id, hasWaited);
                 if (known != null && !(withValue && known.copy.isWithheld())) {
                   cache.picture.onUsed(Ids.page(id), Ids.bit(id), snapshot);
                   if (waited && known.page != null) {
@@ -139,12 +166,16 @@ public final class Fetcher {
             latest[0] = look(cache, snapshot, id, true);
             forEachPage(cache, asks, onArrival);
           };
-      Exchange exchange = submit(cache, snapshot, asks, onInstalled);
+      boolean orLater = first && asks.getFirst().query().track() && view.mayAdvance();
+      Exchange exchange = submit(cache, request(snapshot, asks, orLater), asks, onInstalled);
       if (outOfDate) {
         refreshOthers(cache, Ids.page(id));
       }
       Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
       readAhead.onLoaded(cache, id, asks.getLast().query().mask());
+      if (orLater && latest[0] == null) {
+        view.advanceIfReplaced(id);
+      }
     }
   }
 
@@ -223,7 +254,7 @@ public final class Fetcher {
     session.post(
         request(snapshot, asks),
         reply -> {
-          install(cache, snapshot, asks, reply);
+          install(cache, asks, reply);
           then.accept(reply);
         });
   }
@@ -317,7 +348,10 @@ public final class Fetcher {
   }
 
   private Reply finishTimed(Caller caller, Exchange exchange, long sentNanos) {
+    Cache cache = session.cache();
+    long clock = cache.clock();
     Reply reply = caller.finish(exchange);
+    cache.pullPolicy.onRoundTrip(cache.clock() - clock);
     readAhead.onRoundTrip(session.platform.nanoTime() - sentNanos);
     return reply;
   }
@@ -381,7 +415,7 @@ public final class Fetcher {
         request(snapshot, asks),
         reply -> {
           refreshingIn = 0;
-          install(cache, snapshot, asks, reply);
+          install(cache, asks, reply);
         });
   }
 
@@ -425,7 +459,7 @@ public final class Fetcher {
     for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
       for (; next < calls.size() && ahead.size() < batching.calls(); next++) {
         List<Ask> call = calls.get(next);
-        ahead.add(submit(cache, snapshot, call, () -> forEachPage(cache, call, onArrival)));
+        ahead.add(submit(cache, request(snapshot, call), call, () -> forEachPage(cache, call, onArrival)));
       }
       Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());
       Caller.expect(reply, Reply.Pages.class).pages().forEach(told);
@@ -440,22 +474,26 @@ public final class Fetcher {
     }
   }
 
-  private Exchange submit(Cache cache, long snapshot, List<Ask> asks, Runnable onInstalled) {
+  private Exchange submit(Cache cache, Request request, List<Ask> asks, Runnable onInstalled) {
     return session.submit(
         cache,
-        request(snapshot, asks),
+        request,
         reply -> {
-          install(cache, snapshot, asks, reply);
+          install(cache, asks, reply);
           onInstalled.run();
         });
   }
 
   static Request request(long snapshot, List<Ask> asks) {
-    return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList());
+    return request(snapshot, asks, false);
   }
 
-  static void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
-    if (reply instanceof Reply.Pages(List<PageImage> images)) {
+  private static Request request(long snapshot, List<Ask> asks, boolean orLater) {
+    return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList(), false, orLater);
+  }
+
+  static void install(Cache cache, List<Ask> asks, Reply reply) {
+    if (reply instanceof Reply.Pages(long snapshot, List<PageImage> images)) {
       cache.expectToChange(asks.size(), i -> asks.get(i).query().page());
       for (int i = 0; i < asks.size(); i++) {
         if (images.size() != asks.size() || images.get(i).page() != asks.get(i).query().page()) {

@@ -19,7 +19,7 @@ final class GuessFetching implements Fetching {
   }
 
   @Override
-  public void install(Cache cache, long snapshot, List<Ask> asks, Reply reply) {
-    Fetcher.install(cache, snapshot, asks, reply);
+  public void install(Cache cache, List<Ask> asks, Reply reply) {
+    Fetcher.install(cache, asks, reply);
   }
 }

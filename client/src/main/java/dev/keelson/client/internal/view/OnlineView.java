@@ -37,7 +37,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   public final long clock;
 
   private volatile long snapshot;
-  private final Trail trail = new Trail();
+  final Trail trail = new Trail();
   private final Cursor head = new Cursor();
   private final ViewValues values = new ViewValues(cache.budget.viewValues);
   private long pageId = NO_PAGE;
@@ -69,8 +69,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private long misses;
 
   /**
-   * Begins where the cache stands. Another thread may call {@link #needsPin} before a subclass has
-   * set its fields, so that must be right for their default values.
+   * Begins where the cache stands. Another thread may call {@link #needsPin} and {@link #gainsByAdvancing} before a subclass has
+   * set its fields, so they must be right for their default values.
    */
   public OnlineView(Session session, Fetcher fetcher, Cache cache) {
     super(session, cache);
@@ -82,6 +82,11 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   @Override
   public final long snapshot() {
     return snapshot;
+  }
+
+  @Override
+  public final long clock() {
+    return clock;
   }
 
   /** Only when it opens, or for a subclass that knows all that was read to be current there. */
@@ -126,6 +131,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     }
     readsInPage = 1;
     pageId = Ids.page(id);
+  }
+
+  protected final boolean isOnPulledPage() {
+    return page != null && page.isPulled();
   }
 
   /** Points the cursor at an object of the page at hand, if that page has what is needed. */
@@ -206,6 +215,14 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return fetcher.newDeadline();
   }
 
+  /** Whether a miss may move the snapshot on. */
+  protected boolean mayAdvance() {
+    return false;
+  }
+
+  /** Moves on, if it can, when the cache has only a newer version of an object to be read. */
+  protected void advanceIfReplaced(long id) {}
+
   /** Tries to leave a snapshot whose versions were not found, and tells whether it did. */
   public boolean escape() {
     return false;
@@ -254,7 +271,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   private void tryToLoad(long id, Need need) {
     Fetcher.Found found =
-        fetcher.load(cache, snapshot, id, need == Need.VALUE, trail, readSet(), held()::claim);
+        fetcher.load(this, id, need == Need.VALUE, held()::claim);
     page = found.page();
     if (page != null) {
       noteSeen(page);

@@ -183,7 +183,7 @@ public final class Refiller implements Session.Tenant {
     session.post(
         Fetcher.request(current.number, asks),
         reply -> {
-          Fetcher.install(current.cache, current.number, asks, reply);
+          Fetcher.install(current.cache, asks, reply);
           if (reply instanceof Reply.Refused refused) {
             current.onRefused(asks, refused.reason());
           }

@@ -117,7 +117,7 @@ class SessionTest {
     submit(Request.Sync.PLAIN);
     assertThat(links.getLast().calls()).noneMatch(call -> call.request() instanceof Request.Forget);
 
-    answer(Request.Fetch.class, new Reply.Pages(List.of()));
+    answer(Request.Fetch.class, new Reply.Pages(0, List.of()));
     submit(Request.Sync.PLAIN);
     assertThat(links.getLast().calls()).anyMatch(call -> call.request() instanceof Request.Forget);
   }

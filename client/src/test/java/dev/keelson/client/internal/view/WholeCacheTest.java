@@ -260,11 +260,11 @@ class WholeCacheTest extends LaptopTest {
     cluster.always(
         Request.Fetch.class,
         fetch -> {
-          List<PageImage> images = ((Reply.Pages) fetch.carryOut()).pages();
+          Reply.Pages pages = (Reply.Pages) fetch.carryOut();
           fetch.answer(
-              new Reply.Pages(
-                  images.stream()
-                      .map(image -> image.equals(images.getFirst()) ? image : withheld(image))
+              new Reply.Pages(pages.snapshot(),
+                  pages.pages().stream()
+                      .map(image -> image.equals(pages.pages().getFirst()) ? image : withheld(image))
                       .toList()));
           return true;
         });

@@ -17,9 +17,10 @@ import java.util.stream.Collectors;
  * @param hottestPerSecond the changes of the most changed list, in the median second that had any
  * @param pastReads snapshots of the past that were held against the record
  * @param loggedCommits entries of the log of commits that were held against the record
+ * @param pulledPages reads of pages whose changes were no longer pushed to their client
  */
 public record Coverage(
-    Map<String, Commits> ways, long hottestPerSecond, long pastReads, long loggedCommits) {
+    Map<String, Commits> ways, long hottestPerSecond, long pastReads, long loggedCommits, long pulledPages) {
   /** How many wrote a hot object, and how many only ordinary ones. */
   public record Commits(long hot, long ordinary) {
     Commits plus(Commits other) {
@@ -37,7 +38,8 @@ public record Coverage(
         ways,
         hottestPerSecond(committed),
         history.events(Event.ReadAsOf.class).size(),
-        history.events(Event.Logged.class).size());
+        history.events(Event.Logged.class).size(),
+ history.events(Event.Pulled.class).stream().mapToLong(Event.Pulled::pages).sum());
   }
 
   private static long hottestPerSecond(List<Run> committed) {
@@ -62,7 +64,7 @@ public record Coverage(
     out.printf(row, "way of writing", "hot", "ordinary");
     ways.forEach((way, commits) -> out.printf(row, way, commits.hot, commits.ordinary));
     out.printf(
-        "The hottest object changed %,d times a second; %,d past reads and %,d logged commits checked%n",
-        hottestPerSecond, pastReads, loggedCommits);
+        "The hottest object changed %,d times a second; %,d past reads, %,d logged commits and %,d pulled pages checked%n",
+        hottestPerSecond, pastReads, loggedCommits, pulledPages);
   }
 }

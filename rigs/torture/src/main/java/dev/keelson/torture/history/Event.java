@@ -85,6 +85,10 @@ public sealed interface Event {
   @Tag(30)
   record Covered(String way, boolean hot) implements Event {}
 
+  /** A transaction met this many pages whose changes were no longer pushed to its client. */
+  @Tag(60)
+  record Pulled(long pages) implements Event {}
+
   /** The run read the database as this commit left it. */
   @Tag(31)
   record ReadAsOf(long run, long commit) implements Event {}

@@ -124,6 +124,12 @@ final class Transactions {
     }
   }
 
+  /** Reads these objects in an update, which half of the time writes nothing. */
+  void readInUpdate(long[] keys) {
+    long[] appends = Arrays.copyOf(keys, random.nextInt(2));
+    recorder.update((attempt, tx) -> update(attempt, tx, keys, appends));
+  }
+
   /** Two objects to check out. Now and then the first is hot. */
   long[] toCheckOut() {
     long first = random.nextInt(8) == 0 ? data.lockable()[0] : pick(data.lockable());
@@ -205,7 +211,7 @@ final class Transactions {
     readEach(attempt, tx, appends);
   }
 
-  private static void readEach(Attempt attempt, View view, long[] keys) {
+  static void readEach(Attempt attempt, View view, long[] keys) {
     for (long key : keys) {
       attempt.read(view, key);
     }

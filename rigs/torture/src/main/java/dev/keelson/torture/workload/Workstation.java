@@ -26,6 +26,7 @@ public final class Workstation {
   static final String COMMITTING = "committing";
   static final String DOUBT = "doubt";
   private static final long REPORT_MILLIS = 100;
+  private static final long GLANCER_CACHE_BYTES = 4 << 20;
   private static final int PLANNERS = 3;
   private static final long PLANNER_PAUSE_MILLIS = 5;
 
@@ -68,13 +69,14 @@ public final class Workstation {
     Clock clock = new Clock(settings.clockShift);
     try (var history = new HistoryFile(Path.of(settings.historyFolder), settings.name, clock);
         Database database = persist(() -> Database.connect(options));
+        Database second = persist(() -> Database.connect(options.withCacheFile(null).withCacheBytes(GLANCER_CACHE_BYTES)));
         Admin admin = Admin.connect(options)) {
       Recorder.Doubts doubts = (run, id) -> System.out.println(DOUBT + " " + run + " " + id);
-      new Workstation(new Recorder(database, history, doubts)).work(settings, admin);
+      new Workstation(new Recorder(database, history, doubts)).work(settings, admin, new Recorder(second, history, doubts));
     }
   }
 
-  private void work(Settings settings, Admin admin) throws IOException, InterruptedException {
+  private void work(Settings settings, Admin admin, Recorder second) throws IOException, InterruptedException {
     Dataset data = persist(() -> Dataset.find(recorder.database, settings.dataset));
     SplittableRandom seeds = new SplittableRandom(settings.seed);
     Supplier<Transactions> mix =
@@ -103,6 +105,8 @@ public final class Workstation {
     repeat("namer", new Namer(recorder.database, seeds.split())::round);
     long birth = persist(() -> Dataset.birth(recorder.database, settings.dataset));
     repeat("historian", new Historian(recorder, data, birth, seeds.split())::round);
+    Transactions glances = new Transactions(second, data, settings.dataset, seeds.split());
+    repeat("glancer", new Glancer(second, data, glances, seeds.split())::round);
     repeat("reporter", this::report);
     System.in.transferTo(OutputStream.nullOutputStream());
     stopping = true;

@@ -1,0 +1,207 @@
+package dev.keelson.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.ClientStats;
+import dev.keelson.client.Database;
+import dev.keelson.client.View;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Pages that change faster than a workstation reads them are pulled, and cost it nothing else. */
+final class PulledPagesTest {
+  private static final int PAGES = 5;
+  private static final int PARTS_A_PAGE = 8;
+
+  private final Scene scene = new Scene(3, Conditions.CALM, Tuning.forHeap(1 << 30));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final User writer = scene.connect(scene.leader());
+  private final User reader = scene.connect(scene.followers().getFirst());
+  private final long[] parts = createParts();
+  private byte round;
+
+  @Test
+  void aPageThatIsReadAsOftenAsItChangesStaysPushed() {
+    read();
+    long waits = stats().fetchWaits();
+    for (int i = 0; i < 20; i++) {
+      changeAll();
+      assertThat(read()).containsExactly(round);
+    }
+    assertThat(stats().pulls()).isZero();
+    assertThat(stats().fetchWaits()).isEqualTo(waits);
+  }
+
+  @Test
+  void changesThatNobodyReadsAreNotSent() {
+    read();
+    workElsewhere(8);
+    long sent = scene.total("changes_sent");
+    workElsewhere(10);
+    scene.world.run(World.SECONDS);
+    // The writer is told of its own.
+    assertThat(scene.total("changes_sent") - sent).isLessThanOrEqualTo(11L * parts.length);
+    assertThat(read()).containsExactly(round);
+  }
+
+  @Test
+  void aReadOfPulledPagesTakesOneRoundTripAndOneRun() {
+    read();
+    for (int i = 0; i < 4; i++) {
+      workElsewhere(8);
+      ClientStats before = stats();
+      Set<Long> trips = momentsOfRequests();
+      assertThat(read()).containsExactly(round);
+      assertThat(trips).hasSize(1);
+      assertThat(stats().pulls()).isGreaterThan(before.pulls());
+      assertThat(stats().retries()).isEqualTo(before.retries());
+    }
+  }
+
+  @Test
+  void aReadOfStalePushedCopiesTakesOneRoundTrip() {
+    read();
+    changeAll();
+    Set<Long> trips = momentsOfRequests();
+    assertThat(read()).containsExactly(round);
+    assertThat(stats().retries()).isOne();
+    assertThat(trips).hasSize(1);
+  }
+
+  @Test
+  void aLongReadHearsFromItsGatewayAgain() {
+    read();
+    workElsewhere(8);
+    List<Reply> refreshes = scene.repliesTo(Request.Refresh.class, reader.workstation::equals);
+    reader.call(
+        db ->
+            db.read(
+                view -> {
+                  Set<Byte> rounds = roundsIn(view);
+                  reader.workstation.sleep(200 * World.MILLIS);
+                  return rounds;
+                }));
+    assertThat(refreshes).hasSize(1);
+  }
+
+  @Test
+  void anUpdateWithoutWritesIsCheckedAfterItsBody() {
+    read();
+    workElsewhere(8);
+    byte first = round;
+    Set<Byte> seen =
+        reader.call(
+            db ->
+                db.update(
+                    tx -> {
+                      Set<Byte> rounds = roundsIn(tx);
+                      if (round == first) {
+                        writer.start(this::changeAll);
+                        reader.workstation.sleep(50 * World.MILLIS);
+                      }
+                      return rounds;
+                    }));
+    assertThat(stats().pulls()).isPositive();
+    assertThat(seen).containsExactly((byte) (first + 1));
+  }
+
+  @Test
+  void aWatchedPageStaysPushed() {
+    read();
+    reader.call(db -> db.watch(LongStream.of(parts).map(id -> id | 63).toArray(), _ -> {}));
+    workElsewhere(20);
+    assertThat(read()).containsExactly(round);
+    assertThat(stats().pulls()).isZero();
+  }
+
+  @Test
+  void aMissBringsThePageAsItIsNow() {
+    workElsewhere(1);
+    changeAll();
+    assertThat(read()).containsExactly(round);
+    assertThat(stats().retries()).isZero();
+  }
+
+  private long[] createParts() {
+    return writer.call(
+        db ->
+            db.update(
+                tx -> {
+                  long[] ids = new long[PAGES * PARTS_A_PAGE];
+                  for (int i = 0; i < ids.length; i++) {
+                    ids[i] =
+                        i % PARTS_A_PAGE == 0
+                            ? tx.createApart(value())
+                            : tx.create(value(), ids[i - 1]);
+                  }
+                  return ids;
+                }));
+  }
+
+  private byte[] value() {
+    byte[] value = new byte[400];
+    random.nextBytes(value);
+    value[0] = round;
+    return value;
+  }
+
+  /** Slowly enough that no object is hot. */
+  private void changeAll() {
+    scene.world.run(600 * World.MILLIS);
+    writer.call(this::changeAll);
+    scene.world.run(10 * World.MILLIS);
+  }
+
+  private long changeAll(Database db) {
+    round++;
+    return db.write(tx -> LongStream.of(parts).forEach(id -> tx.put(id, value())));
+  }
+
+  private void workElsewhere(int transactions) {
+    for (int i = 0; i < transactions; i++) {
+      changeAll();
+      reader.call(db -> db.read(_ -> true));
+    }
+  }
+
+  private Set<Byte> read() {
+    return reader.call(db -> db.read(this::roundsIn));
+  }
+
+  private Set<Byte> roundsIn(View view) {
+    return LongStream.of(parts).mapToObj(id -> view.get(id)[0]).collect(Collectors.toSet());
+  }
+
+  private ClientStats stats() {
+    return reader.call(Database::stats);
+  }
+
+  /** The distinct times at which the reader sends anything but heartbeats, from now on. */
+  private Set<Long> momentsOfRequests() {
+    Set<Long> moments = new HashSet<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (connection.workstation().equals(reader.workstation)
+                && !(request instanceof Request.Heartbeat)) {
+              moments.add(scene.world.nowMicros());
+            }
+          }
+        });
+    return moments;
+  }
+}
