@@ -87,7 +87,8 @@ final class Codecs {
           byte[].class, of("bytes", "Bytes", byte[].class),
           String.class, of("string", "String", String.class),
           long[].class, of("longs", "Longs", long[].class),
-          ObjectSet.class, of("objects", "Objects", ObjectSet.class));
+          ObjectSet.class, of("objects", "Objects", ObjectSet.class),
+ PageVersions.class, of("versions", "Versions", PageVersions.class));
 
   private final FormatVersion version;
   private FormatVersion changedIn = FormatVersion.V0_1;
@@ -321,6 +322,14 @@ final class Codecs {
 
   static ObjectSet readObjects(Input in) {
     return ObjectSet.read(in);
+  }
+
+  static void writeVersions(PageVersions versions, Output out) {
+    versions.write(out);
+  }
+
+  static PageVersions readVersions(Input in) {
+    return PageVersions.read(in);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.

@@ -99,6 +99,12 @@ public final class Input {
     return length == 0 ? EMPTY : Arrays.copyOfRange(bytes, position - length, position);
   }
 
+  void readInto(byte[] target, int offset, int length) {
+    need(length);
+    System.arraycopy(bytes, position, target, offset, length);
+    position += length;
+  }
+
   private void charge(long size) {
     heapBytes += size;
     if (heapBytes > maxHeapBytes) {

@@ -48,7 +48,8 @@ final class Fetches {
   private final Sessions sessions;
   private final Values values;
   private final ShardReader reader;
-  private final RemotePages remotePages;
+  private final PageCompressor compressor = new PageCompressor();
+  private final SharedPages sharedPages;
   private final ReadCredits credits;
   private final Trends trends = new Trends();
   private LocalReplicas localReplicas = LocalReplicas.NONE;
@@ -58,9 +59,8 @@ final class Fetches {
       LedgerView feed,
       Sessions sessions,
       Values values,
-      ShardReader reader,
-      RemotePages remotePages) {
-    this.remotePages = remotePages;
+      ShardReader reader) {
+    this.sharedPages = new SharedPages(feed, context.node(), context.tuning().valueCacheBytes(), compressor);
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
@@ -104,6 +104,10 @@ final class Fetches {
       ReadCredits.Read credit = credits.new Read(session, call);
       credit.start(SCAN_BYTES, () -> scan(shard, range, credit));
     }
+  }
+
+  long sharedBytes() {
+    return sharedPages.bytes();
   }
 
   void onLent(LocalReplicas replicas) {
@@ -185,10 +189,14 @@ final class Fetches {
     private final ReadCredits.Read credit;
     private final long snapshot;
     private final boolean guess;
+    private final boolean isInUse;
     private final List<PageQuery> queries;
 
     /** By query; null until it is answered. */
     private final List<@Nullable List<Version>> results = new ArrayList<>();
+
+    /** By query, what was last read from a shard for it. */
+    private final SharedPages.Read[] reads;
 
     private Reply.@Nullable Refused failure;
     private int awaited;
@@ -208,7 +216,9 @@ final class Fetches {
       this.credit = credits.new Read(session, call);
       this.snapshot = request.orLater() ? lastChangeOf(request) : request.snapshot();
       this.guess = request.guess();
+      this.isInUse = request.orLater();
       this.queries = request.queries();
+      this.reads = new SharedPages.Read[queries.size()];
     }
 
     void begin() {
@@ -309,18 +319,22 @@ final class Fetches {
 
     /** Looks for copies only now, since the fetches queued before it may have brought them. */
     private void read() {
+      for (int place = 0; place < queries.size(); place++) {
+        if (results.get(place) == null) {
+          results.set(place, sharedPages.answer(queries.get(place), snapshot));
+          if (results.get(place) == null) {
+            reads[place] = sharedPages.plan(queries.get(place), snapshot, isInUse);
+          } else {
+            context.count(Counter.PAGES_FROM_MEMORY);
+          }
+        }
+      }
       readLocally();
       Map<Integer, List<Integer>> byShard = new TreeMap<>();
       for (int place = 0; place < queries.size(); place++) {
         int shard = Ids.shardOfPage(queries.get(place).page());
-        if (results.get(place) != null || !feed.ledger().topology().hasShard(shard)) {
-          continue;
-        }
-        results.set(place, remotePages.answer(queries.get(place), snapshot));
-        if (results.get(place) == null) {
+        if (results.get(place) == null && feed.ledger().topology().hasShard(shard)) {
           byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(place);
-        } else {
-          context.count(Counter.PAGES_FROM_MEMORY);
         }
       }
       awaited = byShard.size();
@@ -362,7 +376,7 @@ final class Fetches {
       for (int place = 0; place < queries.size(); place++) {
         if (results.get(place) == null && localReplicas.holds(queries.get(place).page())) {
           places[local.size()] = place;
-          local.add(queries.get(place));
+          local.add(reads[place].query());
         }
       }
       List<@Nullable List<Version>> answers = localReplicas.tryRead(local, snapshot);
@@ -370,8 +384,7 @@ final class Fetches {
       for (int i = 0; i < local.size(); i++) {
         if (answers.get(i) instanceof List<Version> versions) {
           answered++;
-          countIfHot(local.get(i), versions);
-          results.set(places[i], versions);
+          onRead(places[i], versions);
         }
       }
       context.count(Counter.PAGES_FROM_SHARDS, answered);
@@ -389,7 +402,7 @@ final class Fetches {
       context.count(Counter.PAGES_FROM_SHARDS, places.size());
       reader.read(
           shard,
-          new PeerMessage.PagesAt(snapshot, places.stream().map(queries::get).toList()),
+          new PeerMessage.PagesAt(snapshot, places.stream().map(place -> reads[place].query()).toList()),
           creditBytes,
           result -> {
             boolean came = result.status() == Status.OK;
@@ -426,7 +439,7 @@ final class Fetches {
     private void shareOut(List<Version> versions, List<Integer> places) {
       int next = 0;
       for (int place : places) {
-        PageQuery query = queries.get(place);
+        PageQuery query = reads[place].query();
         int first = next;
         for (long slots = query.mask(); next < versions.size(); next++) {
           Version version = versions.get(next);
@@ -437,10 +450,13 @@ final class Fetches {
           }
           slots &= -Ids.bit(version.id()) << 1;
         }
-        countIfHot(query, versions.subList(first, next));
-        results.set(place, versions.subList(first, next));
-        remotePages.offer(query, snapshot, versions.subList(first, next));
+        onRead(place, versions.subList(first, next));
       }
+    }
+
+    private void onRead(int place, List<Version> versions) {
+      countIfHot(queries.get(place), versions);
+      results.set(place, sharedPages.onRead(reads[place], snapshot, versions));
     }
 
     /** Tracking starts, and what changed since the snapshot is replayed, as the answer leaves. */
@@ -491,7 +507,7 @@ final class Fetches {
           context.count(Counter.PAGES_NOT_TRACKED);
         }
         List<Version> versions = Objects.requireNonNullElse(results.get(i), List.of());
-        images.add(new PageImage(query.page(), toSend(versions), tracked, later));
+        images.add(new PageImage(query.page(), compressor.compress(toSend(versions)), tracked, later));
       }
       return images;
     }

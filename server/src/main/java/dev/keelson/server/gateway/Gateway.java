@@ -56,7 +56,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Forwarder forwarder;
   private final ClaimListings claimListings;
   private final HotReaders hotReaders;
-  private final RemotePages remotePages;
   private final Fetches fetches;
   private final LogReads logReads;
   private final Writers writers;
@@ -90,8 +89,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.forwarder = new Forwarder(context, core);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.hotReaders = new HotReaders(context, feed);
-    this.remotePages = new RemotePages(feed, context.node(), context.tuning().valueCacheBytes());
-    this.fetches = new Fetches(context, feed, sessions, values, reader, remotePages);
+    this.fetches = new Fetches(context, feed, sessions, values, reader);
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
     this.affinity = new Affinity(context, core, feed, writers::all);
@@ -275,7 +273,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     return List.of(
         Gauge.SESSIONS.of(sessions.all().stream().filter(session -> session.open).count()),
         Gauge.INTEREST_BYTES.of(sessions.interest().bytes()),
-        Gauge.VALUE_CACHE_BYTES.of(values.bytes() + remotePages.bytes()),
+        Gauge.VALUE_CACHE_BYTES.of(values.bytes() + fetches.sharedBytes()),
         Gauge.COMMITS_IN_FLIGHT.of(commits.inFlight()),
         Gauge.UPDATE_LIMIT.of(admission.limit()));
   }
