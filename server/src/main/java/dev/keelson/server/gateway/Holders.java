@@ -92,23 +92,21 @@ final class Holders {
     cells[2 * cell + 1] = union;
   }
 
-  long[] keys() {
-    return IntStream.range(0, lists.length)
-        .filter(cell -> cells[2 * cell] != 0)
-        .mapToLong(cell -> ~cells[2 * cell])
-        .toArray();
-  }
-
-  /** Drops these seats from a key, and returns the weight that it looked at. */
-  int sweep(long key, IntPredicate isVacated) {
-    int cell = cellOf(key);
-    int end = end(lists[cell]);
-    for (int at = end - 2; at > 0; at -= 2) {
-      if (isVacated.test((int) lists[cell][at])) {
-        remove(cell, at);
+  /** Drops these seats from every key. */
+  void sweep(IntPredicate isVacated) {
+    long[] keys =
+        IntStream.range(0, lists.length)
+            .filter(cell -> cells[2 * cell] != 0)
+            .mapToLong(cell -> ~cells[2 * cell])
+            .toArray();
+    for (long key : keys) {
+      int cell = cellOf(key);
+      for (int at = end(lists[cell]) - 2; at > 0; at -= 2) {
+        if (isVacated.test((int) lists[cell][at])) {
+          remove(cell, at);
+        }
       }
     }
-    return KEY_WEIGHT + end;
   }
 
   private void insert(int cell, long key, int at, int seat, long bits) {

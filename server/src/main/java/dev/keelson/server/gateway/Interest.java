@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
@@ -18,18 +20,37 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A session goes by its <em>seat</em>, a small number that can index an array or a set of bits.
  * A closed session's entries are swept up later, and only then is its seat given to another.
+ *
+ * <p>The table is cut into segments by hash. Each grows and is swept by itself, so that neither
+ * holds up the gateway.
  */
 final class Interest {
   private static final int SWEEP_WEIGHT = 20_000;
-  private static final long[] NO_KEYS = {};
+
+  /** What a segment weighs when the table is full, in longs. */
+  private static final int SEGMENT_WEIGHT = 1 << 17;
+
+  private static final int MAX_SEGMENTS = 1 << 12;
+
+  /** The extents and pages that hash alike. */
+  private static final class Segment {
+    /** By extent, the holders of its whole pages. */
+    final Holders wholes = new Holders();
+
+    // By page, the holders of some of its slots. A seat's slots of one page are in only one of them.
+    final LoneHolders lone = new LoneHolders();
+    final Holders parts = new Holders();
+
+    long weight() {
+      return wholes.weight() + lone.weight() + parts.weight();
+    }
+  }
 
   private final long capacity;
+  private final Segment[] segments;
 
-  /** By extent, the holders of its whole pages. */
-  private final Holders wholes = new Holders();
-
-  /** By page, the holders of some of its slots. */
-  private final Holders parts = new Holders();
+  /** The weight of all segments. */
+  private long weight;
 
   private final List<@Nullable Session> bySeat = new ArrayList<>();
   private final BitSet taken = new BitSet();
@@ -38,9 +59,7 @@ final class Interest {
   private final BitSet vacated = new BitSet();
   private final BitSet sweeping = new BitSet();
 
-  // What the sweep goes through, extents first, and how many of those keys it has done.
-  private long[] extentsToSweep = NO_KEYS;
-  private long[] pagesToSweep = NO_KEYS;
+  /** How many segments the sweep has done. */
   private int swept;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
@@ -49,10 +68,12 @@ final class Interest {
   /** A table of at most about this many longs. */
   Interest(long capacity) {
     this.capacity = capacity;
+    segments = new Segment[Integer.highestOneBit(Math.clamp(capacity / SEGMENT_WEIGHT, 1, MAX_SEGMENTS))];
+    Arrays.setAll(segments, _ -> new Segment());
   }
 
   long bytes() {
-    return weight() * Long.BYTES;
+    return weight * Long.BYTES;
   }
 
   /** No object has more holders than this. */
@@ -89,27 +110,29 @@ final class Interest {
    * entry is ever lost.
    */
   boolean track(Session session, long page, long slots) {
-    long pages = wholes.bits(session.seat, extent(page));
+    long pages = wholePages(session, extent(page));
     if ((pages & bit(page)) != 0) {
       return true;
     }
-    long before = parts.bits(session.seat, page);
+    long before = slots(session, page);
     long after = before | slots;
     if (after == Ids.ALL_SLOTS && (pages != 0 || !isFull(session))) {
-      set(wholes, session, extent(page), pages, pages | bit(page));
+      setWholePages(session, extent(page), pages, pages | bit(page));
       after = 0;
     } else if (before == 0 && isFull(session)) {
       return false;
     }
-    set(parts, session, page, before, after);
+    setSlots(session, page, before, after);
     return true;
   }
 
   /** Makes it quicker to track or forget these pages next. */
   void expect(int count, IntToLongFunction pages) {
     long sum = 0;
-    for (int i = 0; i < count && count > 1 && parts.weight() > 0; i++) {
-      sum += parts.touchHolders(pages.applyAsLong(i), Ids.ALL_SLOTS);
+    for (int i = 0; i < count && count > 1; i++) {
+      long page = pages.applyAsLong(i);
+      Segment segment = segmentOf(page);
+      sum += segment.lone.touch(page) + segment.parts.touchHolders(page, Ids.ALL_SLOTS);
     }
     loaded = sum;
   }
@@ -118,10 +141,13 @@ final class Interest {
   void expect(long[] ids) {
     long sum = 0;
     for (long id : ids) {
-      sum += wholes.touch(extent(Ids.page(id))) + parts.touch(Ids.page(id));
+      long page = Ids.page(id);
+      Segment segment = segmentOf(page);
+      sum += wholes(extent(page)).touch(extent(page)) + segment.lone.touch(page) + segment.parts.touch(page);
     }
     for (long id : ids) {
-      sum += wholes.touchHolders(extent(Ids.page(id)), bit(Ids.page(id)));
+      long page = Ids.page(id);
+      sum += wholes(extent(page)).touchHolders(extent(page), bit(page));
     }
     loaded = sum;
   }
@@ -142,21 +168,22 @@ final class Interest {
     if (!Ids.isValidPage(page)) {
       return;
     }
-    long pages = wholes.bits(session.seat, extent(page));
+    long pages = wholePages(session, extent(page));
     if ((pages & bit(page)) == 0) {
-      long before = parts.bits(session.seat, page);
-      set(parts, session, page, before, before & ~slots);
+      long before = slots(session, page);
+      setSlots(session, page, before, before & ~slots);
     } else if (slots == Ids.ALL_SLOTS || !isFull(session)) {
-      set(wholes, session, extent(page), pages, pages & ~bit(page));
-      set(parts, session, page, 0, ~slots);
+      setWholePages(session, extent(page), pages, pages & ~bit(page));
+      setSlots(session, page, 0, ~slots);
     }
   }
 
   /** Fills the list with the seats that track an object. Some may have been vacated. */
   void collectHolders(long id, IntArrayList seats) {
     seats.clear();
-    wholes.collect(extent(Ids.page(id)), bit(Ids.page(id)), seats);
-    parts.collect(Ids.page(id), Ids.bit(id), seats);
+    long page = Ids.page(id);
+    wholes(extent(page)).collect(extent(page), bit(page), seats);
+    collectPartHolders(page, Ids.bit(id), seats);
   }
 
   /** The sessions that track any of these objects. It looks at each of their entries once. */
@@ -166,10 +193,10 @@ final class Interest {
     long pagesOfExtent = 0;
     for (int i = 0; i < objects.pageCount(); i++) {
       long page = objects.page(i);
-      parts.collect(page, objects.mask(i), seats);
+      collectPartHolders(page, objects.mask(i), seats);
       pagesOfExtent |= bit(page);
       if (i + 1 == objects.pageCount() || extent(objects.page(i + 1)) != extent(page)) {
-        wholes.collect(extent(page), pagesOfExtent, seats);
+        wholes(extent(page)).collect(extent(page), pagesOfExtent, seats);
         pagesOfExtent = 0;
       }
       seats.intStream().forEach(found::set);
@@ -186,39 +213,72 @@ final class Interest {
       }
       sweeping.or(vacated);
       vacated.clear();
-      extentsToSweep = wholes.keys();
-      pagesToSweep = parts.keys();
       swept = 0;
     }
-    int keys = extentsToSweep.length + pagesToSweep.length;
-    for (int work = 0; swept < keys && work < SWEEP_WEIGHT; swept++) {
-      work +=
-          swept < extentsToSweep.length
-              ? wholes.sweep(extentsToSweep[swept], sweeping::get)
-              : parts.sweep(pagesToSweep[swept - extentsToSweep.length], sweeping::get);
+    for (long work = 0; swept < segments.length && work < SWEEP_WEIGHT; swept++) {
+      Segment segment = segments[swept];
+      long before = segment.weight();
+      segment.wholes.sweep(sweeping::get);
+      segment.lone.sweep(sweeping::get);
+      segment.parts.sweep(sweeping::get);
+      weight += segment.weight() - before;
+      work += before;
     }
-    if (swept == keys) {
+    if (swept == segments.length) {
       taken.andNot(sweeping);
       sweeping.clear();
-      extentsToSweep = NO_KEYS;
-      pagesToSweep = NO_KEYS;
     }
-  }
-
-  private long weight() {
-    return wholes.weight() + parts.weight();
   }
 
   private boolean isFull(Session session) {
-    return weight() >= capacity || session.interestWeight >= capacity / 16;
+    return weight >= capacity || session.interestWeight >= capacity / 16;
   }
 
-  private static void set(Holders table, Session session, long key, long before, long after) {
+  private long wholePages(Session session, long extent) {
+    return wholes(extent).bits(session.seat, extent);
+  }
+
+  private long slots(Session session, long page) {
+    Segment segment = segmentOf(page);
+    return segment.lone.slots(session.seat, page) | segment.parts.bits(session.seat, page);
+  }
+
+  private void collectPartHolders(long page, long slots, IntArrayList seats) {
+    Segment segment = segmentOf(page);
+    segment.lone.collect(page, slots, seats);
+    segment.parts.collect(page, slots, seats);
+  }
+
+  private void setWholePages(Session session, long extent, long before, long after) {
+    Holders wholes = wholes(extent);
+    weight -= wholes.weight();
+    wholes.set(session.seat, extent, after);
+    weight += wholes.weight();
+    charge(session, before, after);
+  }
+
+  private void setSlots(Session session, long page, long before, long after) {
     if (after != before) {
-      table.set(session.seat, key, after);
-      session.interestWeight +=
-          Holders.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
+      Segment segment = segmentOf(page);
+      weight -= segment.weight();
+      boolean isLone = segment.lone.trySet(session.seat, page, after);
+      segment.parts.set(session.seat, page, isLone ? 0 : after);
+      weight += segment.weight();
+      charge(session, before, after);
     }
+  }
+
+  private static void charge(Session session, long before, long after) {
+    session.interestWeight += Holders.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
+  }
+
+  private Holders wholes(long extent) {
+    return segmentOf(extent).wholes;
+  }
+
+  /** By another hash than the segments' own, or their keys would crowd together. */
+  private Segment segmentOf(long key) {
+    return segments[(int) HashCommon.murmurHash3(key) & (segments.length - 1)];
   }
 
   private static long extent(long page) {

@@ -56,7 +56,7 @@ final class Sessions implements Backlogs.Listener {
     this.feed = feed;
     this.values = values;
     this.capacity = Math.max(2L * Limits.TRANSACTION_WRITES, context.tuning().rememberedChanges());
-    this.interest = new Interest(8L * context.tuning().rememberedChanges());
+    this.interest = new Interest(context.tuning().trackingBytes() / Long.BYTES);
     this.backlogs = new Backlogs(context, interest, values, all, watchers, capacity, this);
   }
 

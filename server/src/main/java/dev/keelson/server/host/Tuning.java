@@ -12,8 +12,7 @@ import dev.keelson.protocol.Limits;
  * @param rememberedChanges how many changed ids the gateway remembers, a power of two
  * @param retainedLogBytes how much of the sequencer's log is kept for nodes that lag
  * @param stagedBytes the most that waits for a decision on this node
- * @param valueCacheBytes the gateway's memory for hot values, and as much again for other nodes'
- *     pages
+ * @param valueCacheBytes the gateway's memory for hot values, and as much again for shared pages
  * @param shardBytes a shard's soft size cap
  * @param deadNodeMicros the silence after which a node's replicas are rebuilt on others
  * @param leastAdmitted how many transactions a gateway has under way, however its threads lag
@@ -99,6 +98,11 @@ public record Tuning(
         48,
         64 << 10,
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
+  }
+
+  /** A gateway's memory for who caches what: an eighth of the heap, or half of that. */
+  public long trackingBytes() {
+    return 4 * valueCacheBytes;
   }
 
   /** One gateway's share. What bounds only a burst is cut less than what is always in use. */

@@ -151,6 +151,22 @@ class InterestTest {
     }
   }
 
+  @Test
+  void scatteredObjectsTakeSixteenBytesEachAndOutliveOthersSweeps() {
+    int each = 2000;
+    interest = new Interest(1 << 19);
+    long[] ids = new SplittableRandom(4).longs(0, 1 << 28).distinct().limit(100 * each).toArray();
+    for (int i = 0; i < ids.length; i++) {
+      assertThat(interest.track(connect(i / each), Ids.page(ids[i]), Ids.bit(ids[i]))).isTrue();
+    }
+    assertThat(interest.bytes()).isLessThan(17L * ids.length);
+    IntStream.range(0, 50).forEach(number -> interest.vacate(connect(2 * number)));
+    IntStream.range(0, 10).forEach(_ -> interest.sweep());
+    for (int i = 0; i < ids.length; i++) {
+      assertThat(holders(ids[i])).isEqualTo(i / each % 2 == 0 ? List.of() : List.of(connect(i / each)));
+    }
+  }
+
   private List<Session> holders(long id) {
     IntArrayList seats = new IntArrayList();
     interest.collectHolders(id, seats);
