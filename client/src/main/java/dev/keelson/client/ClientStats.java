@@ -11,9 +11,11 @@ package dev.keelson.client;
  * @param reservationWaitNanos time that updates waited for reservations
  * @param reconnects sessions opened after the first
  * @param fetchWaits round trips for objects that callers waited for, one after another. Batches
- *     that are in flight together count once. What comes with the one round trip that every {@code read} makes does not count
+ *     that are in flight together count once. What comes with the one round trip that every {@code
+ *     read} makes does not count
  * @param failedCacheSaves saves of the cache file that failed. Each later save tries anew
- * @param pulls reads that had to bring a cached page up to date, since it changes faster than this client reads it
+ * @param pulls reads that had to bring a cached page up to date, since it changes faster than this
+ *     client reads it
  */
 public record ClientStats(
     long commits,
@@ -27,7 +29,8 @@ public record ClientStats(
     long reservationWaitNanos,
     long reconnects,
     long fetchWaits,
-    long failedCacheSaves, long pulls) {
+    long failedCacheSaves,
+    long pulls) {
   /** The share of reads that the cache served, from 0 to 1. */
   public double hitRate() {
     return hits + misses == 0 ? 1 : (double) hits / (hits + misses);

@@ -79,16 +79,26 @@ final class Codecs {
   private static final Form INT = of("int", "Int", int.class);
   private static final Map<Class<?>, Form> BASIC =
       Map.of(
-          long.class, LONG,
-          Long.class, LONG,
-          int.class, INT,
-          Integer.class, INT,
-          boolean.class, of("boolean", "Boolean", boolean.class),
-          byte[].class, of("bytes", "Bytes", byte[].class),
-          String.class, of("string", "String", String.class),
-          long[].class, of("longs", "Longs", long[].class),
-          ObjectSet.class, of("objects", "Objects", ObjectSet.class),
- PageVersions.class, of("versions", "Versions", PageVersions.class));
+          long.class,
+          LONG,
+          Long.class,
+          LONG,
+          int.class,
+          INT,
+          Integer.class,
+          INT,
+          boolean.class,
+          of("boolean", "Boolean", boolean.class),
+          byte[].class,
+          of("bytes", "Bytes", byte[].class),
+          String.class,
+          of("string", "String", String.class),
+          long[].class,
+          of("longs", "Longs", long[].class),
+          ObjectSet.class,
+          of("objects", "Objects", ObjectSet.class),
+          PageVersions.class,
+          of("versions", "Versions", PageVersions.class));
 
   private final FormatVersion version;
   private FormatVersion changedIn = FormatVersion.V0_1;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Versions that may travel compressed. A gateway can make one for a page, and send it to any number
- * of clients. On the wire it is a zero and the list, or the list's length in bytes and an LZ4 block.
+ * of clients. On the wire it is a zero and the list, or the list's length in bytes and an LZ4
+ * block.
  */
 public final class PageVersions extends AbstractList<Version> implements RandomAccess {
   /** The most that one may expand to. It covers any page of small objects. */
@@ -39,7 +40,8 @@ public final class PageVersions extends AbstractList<Version> implements RandomA
   }
 
   /** These versions, compressed if that pays. The buffer is cleared and used meanwhile. */
-  public static PageVersions compress(List<Version> versions, Compressor compressor, Output buffer) {
+  public static PageVersions compress(
+      List<Version> versions, Compressor compressor, Output buffer) {
     buffer.clear();
     PLAIN.write(new Plain(versions), buffer);
     int size = buffer.size();

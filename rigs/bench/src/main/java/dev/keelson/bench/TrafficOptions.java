@@ -275,7 +275,9 @@ final class TrafficOptions {
         Require.within("--home-skew", homeSkew, 0, 10),
         Require.within("--compute-ms", compute, 0, 60_000),
         Require.within("--hot-rate", hotRate, 0, 100_000),
-        workload.reviewRate() > 0 || workload == Workload.SWARM ? Require.within("--review-rate", reviews, 0, 100_000) : 0,
+        workload.reviewRate() > 0 || workload == Workload.SWARM
+            ? Require.within("--review-rate", reviews, 0, 100_000)
+            : 0,
         share("--rewrite-share", rewriteShare),
         workload == Workload.CROWD ? crowd(size.workstations()) : Crowd.NONE,
         workload == Workload.SWARM ? swarmOptions.swarm() : Swarm.NONE,

@@ -1,6 +1,5 @@
 package dev.keelson.simulation;
 
-import java.util.Arrays;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
@@ -25,6 +24,7 @@ import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;

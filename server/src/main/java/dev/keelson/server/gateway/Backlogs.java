@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backlogs {
   /** The most that one session's values and differences come to, waiting or in one answer. */
-  private static final int PUSHED_BYTES = 128 << 10;
+  private static final int PUSHED_BYTES = 192 << 10;
+
+  /** Widely held changes stop here, so that a busy area leaves room for a session's own work. */
+  private static final int WIDELY_HELD_BYTES = 128 << 10;
 
   /** Visiting one session costs about as much as this many passing over a shared change. */
   private static final int SESSIONS_A_VISIT = 16;
@@ -217,15 +220,18 @@ final class Backlogs {
     Change[] oldest = new Change[count];
     count = coalesce(changes, count, oldest);
     List<Version> versions = new ArrayList<>(count);
-    int room = withValues ? PUSHED_BYTES : 0;
+    int sentBytes = 0;
     int differences = 0;
     for (int i = 0; i < count; i++) {
       Change change = changes[i];
       if (change.hot != null) {
         hot.add(change.hot);
       }
-      Version version = room > 0 ? formOf(session, change, oldest[i], wanted) : change.mark();
-      room -= version.bytes().length;
+      Version version =
+          withValues && sentBytes < roomFor(change)
+              ? formOf(session, change, oldest[i], wanted)
+              : change.mark();
+      sentBytes += version.bytes().length;
       differences += version.kind() == Version.Kind.DELTA ? 1 : 0;
       versions.add(version);
     }
@@ -287,6 +293,10 @@ final class Backlogs {
     return values.shortest(change, oldest.number - 1, Limits.SMALL_OBJECT_BYTES);
   }
 
+  private static int roomFor(Change change) {
+    return change.isWidelyHeld ? WIDELY_HELD_BYTES : PUSHED_BYTES;
+  }
+
   private Change withheld(long id, long number) {
     Change change = new Change(id, number, false);
     change.hot = holders.isEmpty() ? null : values.heatOf(id);
@@ -319,6 +329,7 @@ final class Backlogs {
       }
       return;
     }
+    change.isWidelyHeld = true;
     BitSet seats = new BitSet(sessions.size());
     for (int i = 0; i < holders.size(); i++) {
       seats.set(holders.getInt(i));
@@ -346,7 +357,7 @@ final class Backlogs {
     }
     int bytes = change.pendingBytes();
     if (bytes > 0
-        && (session.pendingBytes >= PUSHED_BYTES
+        && (session.pendingBytes >= roomFor(change)
             || pendingBytes >= context.tuning().valueCacheBytes())) {
       change = change.bare();
       bytes = 0;

@@ -22,6 +22,9 @@ final class Change {
   /** What its holders are told if the object was hot when it changed. */
   Answer.@Nullable Hot hot;
 
+  /** Whether many sessions are told of it. */
+  boolean isWidelyHeld;
+
   int length = UNKNOWN_LENGTH;
   byte @Nullable [] value;
 

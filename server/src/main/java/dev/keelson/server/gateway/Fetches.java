@@ -55,12 +55,9 @@ final class Fetches {
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
   Fetches(
-      AgentContext context,
-      LedgerView feed,
-      Sessions sessions,
-      Values values,
-      ShardReader reader) {
-    this.sharedPages = new SharedPages(feed, context.node(), context.tuning().valueCacheBytes(), compressor);
+      AgentContext context, LedgerView feed, Sessions sessions, Values values, ShardReader reader) {
+    this.sharedPages =
+        new SharedPages(feed, context.node(), context.tuning().valueCacheBytes(), compressor);
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
@@ -402,7 +399,8 @@ final class Fetches {
       context.count(Counter.PAGES_FROM_SHARDS, places.size());
       reader.read(
           shard,
-          new PeerMessage.PagesAt(snapshot, places.stream().map(place -> reads[place].query()).toList()),
+          new PeerMessage.PagesAt(
+              snapshot, places.stream().map(place -> reads[place].query()).toList()),
           creditBytes,
           result -> {
             boolean came = result.status() == Status.OK;
@@ -507,7 +505,8 @@ final class Fetches {
           context.count(Counter.PAGES_NOT_TRACKED);
         }
         List<Version> versions = Objects.requireNonNullElse(results.get(i), List.of());
-        images.add(new PageImage(query.page(), compressor.compress(toSend(versions)), tracked, later));
+        images.add(
+            new PageImage(query.page(), compressor.compress(toSend(versions)), tracked, later));
       }
       return images;
     }

@@ -1,12 +1,12 @@
 package dev.keelson.server.gateway;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +37,8 @@ final class Interest {
     /** By extent, the holders of its whole pages. */
     final Holders wholes = new Holders();
 
-    // By page, the holders of some of its slots. A seat's slots of one page are in only one of them.
+    // By page, the holders of some of its slots. A seat's slots of one page are in only one of
+    // them.
     final LoneHolders lone = new LoneHolders();
     final Holders parts = new Holders();
 
@@ -68,7 +69,8 @@ final class Interest {
   /** A table of at most about this many longs. */
   Interest(long capacity) {
     this.capacity = capacity;
-    segments = new Segment[Integer.highestOneBit(Math.clamp(capacity / SEGMENT_WEIGHT, 1, MAX_SEGMENTS))];
+    segments =
+        new Segment[Integer.highestOneBit(Math.clamp(capacity / SEGMENT_WEIGHT, 1, MAX_SEGMENTS))];
     Arrays.setAll(segments, _ -> new Segment());
   }
 
@@ -143,7 +145,10 @@ final class Interest {
     for (long id : ids) {
       long page = Ids.page(id);
       Segment segment = segmentOf(page);
-      sum += wholes(extent(page)).touch(extent(page)) + segment.lone.touch(page) + segment.parts.touch(page);
+      sum +=
+          wholes(extent(page)).touch(extent(page))
+              + segment.lone.touch(page)
+              + segment.parts.touch(page);
     }
     for (long id : ids) {
       long page = Ids.page(id);
@@ -269,7 +274,8 @@ final class Interest {
   }
 
   private static void charge(Session session, long before, long after) {
-    session.interestWeight += Holders.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
+    session.interestWeight +=
+        Holders.HOLDER_WEIGHT * ((after == 0 ? 0 : 1) - (before == 0 ? 0 : 1));
   }
 
   private Holders wholes(long extent) {

@@ -124,7 +124,8 @@ final class LoneHolders {
   }
 
   private int home(long page) {
-    return (int) (Integer.toUnsignedLong((int) HashCommon.mix(page)) * objects.length >>> Integer.SIZE);
+    return (int)
+        (Integer.toUnsignedLong((int) HashCommon.mix(page)) * objects.length >>> Integer.SIZE);
   }
 
   private int next(int cell) {

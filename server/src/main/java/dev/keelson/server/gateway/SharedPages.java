@@ -1,8 +1,8 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.PageVersions;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.PageVersions;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.LedgerView;
@@ -45,7 +45,8 @@ final class SharedPages {
   private final Long2ObjectLinkedOpenHashMap<Copy> leastRecentFirst =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  // The pages that were lately read and not kept, and how often, in the cells that their hashes pick.
+  // The pages that were lately read and not kept, and how often, in the cells that their hashes
+  // pick.
   private final long[] countedPages = new long[COUNTED_PAGES];
   private final byte[] readCounts = new byte[COUNTED_PAGES];
 
@@ -88,7 +89,8 @@ final class SharedPages {
     if (asked.mask() == Ids.ALL_SLOTS) {
       Copy copy = leastRecentFirst.get(page);
       if (copy != null && copy.snapshot < snapshot) {
-        return new Read(asked, new PageQuery(page, Ids.ALL_SLOTS, copy.snapshot, false), copy.versions);
+        return new Read(
+            asked, new PageQuery(page, Ids.ALL_SLOTS, copy.snapshot, false), copy.versions);
       } else if (copy == null && (isInUse || asked.since() == 0) && isReadOften(page)) {
         return new Read(asked, new PageQuery(page, Ids.ALL_SLOTS, 0, false), List.of());
       }

@@ -163,7 +163,8 @@ class InterestTest {
     IntStream.range(0, 50).forEach(number -> interest.vacate(connect(2 * number)));
     IntStream.range(0, 10).forEach(_ -> interest.sweep());
     for (int i = 0; i < ids.length; i++) {
-      assertThat(holders(ids[i])).isEqualTo(i / each % 2 == 0 ? List.of() : List.of(connect(i / each)));
+      assertThat(holders(ids[i]))
+          .isEqualTo(i / each % 2 == 0 ? List.of() : List.of(connect(i / each)));
     }
   }
 

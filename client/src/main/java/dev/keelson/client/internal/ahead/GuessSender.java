@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.ahead;
 
-import dev.keelson.protocol.PageQuery;
 import dev.keelson.client.internal.ahead.Guess.State;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
@@ -10,6 +9,7 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;

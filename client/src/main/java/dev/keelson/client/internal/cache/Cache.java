@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every copy has a range of numbers over which it is known to be current (I5). For a head that
  * ends at its page's verified number, which keeps up with the cache while the gateway tracks the
- * page and is frozen when that stops, for whatever reason. So eviction, a pulled page, a new session
- * and the cache file are all one case: ask what has changed since the frozen number (I6).
+ * page and is frozen when that stops, for whatever reason. So eviction, a pulled page, a new
+ * session and the cache file are all one case: ask what has changed since the frozen number (I6).
  *
  * <p>A page may know only some of its slots. They share its verified number, and while it is
  * tracked the gateway tracks at least those.

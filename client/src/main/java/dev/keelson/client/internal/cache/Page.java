@@ -221,6 +221,16 @@ public final class Page {
     return patch != null ? Cursor.lengthOf(patch) : Packed.length(packed.entry(slot));
   }
 
+  /** The verified number, or for a pulled page an earlier one if changes came without values. */
+  public long completeThrough() {
+    long through = verified;
+    long owed = pulled && unread != null ? withheldSlots & unread.changedSlots() : 0;
+    for (; owed != 0; owed &= owed - 1) {
+      through = Math.min(through, number(Long.numberOfTrailingZeros(owed)) - 1);
+    }
+    return through;
+  }
+
   void setVerified(long number) {
     verified = number;
   }

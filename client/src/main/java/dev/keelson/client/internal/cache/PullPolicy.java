@@ -67,6 +67,10 @@ public final class PullPolicy {
     /** Whether a change has come as a difference, which shows that many hold the page. */
     private boolean isShared;
 
+    long changedSlots() {
+      return changedSlots;
+    }
+
     private void restart(long clock) {
       since = clock;
       bytes = 0;
@@ -112,7 +116,8 @@ public final class PullPolicy {
     // A value that did not come costs a fetch, as a pull would.
     boolean isOwed = version.kind() == Version.Kind.WITHHELD;
     unread.bytes +=
-        CHANGE_BYTES + (isOwed ? bytesOf(page) / Long.bitCount(page.known()) : version.bytes().length);
+        CHANGE_BYTES
+            + (isOwed ? bytesOf(page) / Long.bitCount(page.known()) : version.bytes().length);
     unread.changedSlots |= Ids.bit(version.id());
     unread.commits |= 1L << version.number();
     unread.hasHotObject |= isHot;

@@ -83,6 +83,6 @@ public final class Counters {
         Math.max(0, sessions - 1),
         fetchWaits.get(),
         failedCacheSaves.get(),
- pulls.get());
+        pulls.get());
   }
 }

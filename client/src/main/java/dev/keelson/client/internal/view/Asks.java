@@ -73,7 +73,7 @@ final class Asks {
   /** Asks what has changed among a page's cached objects, at least after this number. */
   static Ask check(Page page, long number) {
     return new Ask(
-        new PageQuery(page.id, page.known(), Math.min(page.verified(), number), true), null);
+        new PageQuery(page.id, page.known(), Math.min(page.completeThrough(), number), true), null);
   }
 
   /** Adds the queries that tell which of these objects have changed after a number. */

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.ahead.ReadAhead;
-import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cache.Ask;
 import dev.keelson.client.internal.cache.Copy;
@@ -459,7 +458,9 @@ public final class Fetcher {
     for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
       for (; next < calls.size() && ahead.size() < batching.calls(); next++) {
         List<Ask> call = calls.get(next);
-        ahead.add(submit(cache, request(snapshot, call), call, () -> forEachPage(cache, call, onArrival)));
+        ahead.add(
+            submit(
+                cache, request(snapshot, call), call, () -> forEachPage(cache, call, onArrival)));
       }
       Reply reply = new Caller(session, deadlines.get()).finish(ahead.removeFirst());
       Caller.expect(reply, Reply.Pages.class).pages().forEach(told);

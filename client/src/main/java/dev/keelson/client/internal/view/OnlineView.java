@@ -69,8 +69,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   private long misses;
 
   /**
-   * Begins where the cache stands. Another thread may call {@link #needsPin} and {@link #gainsByAdvancing} before a subclass has
-   * set its fields, so they must be right for their default values.
+   * Begins where the cache stands. Another thread may call {@link #needsPin} and {@link
+   * #gainsByAdvancing} before a subclass has set its fields, so they must be right for their
+   * default values.
    */
   public OnlineView(Session session, Fetcher fetcher, Cache cache) {
     super(session, cache);
@@ -270,8 +271,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   }
 
   private void tryToLoad(long id, Need need) {
-    Fetcher.Found found =
-        fetcher.load(this, id, need == Need.VALUE, held()::claim);
+    Fetcher.Found found = fetcher.load(this, id, need == Need.VALUE, held()::claim);
     page = found.page();
     if (page != null) {
       noteSeen(page);

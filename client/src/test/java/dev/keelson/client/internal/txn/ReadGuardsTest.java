@@ -45,7 +45,9 @@ class ReadGuardsTest extends ScriptedTest {
         Request.Fetch.class,
         fetch -> {
           fetch.answer(
-              new Reply.Pages(((Request.Fetch) fetch.request()).snapshot(), List.of(new PageImage(Ids.page(Y), others, true, List.of()))));
+              new Reply.Pages(
+                  ((Request.Fetch) fetch.request()).snapshot(),
+                  List.of(new PageImage(Ids.page(Y), others, true, List.of()))));
           fetch.connection.cut();
         });
     try (Snapshot snapshot = db.snapshot()) {

@@ -262,9 +262,11 @@ class WholeCacheTest extends LaptopTest {
         fetch -> {
           Reply.Pages pages = (Reply.Pages) fetch.carryOut();
           fetch.answer(
-              new Reply.Pages(pages.snapshot(),
+              new Reply.Pages(
+                  pages.snapshot(),
                   pages.pages().stream()
-                      .map(image -> image.equals(pages.pages().getFirst()) ? image : withheld(image))
+                      .map(
+                          image -> image.equals(pages.pages().getFirst()) ? image : withheld(image))
                       .toList()));
           return true;
         });

@@ -1,7 +1,6 @@
 package dev.keelson.simulation.model;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -91,9 +90,27 @@ final class PullModel {
 
     List<Object> key() {
       return List.of(
-          acknowledged, applied, tracks, fetchAt, syncAt, calls, answers, through, head, verified,
-          mustForget, fetching, fetches, pulls, snapshot, floor, present, hasAsked, hasEnded,
-          busyRead, quietRead);
+          acknowledged,
+          applied,
+          tracks,
+          fetchAt,
+          syncAt,
+          calls,
+          answers,
+          through,
+          head,
+          verified,
+          mustForget,
+          fetching,
+          fetches,
+          pulls,
+          snapshot,
+          floor,
+          present,
+          hasAsked,
+          hasEnded,
+          busyRead,
+          quietRead);
     }
 
     State copy() {

@@ -20,7 +20,11 @@ import java.util.stream.Collectors;
  * @param pulledPages reads of pages whose changes were no longer pushed to their client
  */
 public record Coverage(
-    Map<String, Commits> ways, long hottestPerSecond, long pastReads, long loggedCommits, long pulledPages) {
+    Map<String, Commits> ways,
+    long hottestPerSecond,
+    long pastReads,
+    long loggedCommits,
+    long pulledPages) {
   /** How many wrote a hot object, and how many only ordinary ones. */
   public record Commits(long hot, long ordinary) {
     Commits plus(Commits other) {
@@ -39,7 +43,7 @@ public record Coverage(
         hottestPerSecond(committed),
         history.events(Event.ReadAsOf.class).size(),
         history.events(Event.Logged.class).size(),
- history.events(Event.Pulled.class).stream().mapToLong(Event.Pulled::pages).sum());
+        history.events(Event.Pulled.class).stream().mapToLong(Event.Pulled::pages).sum());
   }
 
   private static long hottestPerSecond(List<Run> committed) {

@@ -69,14 +69,20 @@ public final class Workstation {
     Clock clock = new Clock(settings.clockShift);
     try (var history = new HistoryFile(Path.of(settings.historyFolder), settings.name, clock);
         Database database = persist(() -> Database.connect(options));
-        Database second = persist(() -> Database.connect(options.withCacheFile(null).withCacheBytes(GLANCER_CACHE_BYTES)));
+        Database second =
+            persist(
+                () ->
+                    Database.connect(
+                        options.withCacheFile(null).withCacheBytes(GLANCER_CACHE_BYTES)));
         Admin admin = Admin.connect(options)) {
       Recorder.Doubts doubts = (run, id) -> System.out.println(DOUBT + " " + run + " " + id);
-      new Workstation(new Recorder(database, history, doubts)).work(settings, admin, new Recorder(second, history, doubts));
+      new Workstation(new Recorder(database, history, doubts))
+          .work(settings, admin, new Recorder(second, history, doubts));
     }
   }
 
-  private void work(Settings settings, Admin admin, Recorder second) throws IOException, InterruptedException {
+  private void work(Settings settings, Admin admin, Recorder second)
+      throws IOException, InterruptedException {
     Dataset data = persist(() -> Dataset.find(recorder.database, settings.dataset));
     SplittableRandom seeds = new SplittableRandom(settings.seed);
     Supplier<Transactions> mix =
