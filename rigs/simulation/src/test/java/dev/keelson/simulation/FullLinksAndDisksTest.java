@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import java.util.SplittableRandom;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,6 +166,8 @@ class FullLinksAndDisksTest {
   }
 
   private void connect(int count, int objectBytes) {
+    byte[] incompressible = new byte[objectBytes];
+    new SplittableRandom(1).nextBytes(incompressible);
     ids =
         scene
             .connect(scene.leader())
@@ -173,7 +176,7 @@ class FullLinksAndDisksTest {
                     db.update(
                         tx ->
                             IntStream.range(0, OBJECTS)
-                                .mapToLong(_ -> tx.createApart(new byte[objectBytes]))
+                                .mapToLong(_ -> tx.createApart(incompressible))
                                 .toArray()));
     for (int i = 0; i < count; i++) {
       users.add(

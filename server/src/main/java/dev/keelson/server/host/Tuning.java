@@ -100,9 +100,10 @@ public record Tuning(
         Math.clamp(Math.min(cores / 3, heapBytes / HEAP_BYTES_PER_GATEWAY), 1, MAX_GATEWAYS));
   }
 
-  /** A gateway's memory for who caches what: an eighth of the heap, or half of that. */
+  /** A gateway's memory for who caches what. All together have up to an eighth of a large heap. */
   public long trackingBytes() {
-    return 4 * valueCacheBytes;
+    // The remembered changes stop growing at a heap of 4 GiB, whose value cache has 128 MiB.
+    return 64L * rememberedChanges * Math.max(1, valueCacheBytes / (128 << 20));
   }
 
   /** One gateway's share. What bounds only a burst is cut less than what is always in use. */

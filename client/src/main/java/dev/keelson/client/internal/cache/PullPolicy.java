@@ -33,8 +33,13 @@ public final class PullPolicy {
   /** Less than this is not worth a fetch, however small the page. */
   private static final int BUSY_BYTES = 1024;
 
-  /** Each pull that saved nothing doubles the bytes that make a page busy, up to this often. */
-  private static final int MAX_DOUBLINGS = 4;
+  /**
+   * A page's patience rises each time that pushing proves right, and falls with each pull that
+   * does. Each step doubles the bytes that make it busy, and adds {@link #PATIENT_COMMITS}.
+   */
+  private static final int MAX_PATIENCE = 3;
+
+  private static final int PATIENT_COMMITS = 3;
 
   static final int COLD_TRANSACTIONS = 128;
 
@@ -62,10 +67,19 @@ public final class PullPolicy {
 
     private int answers;
     private boolean hasHotObject;
-    private int doublings;
+    private int patience;
 
     /** Whether a change has come as a difference, which shows that many hold the page. */
     private boolean isShared;
+
+    /** A page that has been read again before its first change begins with some patience. */
+    private Unread(Page page) {
+      addPatience(page.uses - 1);
+    }
+
+    private void addPatience(int steps) {
+      patience = Math.clamp(patience + steps, 0, MAX_PATIENCE);
+    }
 
     long changedSlots() {
       return changedSlots;
@@ -109,8 +123,9 @@ public final class PullPolicy {
 
   /** Counts a change that came with the answer which moves the cache to this number. */
   void onPushed(Page page, Version version, boolean isHot, long through) {
-    Unread unread = page.unread == null ? page.unread = new Unread() : page.unread;
+    Unread unread = page.unread == null ? page.unread = new Unread(page) : page.unread;
     if (page.lastUsed > unread.since) {
+      unread.addPatience(unread.commits == 0 ? 0 : 1);
       unread.restart(page.lastUsed);
     }
     // A value that did not come costs a fetch, as a pull would.
@@ -138,9 +153,9 @@ public final class PullPolicy {
     if (age <= TRIPS_IN_USE * transactionsATrip && unread.answers < 2 * COLD_ANSWERS) {
       return false;
     }
-    return Long.bitCount(unread.commits) >= BUSY_COMMITS
+    return Long.bitCount(unread.commits) >= BUSY_COMMITS + PATIENT_COMMITS * unread.patience
         && !(unread.hasHotObject && Long.bitCount(unread.changedSlots) <= FEW_OBJECTS)
-        && unread.bytes >= Math.max(BUSY_BYTES, bytesOf(page) / BUSY_SHARE) << unread.doublings
+        && unread.bytes >= Math.max(BUSY_BYTES, bytesOf(page) / BUSY_SHARE) << unread.patience
         && unread.bytes >= bytesOf(page) * age / BUSY_TRANSACTIONS;
   }
 
@@ -164,7 +179,7 @@ public final class PullPolicy {
   void onPushedAgain(Page page, int changed, long clock) {
     if (page.unread instanceof Unread unread) {
       boolean saved = 2 * changed > Long.bitCount(unread.changedSlots);
-      unread.doublings = Math.clamp(unread.doublings + (saved ? -1 : 1), 0, MAX_DOUBLINGS);
+      unread.addPatience(saved ? -1 : 1);
       unread.restart(clock);
     }
   }
