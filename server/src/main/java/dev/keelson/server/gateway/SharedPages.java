@@ -119,7 +119,7 @@ final class SharedPages {
 
   private PageVersions keep(long page, long snapshot, List<Version> whole) {
     PageVersions versions = compressor.compress(whole);
-    long size = OVERHEAD_BYTES + versions.compressedBytes();
+    long size = (long) OVERHEAD_BYTES + versions.compressedBytes();
     for (Version version : whole) {
       size += OVERHEAD_BYTES + version.bytes().length;
     }

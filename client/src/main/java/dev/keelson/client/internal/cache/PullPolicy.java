@@ -123,7 +123,10 @@ public final class PullPolicy {
 
   /** Counts a change that came with the answer which moves the cache to this number. */
   void onPushed(Page page, Version version, boolean isHot, long through) {
-    Unread unread = page.unread == null ? page.unread = new Unread(page) : page.unread;
+    if (page.unread == null) {
+      page.unread = new Unread(page);
+    }
+    Unread unread = page.unread;
     if (page.lastUsed > unread.since) {
       unread.addPatience(unread.commits == 0 ? 0 : 1);
       unread.restart(page.lastUsed);
