@@ -124,8 +124,8 @@ final class LoneHolders {
   }
 
   private int home(long page) {
-    return (int)
-        (Integer.toUnsignedLong((int) HashCommon.mix(page)) * objects.length >>> Integer.SIZE);
+    long hash = Integer.toUnsignedLong((int) HashCommon.mix(page));
+    return (int) ((hash * objects.length) >>> Integer.SIZE);
   }
 
   private int next(int cell) {

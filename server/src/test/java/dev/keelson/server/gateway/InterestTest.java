@@ -155,7 +155,7 @@ class InterestTest {
   void scatteredObjectsTakeSixteenBytesEachAndOutliveOthersSweeps() {
     int each = 2000;
     interest = new Interest(1 << 19);
-    long[] ids = new SplittableRandom(4).longs(0, 1 << 28).distinct().limit(100 * each).toArray();
+    long[] ids = new SplittableRandom(4).longs(0, 1 << 28).distinct().limit(100L * each).toArray();
     for (int i = 0; i < ids.length; i++) {
       assertThat(interest.track(connect(i / each), Ids.page(ids[i]), Ids.bit(ids[i]))).isTrue();
     }

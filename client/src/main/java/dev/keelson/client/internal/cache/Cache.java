@@ -58,8 +58,8 @@ public final class Cache {
     /** Whether the servers should keep the versions at its snapshot too. */
     boolean needsPin(long nowNanos);
 
-    /** Whether a later snapshot is of any use to it. From another thread, only a hint. */
-    default boolean gainsByAdvancing() {
+    /** Whether it may move on to pages past its snapshot. A hint, which any thread may ask for. */
+    default boolean wantsLaterPages() {
       return false;
     }
 
@@ -255,7 +255,7 @@ public final class Cache {
 
   /** Whether all open views could use pages that are newer than their snapshots. */
   public boolean mayReadersAdvance() {
-    return readers.keySet().stream().allMatch(Reader::gainsByAdvancing);
+    return readers.keySet().stream().allMatch(Reader::wantsLaterPages);
   }
 
   /** Whether an open view's snapshot is in this range, both ends included. */

@@ -417,7 +417,12 @@ public class Attempt extends OnlineView {
   }
 
   @Override
-  public boolean gainsByAdvancing() {
+  public boolean wantsLaterPages() {
+    return !isConfirmed();
+  }
+
+  /** Whether a later snapshot is of any use. */
+  boolean gainsByAdvancing() {
     return !isConfirmed();
   }
 

@@ -70,8 +70,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /**
    * Begins where the cache stands. Another thread may call {@link #needsPin} and {@link
-   * #gainsByAdvancing} before a subclass has set its fields, so they must be right for their
-   * default values.
+   * #wantsLaterPages} before a subclass has set its fields, so they must be right for their default
+   * values.
    */
   public OnlineView(Session session, Fetcher fetcher, Cache cache) {
     super(session, cache);
