@@ -290,11 +290,13 @@ public sealed interface Reply {
   record Popular(long[] pages) implements Reply {}
 
   /**
-   * Sent unasked: the cluster is overloaded, so for this long each update should begin with a
-   * {@link Request.Refresh}, at which it can wait before it has read anything.
+   * Sent unasked: the cluster is overloaded, so for this long the client should run no more updates
+   * at once than these.
+   *
+   * @param refuses whether it should refuse the others, instead of letting them queue
    */
   @Tag(71)
-  record Crowded(int millis) implements Reply {}
+  record Crowded(int millis, int updates, boolean refuses) implements Reply {}
 
   /** Sent unasked, before the refusal that ends the session: the client's name is revoked. */
   @Tag(73)

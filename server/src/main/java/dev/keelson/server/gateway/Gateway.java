@@ -99,13 +99,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.admission = new Admission(context, this::inFlight);
     this.commits =
         new Commits(
-            context,
-            core,
-            feed,
-            reader,
-            admission,
-            affinity,
-            new CommitRoute(context, feed, hot::isHot));
+            context, core, feed, reader, affinity, new CommitRoute(context, feed, hot::isHot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
@@ -137,6 +131,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             number <= feed.ledger().commitNumber(),
             "a read index follows the commits that it covers (I3)");
         core.onPresent(ticket);
+        commits.onLag(Math.max(lagMicros, ticker.lagMicros()));
         admission.onLag(Math.max(lagMicros, ticker.lagMicros()));
       }
       case ToGateway.Received(int from, PeerMessage received) -> onMessage(from, received);
@@ -275,7 +270,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         Gauge.INTEREST_BYTES.of(sessions.interest().bytes()),
         Gauge.VALUE_CACHE_BYTES.of(values.bytes() + fetches.sharedBytes()),
         Gauge.COMMITS_IN_FLIGHT.of(commits.inFlight()),
-        Gauge.UPDATE_LIMIT.of(admission.limit()));
+        Gauge.UPDATE_LIMIT.of(commits.windowLimit()));
   }
 
   private void dispatch(Session session, long call, Request request) {
@@ -342,9 +337,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
       case Request.Sync sync when session.open ->
-          admission.admitRead(writers.of(session), call, () -> sync(session, call, sync));
-      case Request.Refresh refresh when session.open && refresh.startsUpdate() ->
-          admission.admitUpdate(writers.of(session), call, () -> refresh(session, call, refresh));
+          admission.admit(writers.of(session), call, () -> sync(session, call, sync));
       case Request.Refresh refresh when session.open -> refresh(session, call, refresh);
       case Request.Fetch fetch when session.open -> fetches.fetch(session, call, fetch);
       case Request.Pin pin when session.open -> {

@@ -1,9 +1,11 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Reply.Crowded;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import java.util.Deque;
@@ -47,6 +49,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
   private record Waiter(Permit permit, Platform.Signal signal, long halfTimeNanos) {}
 
   private final Session session;
+  private final Supplier<@Nullable Crowded> crowding;
   private final Set<Permit> inside = ConcurrentHashMap.newKeySet();
   private final Deque<Waiter> waiting = new ConcurrentLinkedDeque<>();
 
@@ -54,6 +57,12 @@ final class ConcurrencyLimiter implements Session.Tenant {
   private volatile double places = PLACES;
 
   ConcurrencyLimiter(Session session) {
+    this(session, () -> null);
+  }
+
+  /** One that also heeds an overloaded gateway. */
+  ConcurrencyLimiter(Session session, Supplier<@Nullable Crowded> crowding) {
+    this.crowding = crowding;
     this.session = session;
   }
 
@@ -85,12 +94,15 @@ final class ConcurrencyLimiter implements Session.Tenant {
     }
   }
 
-  /** Waits for a place, or throws at the deadline. */
+  /** Waits for a place, or throws at the deadline. In a lasting overload only one call waits. */
   Permit enter(Deadline deadline) {
     Permit permit = new Permit();
     if (waiting.isEmpty() && hasRoom()) {
       permit.takePlace();
       return permit;
+    } else if (!waiting.isEmpty() && crowding.get() instanceof Crowded news && news.refuses()) {
+      throw new OverloadedException(
+          "The cluster is overloaded, and this client already has updates waiting");
     }
     long halfTimeNanos = deadline.endNanos() - deadline.timeoutNanos() / 2;
     Waiter waiter = new Waiter(permit, session.platform.newSignal(), halfTimeNanos);
@@ -135,7 +147,8 @@ final class ConcurrencyLimiter implements Session.Tenant {
   }
 
   private boolean hasRoom() {
-    return inside.size() < (int) places;
+    return inside.size() < (int) places
+        && !(crowding.get() instanceof Crowded news && inside.size() >= news.updates());
   }
 
   /**

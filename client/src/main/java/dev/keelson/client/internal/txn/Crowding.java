@@ -5,25 +5,31 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Remembers that the gateway has asked for updates to wait for it before they run. */
+/** What the gateway has lately said of how many updates this client should run. */
 final class Crowding implements Session.Tenant {
+  private record Heard(Reply.Crowded news, long untilNanos) {}
+
   private final Platform platform;
-  private volatile long untilNanos;
+  private volatile @Nullable Heard heard;
 
   Crowding(Platform platform) {
     this.platform = platform;
-    untilNanos = platform.nanoTime();
   }
 
-  boolean isCrowded() {
-    return platform.nanoTime() - untilNanos < 0;
+  /** Null unless the cluster is overloaded. */
+  Reply.@Nullable Crowded news() {
+    return heard instanceof Heard last && platform.nanoTime() - last.untilNanos < 0
+        ? last.news
+        : null;
   }
 
   @Override
   public void onNews(Answer answer) {
     if (answer.reply() instanceof Reply.Crowded crowded) {
-      untilNanos = platform.nanoTime() + TimeUnit.MILLISECONDS.toNanos(crowded.millis());
+      heard =
+          new Heard(crowded, platform.nanoTime() + TimeUnit.MILLISECONDS.toNanos(crowded.millis()));
     }
   }
 

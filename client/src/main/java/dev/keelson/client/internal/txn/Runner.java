@@ -50,7 +50,6 @@ public final class Runner {
 
   private final OwnCommits ownCommits = new OwnCommits();
   private final CommitsUnderWay underWay;
-  private final Crowding crowding;
 
   // Apart, so that reads do not wait behind updates of a busy object.
   private final ConcurrencyLimiter readLimiter;
@@ -61,10 +60,11 @@ public final class Runner {
     this.shared = shared;
     this.session = shared.session;
     readLimiter = new ConcurrencyLimiter(session);
-    updateLimiter = new ConcurrencyLimiter(session);
+    Crowding crowding = new Crowding(session.platform);
+    updateLimiter = new ConcurrencyLimiter(session, crowding::news);
     beginLimiter = new ConcurrencyLimiter(session);
     underWay = new CommitsUnderWay(session.platform, shared.hotUsage);
-    crowding = new Crowding(session.platform);
+
     session.addTenant(crowding);
     session.addTenant(readLimiter);
     session.addTenant(updateLimiter);
@@ -189,7 +189,7 @@ public final class Runner {
       Cache cache, Function<? super Tx, T> body, Deadline deadline, Permit permit) {
     long lastAttemptNanos = deadline.endNanos();
     long present = Attempt.NO_READ_INDEX;
-    boolean askedFirst = asksFirst(updates) || crowding.isCrowded();
+    boolean askedFirst = asksFirst(updates);
     if (askedFirst) {
       shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
     }

@@ -13,11 +13,13 @@ import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.ConcurrencyLimiter.Permit;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
 import java.util.ArrayDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +58,22 @@ class ConcurrencyLimiterTest extends ScriptedTest {
           assertThat(getsIn(this::leave)).isTrue();
         };
     assertThat(getsIn(meanwhile)).isFalse();
+  }
+
+  @Test
+  void inALastingOverloadOneCallWaitsAndTheNextIsRefusedAtOnce() {
+    var crowded =
+        new ConcurrencyLimiter(
+            new Session(platform, ScriptedCluster.options(), new Cache(0)),
+            () -> new Reply.Crowded(1000, 1, true));
+    Supplier<Permit> enter = () -> crowded.enter(new Deadline(platform, TIMEOUT_NANOS));
+    Permit first = enter.get();
+    platform.duringNextWait =
+        () -> {
+          assertThatThrownBy(enter::get).hasMessageStartingWith("The cluster is overloaded");
+          first.close();
+        };
+    assertThat(enter.get()).isNotNull();
   }
 
   @Test

@@ -6,29 +6,29 @@ import org.junit.jupiter.api.Test;
 
 class SixServersTest {
   private static final int USUAL = 20_000;
-  private static final int PEAK_WITH_SLACK = 48_000;
+  private static final int PEAK = 40_000;
 
-  /**
-   * A known issue, stated as it is today. Once six servers carry this load, the last assertion
-   * fails: turn it round, and take the row out of docs/known-issues.md.
-   */
+  /** The most that the six were seen to carry with no backlog. */
+  private static final int CAPACITY = 42_000;
+
   @Test
-  void aLoadAFifthAboveThePeakStillCollapsesButLosesNoWrite() {
+  void thePeakIsCarriedAndOfTwiceTheCapacityTheExcessIsRefused() {
     var servers = new SixServers(1);
-
+    servers.offer(USUAL / 2, 4); // The workstations move to their homes.
     Stretch usual = servers.offer(USUAL, 1);
-    Stretch peak = servers.offer(PEAK_WITH_SLACK, 1.5);
+    Stretch peak = servers.offer(PEAK, 1);
+    servers.offer(2 * CAPACITY, 2);
+    Stretch overload = servers.offer(2 * CAPACITY, 1.5);
+    servers.offer(USUAL, 1.5);
+    Stretch after = servers.offer(USUAL, 0.5);
     servers.audit();
 
-    assertThat(usual.carried()).as(usual.describe()).isGreaterThan(USUAL * 9 / 10);
-    assertThat(usual.failed()).as(usual.describe()).isZero();
-    assertThat(peak.carried()).as(peak.describe()).isGreaterThan(USUAL);
-    assertThat(isCarried(peak)).as("The collapse is a known issue: %s", peak.describe()).isFalse();
-  }
-
-  /** Nine tenths commit, and less than a fifth of a second's arrivals are left waiting. */
-  private static boolean isCarried(Stretch stretch) {
-    return stretch.carried() > stretch.offered() * 9L / 10
-        && stretch.backlog() < stretch.offered() / 5;
+    assertThat(peak.carried()).as(peak.describe()).isGreaterThan(PEAK * 95 / 100);
+    assertThat(peak.backlog()).as(peak.describe()).isLessThan(PEAK / 10);
+    assertThat(overload.carried()).as(overload.describe()).isGreaterThan(CAPACITY * 9 / 10);
+    assertThat(overload.failed()).as(overload.describe()).isPositive();
+    assertThat(overload.planP99Millis()).as(overload.describe()).isBetween(0L, 500L);
+    assertThat(after.p99Millis()).as(after.describe()).isLessThan(2 * usual.p99Millis());
+    assertThat(usual.failed() + peak.failed() + after.failed()).isZero();
   }
 }

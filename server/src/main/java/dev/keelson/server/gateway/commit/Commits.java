@@ -91,7 +91,7 @@ public final class Commits {
   private final LedgerView feed;
   private final ShardReader reader;
 
-  private final Admission admission;
+  private final CommitWindow window;
   private final StagePatience patience;
   private final Stager stager;
   private final BulkStager bulkStager;
@@ -126,10 +126,9 @@ public final class Commits {
       LogView log,
       LedgerView feed,
       ShardReader reader,
-      Admission admission,
       Affinity affinity,
       CommitRoute route) {
-    this.admission = admission;
+    this.window = new CommitWindow(context);
     this.context = context;
     this.log = log;
     this.feed = feed;
@@ -145,6 +144,14 @@ public final class Commits {
   /** The size of the values of the commits in flight. It takes a pass over them. */
   public long bytesInFlight() {
     return inFlight.values().stream().mapToLong(one -> one.bytes).sum();
+  }
+
+  public int windowLimit() {
+    return window.limit();
+  }
+
+  public void onLag(long micros) {
+    window.onLag(micros);
   }
 
   public int inFlight() {
@@ -179,7 +186,7 @@ public final class Commits {
     long bytes = CommitChecks.bytesOf(request);
     Reply objection = CommitChecks.check(request, feed.ledger());
     if (objection == null) {
-      admission.onCommit(writer);
+
       ObjectSet busy = busyObjects.at(context.now());
       new Commit(writer, call, request, bytes, null, busy, Set.of()).begin();
     } else {
@@ -204,6 +211,7 @@ public final class Commits {
 
   /** Gives the replicas' room to the waiting commits. */
   public void step() {
+    window.step();
     int stayed = 0;
     Iterator<Commit> each =
         (order.isNewestFirst(context.now()) ? queued.reversed() : queued).iterator();
@@ -230,6 +238,7 @@ public final class Commits {
 
   public void tick() {
     long now = context.now();
+    window.tick();
     stager.tick();
     bulkStager.tick();
 
@@ -291,6 +300,7 @@ public final class Commits {
     private final Request.Commit request;
     private final ObjectSet blind;
     private final long bytes;
+    private final long weight;
 
     // Unread objects whose bytes make its room. They are validated as if read when it was weighed.
     private final ObjectSet counted;
@@ -311,10 +321,11 @@ public final class Commits {
     private final long key = context.openCall((_, result) -> onResult(result));
     private final long arrivedMicros = context.now();
 
+    private long ticket;
     private long checkedThrough;
     private long expiryMillis;
     private List<Part> parts = List.of();
-    private long weight;
+
     private BulkStager.@Nullable Upload upload;
     private Phase phase = Phase.WAITING;
     private Room room;
@@ -344,6 +355,7 @@ public final class Commits {
       this.call = call;
       this.request = request;
       this.bytes = bytes;
+      this.weight = Staged.weightOf(request.writes());
       this.queuedAsHot = request.reservation() != 0 && route.changesHotObject(request.writes());
       long[] blindIds = ids(request, Write.Kind.BLIND, Write.Kind.BLIND);
       this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
@@ -351,8 +363,15 @@ public final class Commits {
 
     void begin() {
       inFlight.put(key, this);
-      writer.admission.updateKind = queuedAsHot ? Admission.Kind.HOT_UPDATE : Admission.Kind.UPDATE;
+      if (isInWindow()) {
+        ticket = window.enter(writer);
+      }
       proceed();
+    }
+
+    /** Writers of a hot object go one at a time, so they could not make up for a wait. */
+    private boolean isInWindow() {
+      return !queuedAsHot && !Limits.isBulk(weight);
     }
 
     /** A bulk commit comes here twice, since it may go stale while it waits for its credit. */
@@ -367,8 +386,8 @@ public final class Commits {
       phase = Phase.QUEUED;
       checkedThrough = feed.ledger().commitNumber();
       expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
-      weight = Staged.weightOf(request.writes());
-      if (!queuedAsHot && !Limits.isBulk(weight)) {
+
+      if (isInWindow()) {
         intent = intents.new Intent(request.writes());
       }
       if (route.goesInLog(request.writes(), weight, queuedAsHot)) {
@@ -499,6 +518,9 @@ public final class Commits {
     private void beginAgain(Savings.@Nullable Proof proof, ObjectSet nowBusy) {
       parts.forEach(part -> part.unstage(upload != null));
       endIntent();
+      if (isInWindow()) {
+        window.leave(writer, ticket, context.now() - arrivedMicros, false, () -> {});
+      }
       new Commit(writer, call, request, bytes, proof, nowBusy, shardsWithRoom()).begin();
     }
 
@@ -772,12 +794,20 @@ public final class Commits {
             Counter.STAGED_CONFLICTS, reply instanceof Reply.Conflict && !parts.isEmpty() ? 1 : 0);
         parts.forEach(part -> part.unstage(upload != null));
       }
-      answer(
-          writer,
-          call,
+      Reply told =
           reply instanceof Reply.Fenced
               ? new Refused(Reason.UNAVAILABLE, "The sequencer did not decide in time")
-              : reply);
+              : reply;
+      if (isInWindow()) {
+        window.leave(
+            writer,
+            ticket,
+            context.now() - arrivedMicros,
+            (phase == Phase.STAGED || phase == Phase.ASKED) && !(told instanceof Refused),
+            () -> answer(writer, call, told));
+      } else {
+        answer(writer, call, told);
+      }
       endIntent();
     }
 

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** A session, as its commits see it. Each field belongs to the class that declares its type. */
 public abstract class Writer {
-  final Admission.Standing admission = new Admission.Standing();
+  final CommitWindow.Share window = new CommitWindow.Share();
   final Affinity.Evidence affinity = new Affinity.Evidence();
 
   /** The name on its certificate. */

@@ -1,8 +1,5 @@
 package dev.keelson.server.gateway.commit;
 
-import static dev.keelson.server.gateway.commit.Admission.Kind.HOT_UPDATE;
-import static dev.keelson.server.gateway.commit.Admission.Kind.READ;
-import static dev.keelson.server.gateway.commit.Admission.Kind.UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Reply;
@@ -47,35 +44,22 @@ class AdmissionTest {
   }
 
   @Test
-  void kindsAndSessionsTakeTurns() {
+  void sessionsTakeTurns() {
     inFlight = admission.limit();
-    IntStream.range(0, 3).forEach(_ -> ask(ann, UPDATE, "ann"));
-    ask(bob, UPDATE, "bob");
-    ask(bob, READ, "read");
-    ask(bob, HOT_UPDATE, "hot");
+    IntStream.range(0, 3).forEach(_ -> ask(ann, "ann"));
+    ask(bob, "bob");
     assertThat(started).isEmpty();
 
     inFlight = 0;
     admission.step();
-    assertThat(started).containsExactly("ann", "hot", "read", "bob", "ann", "ann");
-  }
-
-  @Test
-  void aCommitAtACrowdedGatewayTellsItsClientOnceToAskFirst() {
-    admission.onCommit(ann);
-    assertThat(replies).isEmpty();
-
-    inFlight = admission.limit();
-    admission.onCommit(ann);
-    admission.onCommit(ann);
-    assertThat(replies).singleElement().isInstanceOf(Reply.Crowded.class);
+    assertThat(started).containsExactly("ann", "bob", "ann", "ann");
   }
 
   @ParameterizedTest
   @ValueSource(longs = {300, 50_000})
   void commitsThatAreStuckKeepNobodyOutForLong(long earlierLagMicros) {
     inFlight = admission.limit();
-    ask(ann, READ, "ann");
+    ask(ann, "ann");
     assertThat(started).isEmpty();
     lagFor(300_000, earlierLagMicros);
 
@@ -84,20 +68,9 @@ class AdmissionTest {
   }
 
   @Test
-  void updatesThatSendNoCommitKeepNobodyOutForLong() {
-    IntStream.range(0, admission.limit()).forEach(_ -> admission.admit(ann, 1, UPDATE, () -> {}));
-    ask(bob, UPDATE, "bob");
-    admission.step();
-    assertThat(started).isEmpty();
-
-    runFor(10_000);
-    assertThat(started).containsExactly("bob");
-  }
-
-  @Test
   void aCallThatHasWaitedASecondIsRefused() {
     inFlight = admission.limit();
-    ask(ann, READ, "ann");
+    ask(ann, "ann");
     runFor(900_000);
     assertThat(replies).isEmpty();
 
@@ -126,8 +99,8 @@ class AdmissionTest {
     }
   }
 
-  private void ask(Writer session, Admission.Kind kind, String name) {
-    admission.admit(session, 1, kind, () -> started.add(name));
+  private void ask(Writer session, String name) {
+    admission.admit(session, 1, () -> started.add(name));
   }
 
   private void runFor(long micros) {

@@ -1,0 +1,117 @@
+package dev.keelson.server.gateway.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.ManualHost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+/** Writers that each send a commit as soon as their last is answered. */
+class CommitWindowTest {
+  private record Flight(Writer writer, long ticket, long sentMicros, long endMicros) {}
+
+  private final ManualHost host = new ManualHost();
+  private final Random random = new Random(1);
+  private final CommitWindow window = new CommitWindow(host.context(Tuning.forHeap(1 << 26)));
+  private final PriorityQueue<Flight> flights =
+      new PriorityQueue<>(Comparator.comparingLong(Flight::endMicros));
+  private final List<Writer> answered = new ArrayList<>();
+  private final List<Reply> news = new ArrayList<>();
+
+  @Test
+  void aClusterThatAnswersInTimeIsNeverHeldBackHoweverTheLoadJumps() {
+    addWriters(10);
+    run(1000, _ -> 2_000);
+    addWriters(3000);
+    assertThat(run(3000, _ -> 35_000)).isGreaterThan(3000 * 80);
+    assertThat(news).isEmpty();
+  }
+
+  @Test
+  void aStallHoldsNothingBack() {
+    addWriters(500);
+    run(1000, _ -> 10_000);
+    run(20, _ -> 800_000);
+    run(3000, _ -> 10_000);
+    assertThat(news).isEmpty();
+  }
+
+  @Test
+  void aQueueIsDrainedAtFullRateAndOnlyALastingOneRefuses() {
+    IntToLongFunction tenThousandASecond = count -> Math.max(10_000, 100L * count);
+    addWriters(50);
+    run(1000, tenThousandASecond);
+    addWriters(950);
+    run(2000, tenThousandASecond);
+    assertThat(news).isNotEmpty().noneMatch(CommitWindowTest::refuses);
+
+    assertThat(run(2000, tenThousandASecond)).isGreaterThan(19_000);
+    assertThat(flights).hasSizeLessThan(400);
+    assertThat(news).anyMatch(CommitWindowTest::refuses);
+  }
+
+  @Test
+  void oneWriterWithManyThreadsIsSlowedButNeverRefused() {
+    Writer writer = new RecordingWriter(news);
+    for (int threads = 0; threads < 1000; threads++) {
+      answered.add(writer);
+      run(2, count -> Math.max(10_000, 100L * count));
+    }
+    run(5000, count -> Math.max(10_000, 100L * count));
+    assertThat(news).isNotEmpty().noneMatch(CommitWindowTest::refuses);
+  }
+
+  @Test
+  void disksThatHaveBecomeSlowAreSoonNoLongerTakenForAQueue() {
+    addWriters(1000);
+    run(1000, _ -> 30_000);
+    run(5000, _ -> 150_000);
+    assertThat(run(3000, _ -> 150_000)).isGreaterThan(19_000);
+    assertThat(news).noneMatch(CommitWindowTest::refuses);
+  }
+
+  private static boolean refuses(Reply news) {
+    return news instanceof Reply.Crowded crowded && crowded.refuses();
+  }
+
+  private void addWriters(int count) {
+    for (int i = 0; i < count; i++) {
+      answered.add(new RecordingWriter(news));
+    }
+  }
+
+  /** Returns how many commits ended. Each takes a time that depends on how many are in flight. */
+  private int run(int millis, IntToLongFunction micros) {
+    int ended = 0;
+    for (int i = 0; i < millis; i++) {
+      for (Writer writer : answered) {
+        long takes = (long) (micros.applyAsLong(flights.size()) * random.nextDouble(0.9, 1.1));
+        flights.add(new Flight(writer, window.enter(writer), host.now, host.now + takes));
+      }
+      answered.clear();
+      host.now += 1000;
+      for (; flights.peek() instanceof Flight first && first.endMicros <= host.now; ended++) {
+        flights.remove();
+        window.leave(
+            first.writer,
+            first.ticket,
+            host.now - first.sentMicros,
+            true,
+            () -> answered.add(first.writer));
+      }
+      if (host.now % AgentContext.TICK_MICROS == 0) {
+        window.tick();
+      }
+      window.step();
+    }
+    return ended;
+  }
+}
