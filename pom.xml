@@ -13,6 +13,7 @@
     <module>objects</module>
     <module>server</module>
     <module>testkit</module>
+    <module>bridge</module>
     <module>examples</module>
     <module>cli</module>
     <module>rigs/bench</module>

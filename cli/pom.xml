@@ -21,6 +21,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- For the archives. -->
+      <groupId>dev.keelson</groupId>
+      <artifactId>keelson-bridge</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.keelson</groupId>
       <artifactId>keelson-server</artifactId>
       <version>${project.version}</version>

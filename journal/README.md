@@ -95,6 +95,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A node is the process that answers at its address](copied-nodes.md). A node is the process at its address, so a copy of its folder is refused.
 - [Rolling upgrades](rolling-upgrades.md). Clients and nodes agree on versions, so that they can be upgraded one at a time.
 - [Nodes under systemd and in containers](supervised-nodes.md). A node that halts on purpose has an exit code of its own, so that it is not restarted.
+- [Other languages go through a child process](other-languages.md). The bridge, its proof that a program reads an object whole, and what made Python fast.
 
 ### Backup and promotion
 

@@ -5,6 +5,9 @@
     <format>tar.gz</format>
   </formats>
   <baseDirectory>keelson-${project.version}-client</baseDirectory>
+  <componentDescriptors>
+    <componentDescriptor>python.xml</componentDescriptor>
+  </componentDescriptors>
   <!-- "repository" is a Maven repository. The testkit needs the server, and each POM its parent. -->
   <files>
     <file>
@@ -46,6 +49,7 @@
         <include>dev.keelson:keelson-protocol</include>
         <include>dev.keelson:keelson-client</include>
         <include>dev.keelson:keelson-objects</include>
+        <include>dev.keelson:keelson-bridge</include>
         <include>org.jspecify:jspecify</include>
         <include>com.fasterxml.jackson.core:*</include>
         <include>com.fasterxml.jackson.dataformat:jackson-dataformat-cbor</include>

@@ -5,6 +5,9 @@
     <format>tar.gz</format>
   </formats>
   <baseDirectory>keelson-${project.version}-server</baseDirectory>
+  <componentDescriptors>
+    <componentDescriptor>python.xml</componentDescriptor>
+  </componentDescriptors>
   <files>
     <file>
       <source>../keelson</source>

@@ -38,6 +38,7 @@ class ArchitectureTest {
     "protocol, protocol",
     "client, protocol",
     "objects, protocol client",
+    "bridge, protocol client objects",
     "server, protocol",
   })
   void modulesAreLayered(String module, String below) {

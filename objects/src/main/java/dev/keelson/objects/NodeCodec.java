@@ -59,6 +59,11 @@ final class NodeCodec implements StoredForms.Nodes {
     return new IndexId(root, type);
   }
 
+  /** Turns keys into their stored form and back. */
+  Scalar keys() {
+    return keys;
+  }
+
   /** Refuses a key that cannot be stored, before any node has been written for it. */
   void checkKey(Object key) {
     String text = keys.write(key).textValue();

@@ -1,0 +1,123 @@
+package dev.keelson.bridge;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.Documents;
+import dev.keelson.objects.Ref;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A request from the program. An argument that is missing or of another kind is refused. */
+record Call(long id, String op, JsonNode arguments) {
+  /** Every argument of every call, so that a misspelt one is not taken for one left out. */
+  private static final Set<String> NAMES =
+      Set.of(
+          """
+          id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
+          transaction watch waitMillis objects stamps object type value asRead force near text index \
+          keyType key keys entries from to after descending limit set member sum amount\
+          """
+              .split(" "));
+
+  static Call of(JsonNode message) {
+    Call unnamed = new Call(0, "", message);
+    for (var argument : message.properties()) {
+      if (!NAMES.contains(argument.getKey())) {
+        throw new IllegalArgumentException("No call takes \"%.80s\"".formatted(argument.getKey()));
+      }
+    }
+    return new Call(unnamed.number("id"), unnamed.text("op"), message);
+  }
+
+  /** An argument that is null counts as left out. */
+  boolean has(String name) {
+    return arguments.hasNonNull(name);
+  }
+
+  long number(String name) {
+    return whole(name, arguments.path(name));
+  }
+
+  String text(String name) {
+    return text(name, arguments.path(name));
+  }
+
+  boolean flag(String name) {
+    return has(name)
+        && expect(name, arguments.path(name), JsonNode::isBoolean, "true or false").booleanValue();
+  }
+
+  Ref<Document> ref(String name) {
+    return Documents.ref(number(name));
+  }
+
+  long[] ids(String name) {
+    return elements(name).mapToLong(id -> Documents.ref(whole(name, id)).id()).toArray();
+  }
+
+  List<String> texts(String name) {
+    return elements(name).map(element -> text(name, element)).toList();
+  }
+
+  JsonNode value(String name) {
+    return Values.toStored(expect(name, arguments.path(name), it -> has(name), "a value"));
+  }
+
+  @Nullable JsonNode optionalValue(String name) {
+    return has(name) ? value(name) : null;
+  }
+
+  List<JsonNode> values(String name) {
+    return elements(name).map(Values::toStored).toList();
+  }
+
+  /** Pairs of a key and an id. */
+  List<Map.Entry<JsonNode, Ref<Document>>> entries(String name) {
+    return elements(name)
+        .map(pair -> expect(name, pair, it -> it.isArray() && it.size() == 2, "pairs"))
+        .map(
+            pair ->
+                Map.entry(Values.toStored(pair.path(0)), Documents.ref(whole(name, pair.path(1)))))
+        .toList();
+  }
+
+  ObjectNode fields(String name) {
+    return (ObjectNode)
+        expect(name, Values.toStored(arguments.path(name)), JsonNode::isObject, "fields");
+  }
+
+  Document document() {
+    return new Document(text("type"), fields("value"));
+  }
+
+  private Stream<JsonNode> elements(String name) {
+    return expect(name, arguments.path(name), JsonNode::isArray, "an array").valueStream();
+  }
+
+  static long whole(String name, JsonNode node) {
+    return expect(
+            name,
+            node,
+            it -> it.isIntegralNumber() && it.canConvertToLong(),
+            "a whole number of 64 bits")
+        .longValue();
+  }
+
+  static String text(String name, JsonNode node) {
+    return expect(name, node, JsonNode::isTextual, "text").textValue();
+  }
+
+  static JsonNode expect(String name, JsonNode node, Predicate<JsonNode> fits, String kind) {
+    if (!fits.test(node)) {
+      throw new IllegalArgumentException(
+          "\"%s\" needs %s, and has %.80s"
+              .formatted(name, kind, node.isMissingNode() ? "nothing" : node));
+    }
+    return node;
+  }
+}

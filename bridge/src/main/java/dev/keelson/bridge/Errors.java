@@ -1,0 +1,67 @@
+package dev.keelson.bridge;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.LockedException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.objects.WrongTypeException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.RejectedExecutionException;
+
+/** The protocol's names for what can go wrong. */
+final class Errors {
+  private Errors() {}
+
+  static ObjectNode answer(Throwable failure) {
+    String kind = kindOf(failure);
+    ObjectNode answer =
+        Json.object()
+            .put("error", kind)
+            .put("message", kind.equals("Internal") ? failure.toString() : failure.getMessage());
+    return switch (failure) {
+      case InDoubtException e -> answer.put("transaction", e.transactionId());
+      case ConflictException e -> answer.put("object", e.id());
+      case RejectedExecutionException e ->
+          answer.put("message", "Too many transactions and calls are open at once");
+      default -> answer;
+    };
+  }
+
+  /** Whether only the call is refused, and its transaction may go on. */
+  static boolean isRefusal(RuntimeException failure) {
+    return failure instanceof IllegalArgumentException
+        || failure instanceof WrongTypeException
+        || failure instanceof NoSuchObjectException
+        || failure instanceof LimitExceededException;
+  }
+
+  private static String kindOf(Throwable failure) {
+    return switch (failure) {
+      case AccessDeniedException e -> "AccessDenied";
+      case ConflictException e -> "Conflict";
+      case DatabaseReplacedException e -> "DatabaseReplaced";
+      case InDoubtException e -> "InDoubt";
+      case LimitExceededException e -> "LimitExceeded";
+      case RejectedExecutionException e -> "LimitExceeded";
+      case ArithmeticException e -> "LimitExceeded";
+      case LockedException e -> "Locked";
+      case NoSuchObjectException e -> "NoSuchObject";
+      case OverloadedException e -> "Overloaded";
+      case SnapshotTooOldException e -> "SnapshotTooOld";
+      case UnavailableException e -> "Unavailable";
+      case WrongTypeException e -> "WrongType";
+      case KeelsonException e -> "Failed";
+      case UncheckedIOException e -> "Failed";
+      case IllegalArgumentException e -> "BadCall";
+      default -> "Internal";
+    };
+  }
+}

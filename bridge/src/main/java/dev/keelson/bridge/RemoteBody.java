@@ -1,0 +1,118 @@
+package dev.keelson.bridge;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.Commit;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectView;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A transaction whose body is in the program. The library runs it like any other body, so reruns,
+ * reservations and doubts are the library's. Each run answers the call that is waiting with its
+ * number, and serves calls until the program commits or aborts.
+ */
+final class RemoteBody {
+  /** Stands for whatever the program's body threw. The library reruns it if it read stale data. */
+  @SuppressWarnings("serial")
+  private static final class Aborted extends RuntimeException {
+    Aborted() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final String CANCEL = "cancel";
+
+  private final Pipe pipe;
+  private final Runnable onEnd;
+  private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+
+  /** The call that was taken last. Only the transaction's thread uses it. */
+  private Call current;
+
+  private int runs;
+
+  /** Whether the program has had its answer, and may make the next call. */
+  private final AtomicBoolean isProgramsTurn = new AtomicBoolean();
+
+  RemoteBody(Pipe pipe, Call begin, Runnable onEnd) {
+    this.pipe = pipe;
+    this.onEnd = onEnd;
+    current = begin;
+  }
+
+  static IllegalArgumentException notOpen() {
+    return new IllegalArgumentException(
+        "This transaction is not open, or its last call has not been answered yet");
+  }
+
+  /**
+   * Takes a call only after the last was answered. One that was sent sooner might belong to a run
+   * that has been thrown away, and a commit among those would commit a part of the next run.
+   */
+  boolean offer(Call call) {
+    return isProgramsTurn.getAndSet(false) && calls.add(call);
+  }
+
+  /** Ends the transaction of a program that has gone. A commit that it had asked for goes on. */
+  void abandon() {
+    calls.add(new Call(0, CANCEL, Json.object()));
+  }
+
+  void run(Keelson db) {
+    ObjectNode answer = Json.object();
+    try {
+      answer.put("commit", current.op().equals("read") ? read(db) : db.write(this::serve));
+    } catch (Aborted e) {
+      // The answer only says that it has ended.
+    } catch (RuntimeException | Error e) {
+      answer = Errors.answer(e);
+    }
+    onEnd.run();
+    pipe.send(current, answer.put("ended", true));
+  }
+
+  private long read(Keelson db) {
+    return db.read(
+        view -> {
+          serve(view);
+          return Commit.NONE;
+        });
+  }
+
+  private void serve(ObjectView view) {
+    if (current.op().equals(CANCEL)) {
+      throw new Aborted();
+    }
+    answerAndTakeNext(Json.object().put("run", ++runs));
+    while (!current.op().equals("commit")) {
+      if (current.op().equals("abort") || current.op().equals(CANCEL)) {
+        throw new Aborted();
+      }
+      answerAndTakeNext(perform(view));
+    }
+  }
+
+  private ObjectNode perform(ObjectView view) {
+    try {
+      return Reads.perform(view, current);
+    } catch (RuntimeException e) {
+      if (Errors.isRefusal(e)) {
+        return Errors.answer(e);
+      }
+      throw e;
+    }
+  }
+
+  private void answerAndTakeNext(ObjectNode answer) {
+    isProgramsTurn.set(true);
+    pipe.send(current, answer);
+    try {
+      current = calls.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.bridge;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.objects.DocumentIndex;
+import dev.keelson.objects.Documents;
+import dev.keelson.objects.ObjectTransaction;
+
+/** The calls that only an update takes. */
+final class Writes {
+  private Writes() {}
+
+  static ObjectNode perform(ObjectTransaction tx, Call call) {
+    return switch (call.op()) {
+      case "create" ->
+          created(
+              Documents.create(tx, call.document(), call.has("near") ? call.ref("near") : null)
+                  .id());
+      case "indexCreate" -> created(DocumentIndex.create(tx, call.text("keyType")));
+      case "setCreate" -> created(Documents.createSet(tx).id());
+      case "sumCreate" -> created(tx.createSum().id());
+      default -> {
+        change(tx, call);
+        yield Json.object();
+      }
+    };
+  }
+
+  private static ObjectNode created(long id) {
+    return Json.object().put("object", id);
+  }
+
+  private static void change(ObjectTransaction tx, Call call) {
+    switch (call.op()) {
+      case "put" -> {
+        if (call.flag("force")) {
+          Documents.forcePut(tx, call.ref("object"), call.document());
+        } else {
+          Documents.put(tx, call.ref("object"), call.fields("asRead"), call.document());
+        }
+      }
+      case "delete" -> {
+        if (call.flag("force")) {
+          Documents.forceDelete(tx, call.ref("object"));
+        } else {
+          Documents.delete(tx, call.ref("object"), call.fields("asRead"));
+        }
+      }
+      case "rootPut" -> tx.raw().setRoot(call.text("name"), call.ref("object").id());
+      case "rootRemove" -> tx.raw().removeRoot(call.text("name"));
+      case "message" -> tx.setMessage(call.text("text"));
+      case "indexPut" -> Reads.index(tx, call).putAll(tx, call.entries("entries"));
+      case "indexRemove" -> Reads.index(tx, call).remove(tx, call.value("key"));
+      case "indexDelete" -> Reads.index(tx, call).delete(tx);
+      case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));
+      case "setRemove" -> Documents.set(call.number("set")).remove(tx, call.ref("member"));
+      case "setDelete" -> Documents.set(call.number("set")).delete(tx);
+      case "sumAdd" -> Documents.sum(call.number("sum")).add(tx, call.number("amount"));
+      case "sumDelete" -> Documents.sum(call.number("sum")).delete(tx);
+      default ->
+          throw new IllegalArgumentException(
+              "A transaction has no call \"%.80s\"".formatted(call.op()));
+    }
+  }
+}

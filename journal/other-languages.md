@@ -1,0 +1,47 @@
+# Other languages go through a child process
+
+## The problem
+
+CAD plug-ins are C# and C++, and analysts use Python. The client has over 20,000 lines whose every rule guards against a stale commit, so a port would be a second place to get them wrong.
+The [bridge](../docs/develop/bridge.md) runs the Java library in a child process, and the [Python package](../docs/develop/python.md) speaks its protocol.
+
+## Decisions
+
+| question | chosen | the other way, and why not |
+|---|---|---|
+| Transport | Standard input and output | A Unix socket could share one cache among programs, but needs permissions, a lifetime and discovery, and Python on Windows has none |
+| Encoding | Lines of JSON | Stored CBOR needs no conversion, but Python has no parser for it in C. Not measured |
+| Values | Marks such as `$decimal` and `$array` | The export's form prints a decimal as a plain number, which an ordinary parser turns into a double |
+| Reruns | The program's body is the body of the library's own `update` (`RemoteBody`), so any answer may say "run again" | `begin` and `commit` with a loop in the program would have no reservations, and starve on a hot object |
+| Calls ahead of their answers | Refused within a transaction | After a rerun they would land in the next run, and a `commit` among them would commit half a body |
+| [The typed rule](typed-rule.md) | A write carries `asRead`: the stored object after a trip through the program's class. `RoundTrip` compares the two | Refusing only omitted fields misses a nested field and a rounded number, and cannot tell a dropped field from a removed key of a map. A check in each language would be written three times |
+
+`Documents` goes through the same `create`, `replace` and `forceDelete` as a record does. Python adds the one part that the bridge cannot see: an instance that was read in part is marked, and is stored nowhere.
+Numbers and times that Python holds less exactly, such as an `Instant` with nanoseconds, are subclasses that remember their stored form. Without that no object with `Instant.now()` in it could be changed.
+
+## Speed
+
+`python/benchmark.py`, on Python 3.11, against three nodes with TLS. All shared four cores of a machine with a load of 47 on 32 cores, so these are upper bounds. Medians of a warm `read` of 1,000 objects, in ms:
+
+| objects | first version | with both changes below |
+|---|---|---|
+| Frozen, 6 fields | 14.3, 14.3 | 4.2 |
+| The same, not frozen | not run | 8.8 |
+| The same as `Document` | 12.9, 11.7 | 10.8, 9.3 |
+| Frozen, 24 values in nested records | 55, 61, with a list and a dict | 4.3, with tuples |
+| The same as `Document` | 44, 46 | 18.6 |
+| One object | 1.8, 1.7 | 5.1, after a third of the warm-up |
+
+- **Stamps.** The bridge keeps each object's JSON in the decoded cache, with a number that no other printing has. Python sends the numbers of the copies that it holds, and the bridge, after reading each object in the transaction, answers `true`.
+  So Python's cache needs no invalidation. It spares the parsing, and for immutable classes the decoding too, which is the whole of the frozen rows' gain. A commit number would not do as a stamp: a transaction's own writes have none, and a restore reuses them.
+- **Shapes.** A record whose keys and JSON types were seen before is made by filling its dictionary, if its constructor does nothing else. It was not timed apart from the stamps.
+
+The first run from the archive failed for a missing jar that every test had on its class path.
+
+## Left to do
+
+- Large mutable objects still miss 10 ms for 1,000, since each read must make its own copy.
+- Editing sessions, locks, claims, the history and offline views have no calls.
+- Nothing was run on Windows or macOS, and no C# program was written.
+- A Python `int` or `Any` can store what the Java field cannot read. Java then refuses the read.
+- Each write is a round trip. A call that creates many objects would speed up loading.

@@ -1,0 +1,101 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.client.Decoder;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.index.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Index} for a program that has no Java records. Keys are given as they are stored. */
+public final class DocumentIndex {
+  private static final Decoder<String> TYPE = TypedForms::storedType;
+
+  private final Scalar keys;
+  private final Index<Comparable<Object>, Document> index;
+
+  private DocumentIndex(NodeCodec nodes, long root) {
+    keys = nodes.keys();
+    index = new Index<>(nodes, Documents.ANY, root);
+  }
+
+  /** Makes an empty index, and returns its id. The key's type is named as in Java: "String". */
+  public static long create(ObjectTransaction tx, String keyType) {
+    return tx.view().createApart(nodesOf("Index<" + keyType + ">").encode(Node.EMPTY, 0));
+  }
+
+  /** The index with this id, whatever its keys are. */
+  public static DocumentIndex open(ObjectView view, long id) {
+    String type = view.view().get(Documents.ref(id).id(), TYPE);
+    if (type == null) {
+      throw new NoSuchObjectException("The index " + id + " does not exist");
+    }
+    return new DocumentIndex(nodesOf(type), id);
+  }
+
+  private static NodeCodec nodesOf(String type) {
+    NodeCodec nodes = type.startsWith("Index<") ? NodeCodec.named(type) : null;
+    if (nodes == null || nodes.equals(NodeCodec.SET)) {
+      throw new WrongTypeException("\"" + type + "\" is not the type of an index");
+    }
+    return nodes;
+  }
+
+  /** See {@link Index#get}. */
+  public Optional<Ref<Document>> get(ObjectView view, JsonNode key) {
+    return index.get(view, key(key));
+  }
+
+  /** See {@link Index#putAll}. Of entries with the same key, the last counts. */
+  public void putAll(ObjectTransaction tx, List<Map.Entry<JsonNode, Ref<Document>>> entries) {
+    Map<Comparable<Object>, Ref<Document>> typed = new TreeMap<>();
+    entries.forEach(entry -> typed.put(key(entry.getKey()), entry.getValue()));
+    index.putAll(tx, typed);
+  }
+
+  /** See {@link Index#remove}. */
+  public Optional<Ref<Document>> remove(ObjectTransaction tx, JsonNode key) {
+    return index.remove(tx, key(key));
+  }
+
+  /**
+   * See {@link Index#range} and {@link Index#descendingRange}.
+   *
+   * @param after the last key that an earlier call for this range gave, to go on from there
+   */
+  public Stream<Map.Entry<JsonNode, Ref<Document>>> range(
+      ObjectView view,
+      @Nullable JsonNode from,
+      @Nullable JsonNode to,
+      boolean descending,
+      @Nullable JsonNode after) {
+    Comparable<Object> low = from == null ? null : key(from);
+    Comparable<Object> high = to == null ? null : key(to);
+    Comparable<Object> last = after == null ? null : key(after);
+    var entries =
+        descending
+            ? index.descendingRange(view, low, last == null ? high : last)
+            : index.range(view, last == null ? low : last, high);
+    return entries
+        .filter(entry -> last == null || last.compareTo(entry.getKey()) != 0)
+        .map(entry -> Map.entry(keys.write(entry.getKey()), entry.getValue()));
+  }
+
+  /** See {@link Index#delete}. */
+  public void delete(ObjectTransaction tx) {
+    index.delete(tx);
+  }
+
+  @SuppressWarnings("unchecked") // A node codec takes only keys that compare with one another.
+  private Comparable<Object> key(JsonNode stored) {
+    try {
+      return (Comparable<Object>) keys.read(stored);
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot use this key in " + index);
+    }
+  }
+}

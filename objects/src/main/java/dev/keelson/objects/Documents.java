@@ -1,0 +1,143 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.protocol.Limits;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes typed objects for a program that has no Java records, under the rule that records obey: a
+ * program changes only what it reads whole.
+ */
+public final class Documents {
+  static final ObjectCodec<Document> ANY = ObjectCodec.of(Document.class);
+
+  private Documents() {}
+
+  /** A reference to an object of any type, for the calls of this class and for sets. */
+  public static Ref<Document> ref(long id) {
+    return Ref.of(Document.class, id);
+  }
+
+  /** The set with this id. Its type is checked when it is read or changed. */
+  public static RefSet<Document> set(long id) {
+    return new RefSet<>(ANY, ref(id).id());
+  }
+
+  /** The sum with this id. Its type is checked when it is read or changed. */
+  public static Sum sum(long id) {
+    return new Sum(ref(id).id());
+  }
+
+  /** Like {@link ObjectTransaction#createSet}. */
+  public static RefSet<Document> createSet(ObjectTransaction tx) {
+    return set(tx.view().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
+  }
+
+  /** Like {@link ObjectTransaction#create}, near another object if one is given. */
+  public static Ref<Document> create(ObjectTransaction tx, Document value, @Nullable Handle near) {
+    return tx.create(
+        ANY,
+        encode(value),
+        bytes -> near == null ? tx.view().create(bytes) : tx.view().create(bytes, near.id()));
+  }
+
+  /**
+   * Like {@link ObjectTransaction#put}.
+   *
+   * @param asRead what the program gives if it reads the stored fields and writes them unchanged
+   * @throws WrongTypeException if that is not what is stored, or the value omits a stored field or
+   *     turns a set into a list or back
+   */
+  public static void put(ObjectTransaction tx, Ref<?> ref, ObjectNode asRead, Document value) {
+    replace(
+        tx,
+        ref,
+        value,
+        stored -> refuse(RoundTrip.firstChangeOfShape(readWhole(stored, asRead), value)));
+  }
+
+  /** Like {@link ObjectTransaction#forcePut}. */
+  public static void forcePut(ObjectTransaction tx, Ref<?> ref, Document value) {
+    replace(tx, ref, value, stored -> {});
+  }
+
+  /** Like {@link ObjectTransaction#delete}. See {@link #put} for {@code asRead}. */
+  public static void delete(ObjectTransaction tx, Ref<?> ref, ObjectNode asRead) {
+    remove(tx, ref, stored -> readWhole(stored, asRead));
+  }
+
+  /** Like {@link ObjectTransaction#forceDelete}, but not for a part of an index, set or sum. */
+  public static void forceDelete(ObjectTransaction tx, Ref<?> ref) {
+    remove(tx, ref, stored -> {});
+  }
+
+  private static void replace(
+      ObjectTransaction tx, Ref<?> ref, Document value, Consumer<byte[]> check) {
+    byte[] next = encode(value);
+    tx.replace(
+        ref,
+        stored -> {
+          try {
+            String type = Document.decode(stored).type();
+            if (!type.equals(value.type())) {
+              throw new WrongTypeException(
+                  "its type is " + type + ", and cannot become " + value.type());
+            }
+            check.accept(stored);
+            return next;
+          } catch (WrongTypeException e) {
+            throw e.at("Cannot replace object " + ref.id());
+          }
+        });
+  }
+
+  private static void remove(ObjectTransaction tx, Ref<?> ref, Consumer<byte[]> check) {
+    if (tx.view().get(ref.id()) instanceof byte[] stored) {
+      try {
+        checkIsRecord(TypedForms.storedType(stored));
+        check.accept(stored);
+      } catch (WrongTypeException e) {
+        throw e.at("Cannot delete object " + ref.id());
+      }
+    }
+    tx.forceDelete(ref);
+  }
+
+  private static Document readWhole(byte[] bytes, ObjectNode asRead) {
+    Document stored = Document.decode(bytes);
+    refuse(
+        ForeignCbor.firstLoss(bytes) instanceof Loss foreign
+            ? foreign.explain()
+            : RoundTrip.firstLoss(stored, asRead));
+    return stored;
+  }
+
+  private static void refuse(@Nullable String loss) {
+    if (loss != null) {
+      throw new WrongTypeException(loss + ". To discard what is stored, force the write");
+    }
+  }
+
+  private static byte[] encode(Document value) {
+    checkIsRecord(value.type());
+    if (value.type().isEmpty()) {
+      throw new IllegalArgumentException("An object's type needs a name");
+    }
+    // An import may give each reference the longest id.
+    int widest = value.encode(id -> Long.MAX_VALUE).length;
+    if (widest > Limits.OBJECT_BYTES) {
+      throw Written.tooLarge(value.type(), widest);
+    }
+    return value.encode();
+  }
+
+  /** The library's own types have a type argument in their names, which no record's has. */
+  private static void checkIsRecord(String type) {
+    if (type.contains("<")) {
+      throw new WrongTypeException(
+          "the type " + type + " is the library's own, and only its own calls change it");
+    }
+  }
+}

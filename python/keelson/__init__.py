@@ -1,0 +1,71 @@
+"""Transactions on a Keelson database. The manual is docs/develop/python.md."""
+
+from ._database import Aborted, Committed, Database, Unknown, connect
+from ._errors import (
+    AccessDeniedError,
+    BridgeError,
+    ConflictError,
+    DatabaseReplacedError,
+    InDoubtError,
+    KeelsonError,
+    LimitExceededError,
+    LockedError,
+    NoSuchObjectError,
+    OverloadedError,
+    SnapshotTooOldError,
+    UnavailableError,
+    WrongTypeError,
+)
+from ._handles import Index, Ref, RefSet, Root, Sum
+from ._launch import RELEASE as __version__
+from ._transaction import Transaction, View
+from ._values import (
+    EMPTY_NUMBER,
+    Document,
+    LocalDateTime,
+    OffsetDateTime,
+    StoredSet,
+    UnknownFields,
+    UnstatedArray,
+    stored_as,
+)
+from ._watch import Change, Watch
+
+__all__ = [
+    "EMPTY_NUMBER",
+    "Aborted",
+    "AccessDeniedError",
+    "BridgeError",
+    "Change",
+    "Committed",
+    "ConflictError",
+    "Database",
+    "DatabaseReplacedError",
+    "Document",
+    "InDoubtError",
+    "Index",
+    "KeelsonError",
+    "LimitExceededError",
+    "LocalDateTime",
+    "LockedError",
+    "NoSuchObjectError",
+    "OffsetDateTime",
+    "OverloadedError",
+    "Ref",
+    "RefSet",
+    "Root",
+    "SnapshotTooOldError",
+    "StoredSet",
+    "Sum",
+    "Transaction",
+    "UnavailableError",
+    "Unknown",
+    "UnknownFields",
+    "UnstatedArray",
+    "View",
+    "Watch",
+    "WrongTypeError",
+    "__version__",
+    "connect",
+    "stored_as",
+]

@@ -1,0 +1,63 @@
+"""What turns the bridge's JSON into values of one declared type, and back."""
+
+import reprlib
+from abc import ABC, abstractmethod
+from typing import Any
+
+from ._errors import WrongTypeError
+
+Json = Any
+
+Losses = list[str]
+"""What a decoded value does not hold of the stored one, in words."""
+
+
+class Codec(ABC):
+    plain: type | None = None
+    """The type of JSON values that decode to themselves, which spares a call."""
+
+    is_primitive = False
+    """Whether Java can hold it in a primitive, so that a field's `None` is an empty number."""
+
+    def is_immutable(self, assumed: set["Codec"]) -> bool:
+        """Whether nothing in a decoded value can be changed, given that for the `assumed`."""
+        return False
+
+    @abstractmethod
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        """Makes a value that shares nothing changeable with `stored`."""
+
+    @abstractmethod
+    def encode(self, value: Any) -> Json:
+        """Raises `TypeError` for a value of another type."""
+
+
+def marked(stored: Json) -> tuple[str | None, Json]:
+    """Splits `{"$ref": 7}` and the like. Any other value has no mark."""
+    if type(stored) is dict and len(stored) == 1:
+        ((key, content),) = stored.items()
+        if key.startswith("$") and not key.startswith("$$"):
+            return key, content
+    return None, stored
+
+
+def fields_of(stored: Json, what: str) -> dict[str, Json]:
+    if type(stored) is not dict or (len(stored) == 1 and marked(stored)[0]):
+        raise unreadable(what, stored)
+    return stored
+
+
+def escape(key: str) -> str:
+    return "$" + key if key.startswith("$") else key
+
+
+def unescape(key: str) -> str:
+    return key.removeprefix("$")
+
+
+def unreadable(expected: str, stored: Json) -> WrongTypeError:
+    return WrongTypeError(f"expected {expected} but found {reprlib.repr(stored)}")
+
+
+def unwritable(expected: str, value: object) -> TypeError:
+    return TypeError(f"expected {expected} but got {reprlib.repr(value)}")

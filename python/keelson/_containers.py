@@ -1,0 +1,191 @@
+"""The codecs of collections, optional values, and values of any type."""
+
+from collections.abc import Mapping, Set
+from decimal import Decimal
+from functools import partial
+from typing import Any
+
+from ._codec import Codec, Json, Losses, escape, fields_of, marked, unescape, unreadable, unwritable
+from ._handles import Handle, Ref
+from ._scalars import SCALARS, HandleCodec
+from ._values import EMPTY_NUMBER, Document, StoredSet, UnstatedArray
+
+EMPTY: Json = {"$empty": True}
+_NESTED = (list, dict)
+
+
+class _UnstatedTuple(tuple[Any, ...]): ...
+
+
+def _elements(stored: Json) -> tuple[str | None, list[Json]]:
+    mark, elements = marked(stored)
+    if type(elements) is not list:
+        raise unreadable("a collection", stored)
+    return mark, elements
+
+
+class OptionalCodec(Codec):
+    def __init__(self, content: Codec) -> None:
+        self._content = content
+        self.plain = content.plain
+        self.is_primitive = content.is_primitive
+
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return self._content.is_immutable(assumed)
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        return None if stored is None or stored == EMPTY else self._content.decode(stored, losses)
+
+    def encode(self, value: Any) -> Json:
+        return None if value is None else self._content.encode(value)
+
+
+class ListCodec(Codec):
+    def __init__(self, element: Codec, is_tuple: bool) -> None:
+        self._element = element
+        self._is_tuple = is_tuple
+
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return self._is_tuple and self._element.is_immutable(assumed)
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        mark, elements = _elements(stored)
+        plain, decode = self._element.plain, self._element.decode
+        values = [each if type(each) is plain else decode(each, losses) for each in elements]
+        if mark == "$array":
+            return _UnstatedTuple(values) if self._is_tuple else UnstatedArray(values)
+        if mark == "$set":
+            losses.append("a set is read as a list")
+        return tuple(values) if self._is_tuple else values
+
+    def encode(self, value: Any) -> Json:
+        if not isinstance(value, list | tuple):
+            raise unwritable("a list or tuple", value)
+        elements = [self._element.encode(each) for each in value]
+        is_unstated = isinstance(value, UnstatedArray | _UnstatedTuple)
+        return {"$array": elements} if is_unstated else elements
+
+
+class SetCodec(Codec):
+    def __init__(self, element: Codec, is_frozen: bool) -> None:
+        self._element = element
+        self._is_frozen = is_frozen
+
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return self._is_frozen and self._element.is_immutable(assumed)
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        mark, elements = _elements(stored)
+        values = {self._element.decode(each, losses) for each in elements}
+        if mark != "$set" or len(values) != len(elements):
+            losses.append("a set hides the order or the repeats of an array")
+        return frozenset(values) if self._is_frozen else values
+
+    def encode(self, value: Any) -> Json:
+        if not isinstance(value, Set):
+            raise unwritable("a set", value)
+        return {"$set": [self._element.encode(each) for each in value]}
+
+
+class TextMapCodec(Codec):
+    """A map whose keys are text or constants."""
+
+    def __init__(self, key: Codec, value: Codec) -> None:
+        self._key = key
+        self._value = value
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        is_text, plain = self._key.plain is str, self._value.plain
+        return {
+            key.removeprefix("$") if is_text else self._key.decode(unescape(key), losses): value
+            if type(value) is plain
+            else self._value.decode(value, losses)
+            for key, value in fields_of(stored, "a map").items()
+        }
+
+    def encode(self, value: Any) -> Json:
+        if not isinstance(value, Mapping):
+            raise unwritable("a dict", value)
+        return {escape(self._key.encode(k)): self._value.encode(v) for k, v in value.items()}
+
+
+class PairsCodec(Codec):
+    """Any other map, which is stored as a set of pairs."""
+
+    def __init__(self, key: Codec, value: Codec) -> None:
+        self._key = key
+        self._value = value
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        mark, pairs = _elements(stored)
+        values = {}
+        for _, pair in map(_elements, pairs):
+            if len(pair) != 2:
+                raise unreadable("a key and a value", pair)
+            values[self._key.decode(pair[0], losses)] = self._value.decode(pair[1], losses)
+        if mark != "$set" or len(values) != len(pairs):
+            losses.append("a dict hides the order or the repeats of an array")
+        return values
+
+    def encode(self, value: Any) -> Json:
+        if not isinstance(value, Mapping):
+            raise unwritable("a dict", value)
+        return {"$set": [[self._key.encode(k), self._value.encode(v)] for k, v in value.items()]}
+
+
+class AnyCodec(Codec):
+    """Gives each stored value the type that holds it exactly."""
+
+    plain = str
+
+    def __init__(self) -> None:
+        reference = HandleCodec(Handle, partial(Ref, Document))
+        self._map = TextMapCodec(SCALARS[str], self)
+        self._by_mark = {
+            "$ref": reference,
+            "$bytes": SCALARS[bytes],
+            "$decimal": SCALARS[Decimal],
+            "$integer": SCALARS[int],
+            "$double": SCALARS[float],
+        }
+        self._by_type: list[tuple[Any, Codec]] = [
+            *((kind, SCALARS[kind]) for kind in (str, bool, int, float, bytes, Decimal)),
+            (Handle, reference),
+            (list | tuple, ListCodec(self, is_tuple=False)),
+            (Mapping, self._map),
+            (Set, SetCodec(self, is_frozen=False)),
+        ]
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        if type(stored) is list:
+            return [self.decode(each, losses) if type(each) in _NESTED else each for each in stored]
+        if type(stored) is not dict:
+            return stored
+        mark, content = marked(stored)
+        if mark is None:
+            return {
+                key.removeprefix("$"): self.decode(value, losses)
+                if type(value) in _NESTED
+                else value
+                for key, value in stored.items()
+            }
+        if mark in self._by_mark:
+            return self._by_mark[mark].decode(stored, losses)
+        if mark == "$empty":
+            return EMPTY_NUMBER
+        return {"$set": StoredSet, "$array": UnstatedArray}[mark](self.decode(content, losses))
+
+    def encode(self, value: Any) -> Json:
+        if value is None:
+            return None
+        if value is EMPTY_NUMBER:
+            return EMPTY
+        if isinstance(value, StoredSet):
+            return {"$set": [self.encode(each) for each in value]}
+        for kind, codec in self._by_type:
+            if isinstance(value, kind):
+                return codec.encode(value)
+        raise unwritable("text, a number, a flag, bytes, a handle or a collection of them", value)
+
+
+ANY = AnyCodec()

@@ -1,0 +1,53 @@
+"""Objects as the bridge last sent them, so that it need not send them again.
+
+A copy is used only when the bridge, having read the object in this transaction, says that its stamp
+still fits. So this cache needs no invalidation, and cannot be stale.
+"""
+
+import threading
+from collections import OrderedDict
+from typing import Any
+
+from ._binding import is_immutable, read_object
+from ._codec import Json
+from ._handles import Ref
+
+_STORED_BYTES = 16 << 20
+_ENTRY_BYTES = 64
+
+
+class Copy:
+    __slots__ = ("_decoded", "stamp", "stored", "weight")
+
+    def __init__(self, stored: Json) -> None:
+        self.stored = stored
+        self.stamp: int = stored["stamp"]
+        self.weight: int = stored["size"] + _ENTRY_BYTES
+        self._decoded: tuple[Any, Any] = (None, None)
+
+    def read(self, ref: Ref[Any]) -> Any:
+        """A value that could be changed is never shared."""
+        target, value = self._decoded
+        if target is not ref.target:
+            value = read_object(ref, self.stored)
+            if is_immutable(ref.target):
+                self._decoded = (ref.target, value)
+        return value
+
+
+class Copies:
+    def __init__(self) -> None:
+        self._by_id: OrderedDict[int, Copy] = OrderedDict()
+        self._weight = 0
+        self._changing = threading.Lock()
+        self.get = self._by_id.get
+
+    def add(self, id: int, stored: Json) -> Copy:
+        copy = Copy(stored)
+        with self._changing:
+            earlier = self._by_id.pop(id, None)
+            self._by_id[id] = copy
+            self._weight += copy.weight - (earlier.weight if earlier else 0)
+            while self._by_id and self._weight > _STORED_BYTES:
+                self._weight -= self._by_id.popitem(last=False)[1].weight
+        return copy

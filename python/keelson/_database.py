@@ -1,0 +1,129 @@
+"""A connection to a cluster."""
+
+import atexit
+import os
+import threading
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Self, TypeVar
+
+from ._copies import Copies
+from ._handles import Ref
+from ._launch import start_bridge
+from ._pipe import Pipe
+from ._run import Exchange, Run
+from ._transaction import Transaction, View
+from ._watch import Watch
+
+T = TypeVar("T")
+
+_PROTOCOL_VERSION = 1
+
+
+@dataclass(frozen=True)
+class Committed:
+    commit: int
+
+
+@dataclass(frozen=True)
+class Aborted:
+    """It did not commit, and never will."""
+
+
+@dataclass(frozen=True)
+class Unknown:
+    """The cluster does not remember it."""
+
+
+class Database:
+    """A connection, whose cache all threads share.
+
+    A body may run more than once, so it should have no effects outside its transaction. What it
+    raises aborts it, and reaches the caller only if that run saw every commit made before the call.
+    """
+
+    def __init__(self, pipe: Pipe) -> None:
+        self._pipe = pipe
+        self._copies = Copies()
+        self._threads_in_bodies: set[int] = set()
+        atexit.register(self.close)
+
+    def read(self, body: Callable[[View], T]) -> T:
+        """Runs a read-only transaction. It never conflicts. A stale first run is repeated."""
+        return self._transact("read", lambda run: body(View(run, self._copies)))[0]
+
+    def update(self, body: Callable[[Transaction], T]) -> T:
+        """Runs a transaction, again after each conflict, until it commits or the timeout passes."""
+        return self._transact("update", lambda run: body(Transaction(run, self._copies)))[0]
+
+    def write(self, body: Callable[[Transaction], object]) -> int:
+        """Like `update`, but returns the commit's number, or 0 if it wrote nothing."""
+        return self._transact("update", lambda run: body(Transaction(run, self._copies)))[1]
+
+    def watch(self, refs: Iterable[Ref[T]]) -> Watch[T]:
+        """Collects the changes to these objects after this call, also across reconnections."""
+        return Watch(self._pipe, refs)
+
+    def resolve(self, transaction: str) -> Committed | Aborted | Unknown:
+        """Settles a commit that ended in `InDoubtError`, from this process or another."""
+        answer = self._pipe.call("resolve", transaction=transaction)
+        if answer["outcome"] == "committed":
+            return Committed(answer["commit"])
+        return Aborted() if answer["outcome"] == "aborted" else Unknown()
+
+    def stats(self) -> dict[str, int]:
+        """The counters of Java's `ClientStats`, by name."""
+        return {name: count for name, count in self._pipe.call("stats").items() if name != "id"}
+
+    def close(self) -> None:
+        """Aborts open transactions, saves the cache file if there is one, and disconnects."""
+        atexit.unregister(self.close)
+        self._pipe.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.close()
+
+    def _transact(self, kind: str, body: Callable[[Run], T]) -> tuple[T, int]:
+        thread = threading.get_ident()
+        if thread in self._threads_in_bodies:
+            raise RuntimeError("A body cannot start a transaction. Use the one that it was given.")
+        self._threads_in_bodies.add(thread)
+        try:
+            return Exchange(self._pipe, kind).complete(body)
+        finally:
+            self._threads_in_bodies.remove(thread)
+
+
+def connect(
+    *addresses: str,
+    credentials: str | os.PathLike[str] | None = None,
+    name: str | None = None,
+    cache_bytes: int | None = None,
+    cache_file: str | os.PathLike[str] | None = None,
+    timeout: float = 30,
+    rehearsal: bool = False,
+) -> Database:
+    """Starts a bridge, and connects it to the cluster of these `host:port` nodes.
+
+    The options are those of Java's `ClientOptions`, with the timeout in seconds.
+    """
+    pipe = Pipe(start_bridge())
+    try:
+        pipe.call(
+            "connect",
+            version=_PROTOCOL_VERSION,
+            addresses=addresses,
+            credentials=credentials and os.fspath(credentials),
+            name=name,
+            cacheBytes=cache_bytes,
+            cacheFile=cache_file and os.fspath(cache_file),
+            timeoutMillis=round(timeout * 1000),
+            rehearsal=rehearsal,
+        )
+    except BaseException:
+        pipe.close()
+        raise
+    return Database(pipe)

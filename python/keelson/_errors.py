@@ -1,0 +1,72 @@
+"""What can go wrong. Each error means what the Java exception of its name does."""
+
+from typing import Any
+
+
+class KeelsonError(Exception):
+    """The base of all of Keelson's errors."""
+
+
+class AccessDeniedError(KeelsonError):
+    """The certificate does not allow this."""
+
+
+class BridgeError(KeelsonError):
+    """The process that holds the connection could not start, or has ended."""
+
+
+class ConflictError(KeelsonError):
+    """An update kept losing to others until its timeout."""
+
+
+class DatabaseReplacedError(KeelsonError):
+    """The database was restored from a backup."""
+
+
+class InDoubtError(KeelsonError):
+    """A commit was sent and its outcome is not known. It may have committed."""
+
+    def __init__(self, message: str, transaction: str | None = None) -> None:
+        super().__init__(message)
+        self.transaction = transaction
+        """What to pass to `Database.resolve`. None if the bridge died: look at the data."""
+
+
+class LimitExceededError(KeelsonError):
+    """An object, a key, a sum or a transaction is too large."""
+
+
+class LockedError(KeelsonError):
+    """Somebody else has locked or claimed the object."""
+
+
+class NoSuchObjectError(KeelsonError):
+    """The object or the root does not exist."""
+
+
+class OverloadedError(KeelsonError):
+    """The cluster had no room for the call in time. It did nothing."""
+
+
+class SnapshotTooOldError(KeelsonError):
+    """The servers no longer have the versions that the transaction needs."""
+
+
+class UnavailableError(KeelsonError):
+    """The cluster did not answer in time. The call did nothing."""
+
+
+class WrongTypeError(KeelsonError):
+    """An object does not fit its class, or a write would lose something that is stored."""
+
+
+_BY_KIND: dict[str, type[Exception]] = {
+    "BadCall": ValueError,
+    **{error.__name__.removesuffix("Error"): error for error in KeelsonError.__subclasses__()},
+}
+
+
+def error_in(answer: dict[str, Any]) -> Exception:
+    if answer["error"] == "InDoubt":
+        return InDoubtError(answer["message"], answer["transaction"])
+    return _BY_KIND.get(answer["error"], KeelsonError)(answer["message"])

@@ -1,0 +1,97 @@
+"""The runs of a transaction's body, which the bridge starts and ends."""
+
+import contextlib
+import json
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+from ._errors import BridgeError, InDoubtError, error_in
+from ._pipe import Message, Pipe
+
+T = TypeVar("T")
+
+
+class _Rerun(BaseException):
+    """Leaves a body whose run was thrown away. `except Exception` lets it through."""
+
+
+class Run:
+    """One run of a body. Once it is over it sends nothing, so no call can reach the next run."""
+
+    def __init__(self, exchange: "Exchange") -> None:
+        self._exchange = exchange
+        self._turn = threading.Lock()
+        self._ending: BaseException | None = None
+
+    def call(self, op: str, /, **arguments: object) -> Message:
+        with self._turn:
+            if self._ending:
+                raise self._ending
+            pending = self._exchange.send(op, arguments)
+            self._ending = RuntimeError("A call of this transaction was interrupted.")
+            answer: Message = json.loads(pending.result())
+            error = error_in(answer) if "error" in answer else None
+            if "run" in answer:
+                self._ending = _Rerun()
+                raise self._ending
+            if answer.get("ended"):
+                self._exchange.has_ended = True
+                self._ending = error or RuntimeError("This transaction has ended.")
+            else:
+                self._ending = None
+            if error:
+                raise error
+            return answer
+
+
+class Exchange:
+    """A transaction, through all its runs."""
+
+    def __init__(self, pipe: Pipe, kind: str) -> None:
+        self._pipe = pipe
+        self._kind = kind
+        self._id = pipe.new_id()
+        self._is_committing = False
+        self.has_ended = False
+        self._last = pipe.send(kind, {"id": self._id})
+
+    def send(self, op: str, arguments: Message) -> Future[bytes]:
+        self._is_committing = False
+        self._last = self._pipe.send(op, {"tx": self._id, **arguments})
+        self._is_committing = op == "commit" and self._kind == "update"
+        return self._last
+
+    def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
+        """Returns the result of the run that committed, and the commit's number."""
+        try:
+            answer = json.loads(self._last.result())
+            if "error" in answer:
+                self.has_ended = True
+                raise error_in(answer)
+            while True:
+                with contextlib.suppress(_Rerun):
+                    return self._run_once(body)
+        except BridgeError as error:
+            if self._is_committing:
+                raise InDoubtError(f"The commit may have happened. {error}") from error
+            raise
+        finally:
+            if not self.has_ended:
+                threading.Thread(target=self._cancel, daemon=True).start()
+
+    def _run_once(self, body: Callable[[Run], T]) -> tuple[T, int]:
+        run = Run(self)
+        try:
+            result = body(run)
+        except Exception as error:
+            if not self.has_ended and not isinstance(error, BridgeError):
+                run.call("abort")  # If the error came of stale data, the body runs again.
+            raise
+        return result, run.call("commit")["commit"]
+
+    def _cancel(self) -> None:
+        with contextlib.suppress(BridgeError):
+            self._last.result()
+            self.send("cancel", {})

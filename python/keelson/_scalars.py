@@ -1,0 +1,208 @@
+"""The codecs of types without parts."""
+
+import base64
+import enum
+import math
+import re
+from collections.abc import Callable
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any
+from uuid import UUID
+
+from ._codec import Codec, Json, Losses, marked, unreadable, unwritable
+from ._handles import Handle
+from ._values import TimeKind
+
+
+class _Spelled:
+    """A value that writes itself as it was stored: 50 for 50.0, or a time with its nanoseconds."""
+
+    stored: Json = None
+
+    def spelled(self, stored: Json) -> Any:
+        self.stored = stored
+        return self
+
+
+class _Int(int, _Spelled): ...
+
+
+class _Float(float, _Spelled): ...
+
+
+class _Decimal(Decimal, _Spelled): ...
+
+
+class _DateTime(datetime, _Spelled): ...
+
+
+class _Time(time, _Spelled): ...
+
+
+class _TimeDelta(timedelta, _Spelled): ...
+
+
+class Scalar(Codec):
+    """`read` returns None, or raises, for what is not such a value."""
+
+    def __init__(
+        self,
+        kinds: tuple[type, ...],
+        read: Callable[[Json], Any],
+        write: Callable[[Any], Json],
+        what: str = "",
+    ) -> None:
+        self._kinds = kinds
+        self._read = read
+        self._write = write
+        self._what = what or kinds[0].__name__
+        self.plain = kinds[0] if kinds[0] in (str, bool, int, float) else None
+        self.is_primitive = kinds[0] in (bool, int, float, Decimal)
+
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return True
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        if type(stored) is self.plain:
+            return stored
+        try:
+            value = self._read(stored)
+        except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError):
+            value = None
+        if value is None:
+            raise unreadable(self._what, stored)
+        return value
+
+    def encode(self, value: Any) -> Json:
+        # Python counts a flag as an int, and a datetime as a date.
+        is_narrower = any(isinstance(value, k) and k not in self._kinds for k in (bool, datetime))
+        if is_narrower or not isinstance(value, self._kinds):
+            raise unwritable(self._what, value)
+        written = self._write(value)
+        if written is None:
+            raise unwritable(self._what, value)
+        return value.stored if isinstance(value, _Spelled) and value.stored is not None else written
+
+
+class HandleCodec(Codec):
+    def __init__(self, kind: type[Handle], make: Callable[[int], Handle]) -> None:
+        self._kind = kind
+        self._make = make
+
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return True
+
+    def decode(self, stored: Json, losses: Losses) -> Any:
+        try:
+            return self._make(stored["$ref"])
+        except (LookupError, TypeError):
+            raise unreadable("a reference", stored) from None
+
+    def encode(self, value: Any) -> Json:
+        if not isinstance(value, self._kind):
+            raise unwritable(self._kind.__name__, value)
+        return {"$ref": value.id}
+
+
+def enum_codec(kind: type[enum.Enum]) -> Codec:
+    return Scalar(
+        (kind,),
+        kind.__members__.get,
+        lambda value: value.name if value.name in kind.__members__ else None,
+    )
+
+
+def _number(stored: Json) -> Decimal:
+    mark, content = marked(stored)
+    if mark in ("$decimal", "$integer", "$double") or type(stored) in (int, float):
+        return Decimal(str(content))
+    raise TypeError
+
+
+def _read_int(stored: Json) -> Any:
+    number = _number(stored)
+    # A short decimal can stand for a number that takes minutes to write out.
+    if number != number.to_integral_value() or int(number.as_tuple().exponent) > 10_000:
+        return None
+    return _Int(stored if type(stored) is float else number).spelled(stored)
+
+
+def _write_int(value: int) -> Json:
+    return int(value) if -(2**63) <= value < 2**63 else {"$integer": str(Decimal(value))}
+
+
+def _read_float(stored: Json) -> Any:
+    number = _number(stored)
+    value = _Float(number)
+    return value.spelled(stored) if math.isfinite(value) == number.is_finite() else None
+
+
+def _write_float(value: float) -> Json:
+    if not math.isfinite(value):
+        return {"$double": "NaN" if math.isnan(value) else str(Decimal(value))}
+    return float(value) if float(value) == value else None
+
+
+def _read_decimal(stored: Json) -> Any:
+    number = _number(stored)
+    return _Decimal(number).spelled(stored) if number.is_finite() else None
+
+
+def _date_time(what: str, has_zone: bool, convert: Callable[[datetime], datetime]) -> Codec:
+    def read(stored: Json) -> Any:
+        value = _DateTime.fromisoformat(stored)
+        fits = "T" in stored and (value.tzinfo is not None) == has_zone
+        return value.spelled(stored) if fits else None
+
+    def write(value: datetime) -> Json:
+        if (value.utcoffset() is not None) != has_zone:
+            return None
+        return convert(value).isoformat().replace("+00:00", "Z")
+
+    return Scalar((datetime,), read, write, what)
+
+
+_DURATION = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
+
+
+def _read_duration(stored: Json) -> Any:
+    parts = _DURATION.fullmatch(stored)
+    if not parts or not any(parts.groups()):
+        return None
+    days, hours, minutes, seconds = (Decimal(part) for part in parts.groups("0"))
+    total = ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+    return _TimeDelta(microseconds=int(total * 10**6)).spelled(stored)
+
+
+def _write_duration(value: timedelta) -> str:
+    seconds, micros = divmod(abs(value) // timedelta(microseconds=1), 10**6)
+    return f"PT{'-' if value < timedelta() else ''}{seconds}.{micros:06}S"
+
+
+SCALARS: dict[object, Codec] = {
+    str: Scalar((str,), lambda stored: None, str.__str__),
+    bool: Scalar((bool,), lambda stored: None, bool),
+    int: Scalar((int,), _read_int, _write_int),
+    float: Scalar((float, int), _read_float, _write_float),
+    Decimal: Scalar(
+        (Decimal,), _read_decimal, lambda v: {"$decimal": str(v)} if v.is_finite() else None
+    ),
+    bytes: Scalar(
+        (bytes,),
+        lambda stored: base64.b64decode(stored["$bytes"]),
+        lambda value: {"$bytes": base64.b64encode(value).decode()},
+    ),
+    UUID: Scalar((UUID,), UUID, str),
+    date: Scalar((date,), date.fromisoformat, date.isoformat),
+    time: Scalar(
+        (time,),
+        lambda stored: _Time.fromisoformat(stored).spelled(stored),
+        lambda value: None if value.tzinfo else value.isoformat(),
+        "a time without a zone",
+    ),
+    timedelta: Scalar((timedelta,), _read_duration, _write_duration),
+    datetime: _date_time("a datetime with a zone", True, lambda value: value.astimezone(UTC)),
+    TimeKind.OFFSET: _date_time("a datetime with a zone", True, lambda value: value),
+    TimeKind.LOCAL: _date_time("a datetime without a zone", False, lambda value: value),
+}

@@ -1,0 +1,160 @@
+"""What a body reads and writes through."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any, NoReturn, TypeVar, cast
+from uuid import UUID
+
+from ._binding import codec_of, objects_of
+from ._codec import Json
+from ._copies import Copies, Copy
+from ._errors import NoSuchObjectError, WrongTypeError
+from ._handles import H, Handle, Index, Ref, RefSet, Root, Sum
+from ._run import Run
+from ._values import Document, LocalDateTime, OffsetDateTime
+
+K = TypeVar("K")
+T = TypeVar("T")
+
+_BATCH_OBJECTS = 20_000
+_JAVA_KEY_TYPES: dict[object, str] = {
+    str: "String",
+    int: "Long",
+    float: "Double",
+    Decimal: "BigDecimal",
+    UUID: "UUID",
+    datetime: "Instant",
+    date: "LocalDate",
+    time: "LocalTime",
+    timedelta: "Duration",
+    LocalDateTime: "LocalDateTime",
+    OffsetDateTime: "OffsetDateTime",
+}
+
+
+class View:
+    """One consistent snapshot. It ends with its body. What it gave may be kept."""
+
+    def __init__(self, run: Run, copies: Copies) -> None:
+        self._copies = copies
+        self._call = run.call
+        self._index_changes: Counter[int] = Counter()
+
+    def get(self, ref: Ref[T]) -> T:
+        """The object's value. Raises `NoSuchObjectError` if it was deleted."""
+        return self.get_all([ref])[0]
+
+    def find(self, ref: Ref[T]) -> T | None:
+        """The object's value, or None if it was deleted."""
+        return self.find_all([ref])[0]
+
+    def get_all(self, refs: Iterable[Ref[T]]) -> list[T]:
+        """Like `get` for each, in one call. What is not cached is fetched in batches."""
+        return [(copy or _missing(ref)).read(ref) for ref, copy in self._fetch(refs)]
+
+    def find_all(self, refs: Iterable[Ref[T]]) -> list[T | None]:
+        """Like `find` for each, in one call."""
+        return [copy.read(ref) if copy else None for ref, copy in self._fetch(refs)]
+
+    def root(self, root: Root[H]) -> H:
+        """What has this name. Raises `NoSuchObjectError` if nothing has."""
+        found = self.find_root(root)
+        if found is None:
+            raise NoSuchObjectError(f'There is no root named "{root.name}". `roots()` lists them.')
+        return found
+
+    def find_root(self, root: Root[H]) -> H | None:
+        id = self._call("root", name=root.name)["object"]
+        return None if id is None else cast(H, codec_of(root.kind).decode({"$ref": id}, []))
+
+    def roots(self) -> dict[str, Ref[Document]]:
+        return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
+
+    def _fetch(self, refs: Iterable[Ref[T]]) -> Iterable[tuple[Ref[T], Copy | None]]:
+        refs = list(refs)
+        copies: list[Copy | None] = []
+        while len(copies) < len(refs):
+            ids = [ref.id for ref in refs[len(copies) : len(copies) + _BATCH_OBJECTS]]
+            held = list(map(self._copies.get, ids))
+            answer = self._call("get", objects=ids, stamps=[c.stamp if c else 0 for c in held])
+            copies += [
+                copy if stored is True else stored and self._copies.add(id, stored)
+                for id, copy, stored in zip(ids, held, answer["objects"], strict=False)
+            ]
+        return zip(refs, copies, strict=True)
+
+
+def _missing(ref: Ref[Any]) -> NoReturn:
+    raise NoSuchObjectError(
+        f"Object {ref.id} does not exist. Use find where a reference may outlive its object."
+    )
+
+
+class Transaction(View):
+    """A view that can also write. It sees its own writes. Others see all of them or none."""
+
+    def create(self, value: T, near: Handle | None = None) -> Ref[T]:
+        """Stores a new object, on the page of `near` if there is room."""
+        name, fields = objects_of(type(value)).write_object(value)
+        answer = self._call("create", type=name, value=fields, near=near and near.id)
+        return Ref(type(value), answer["object"])
+
+    def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
+        """Replaces an object's value, which counts as reading it.
+
+        Raises `WrongTypeError` if the class does not read the stored object whole. With `force`,
+        whatever the value does not hold is discarded instead.
+        """
+        name, fields = objects_of(ref.target).write_object(value)
+        as_read = None if force else self._as_read(ref, fields)
+        self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
+
+    def modify(self, ref: Ref[T], change: Callable[[T], T]) -> T:
+        """Replaces an object's value by a function of it, and returns the new value."""
+        value = change(self.get(ref))
+        self.put(ref, value)
+        return value
+
+    def delete(self, ref: Ref[Any], *, force: bool = False) -> None:
+        """Deletes an object, under the same rule as `put`. References to it stay."""
+        as_read = None if force else self._as_read(ref, {})
+        self._call("delete", object=ref.id, asRead=as_read, force=force)
+
+    def create_index(self, key: type[K], target: type[T]) -> Index[K, T]:
+        """Makes an empty index. Java sees `int` keys as `Long`, and `float` keys as `Double`."""
+        if key not in _JAVA_KEY_TYPES:
+            raise TypeError(f"{key} cannot be a key. Use str, a number, UUID, a date or a time")
+        objects_of(target)
+        answer = self._call("indexCreate", keyType=_JAVA_KEY_TYPES[key])
+        return Index(codec_of(key), target, answer["object"])
+
+    def create_set(self, target: type[T]) -> RefSet[T]:
+        objects_of(target)
+        return RefSet(target, self._call("setCreate")["object"])
+
+    def create_sum(self) -> Sum:
+        return Sum(self._call("sumCreate")["object"])
+
+    def set_root(self, root: Root[H], target: H) -> None:
+        """Gives a name to an object, in place of whatever had that name."""
+        self._call("rootPut", name=root.name, object=codec_of(root.kind).encode(target)["$ref"])
+
+    def remove_root(self, root: Root[Any]) -> None:
+        self._call("rootRemove", name=root.name)
+
+    def set_message(self, message: str) -> None:
+        """Says why, in up to 1,000 characters, for the history."""
+        self._call("message", text=message)
+
+    def _as_read(self, ref: Ref[Any], successor: dict[str, Json]) -> Json:
+        """The stored object as its class gives it back. The bridge compares the two."""
+        ((_, copy),) = self._fetch([ref])
+        stored = (copy or _missing(ref)).stored
+        try:
+            if "value" not in stored:
+                raise WrongTypeError(stored["why"])
+            return objects_of(ref.target).round_trip(stored["type"], stored["value"], successor)
+        except WrongTypeError as error:
+            raise WrongTypeError(f"Cannot change object {ref.id}: {error}") from None

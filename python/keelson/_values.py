@@ -1,0 +1,79 @@
+"""Stored values that Python has no type of its own for."""
+
+import enum
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Annotated, Any, TypeVar
+
+C = TypeVar("C", bound=type)
+
+
+class TimeKind(enum.Enum):
+    LOCAL = enum.auto()
+    OFFSET = enum.auto()
+
+
+LocalDateTime = Annotated[datetime, TimeKind.LOCAL]
+"""A `datetime` without a time zone. A plain `datetime` is Java's `Instant`."""
+
+OffsetDateTime = Annotated[datetime, TimeKind.OFFSET]
+"""A `datetime` that is stored with its offset from UTC."""
+
+
+@dataclass
+class Document:
+    """An object of any type, read whole without a class."""
+
+    type: str
+    fields: dict[str, Any]
+
+
+class StoredSet(list[Any]):
+    """In a `Document`: a set, or the pairs of a map whose keys are not text."""
+
+
+class UnstatedArray(list[Any]):
+    """An array from an import or an early release, which may be a list or a set."""
+
+
+class _EmptyNumber(enum.Enum):
+    EMPTY_NUMBER = enum.auto()
+
+    def __bool__(self) -> bool:
+        return False
+
+
+EMPTY_NUMBER = _EmptyNumber.EMPTY_NUMBER
+"""In a `Document`: a field's number, flag or character that is empty."""
+
+
+class UnknownFields:
+    """As a field of a dataclass, carries the stored fields that the class does not declare."""
+
+    def __init__(self, owner: type | None = None, stored: Mapping[str, Any] | None = None) -> None:
+        self.owner = owner
+        self.stored = stored or {}
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, UnknownFields) and self.stored == other.stored
+
+    def __hash__(self) -> int:
+        return hash(frozenset(self.stored))
+
+    def __repr__(self) -> str:
+        return f"UnknownFields({', '.join(self.stored)})"
+
+
+def stored_as(name: str) -> Callable[[C], C]:
+    """Gives a dataclass a stored name other than its own."""
+
+    def rename(cls: C) -> C:
+        type.__setattr__(cls, "_keelson_name", name)
+        return cls
+
+    return rename
+
+
+def stored_name(cls: type) -> str:
+    return str(vars(cls).get("_keelson_name", cls.__name__))

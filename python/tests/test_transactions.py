@@ -1,0 +1,184 @@
+import re
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import keelson
+from keelson import Ref, Root
+
+from .cluster import ADDRESSES, connection, java
+
+
+@dataclass(frozen=True)
+class Count:
+    value: int
+
+
+@dataclass(frozen=True)
+class Mesh:
+    data: bytes
+
+
+def add(tx, ref, amount):
+    return tx.modify(ref, lambda old: Count(old.value + amount)).value
+
+
+class TransactionTest(unittest.TestCase):
+    def setUp(self):
+        self.db, self.other = connection("ada"), connection("ben")
+        self.ref = self.db.update(lambda tx: tx.create(Count(0)))
+
+    def value(self):
+        return self.other.read(lambda view: view.get(self.ref).value)
+
+    def test_an_update_that_read_stale_data_runs_again(self):
+        seen = []
+
+        def body(tx):
+            seen.append(add(tx, self.ref, 1))
+            if len(seen) == 1:
+                self.other.write(lambda tx: add(tx, self.ref, 10))
+            return seen[-1]
+
+        self.assertEqual(self.db.update(body), 11)
+        self.assertEqual((seen[0], self.value()), (1, 11))
+
+    def test_neither_a_result_nor_an_error_comes_of_stale_data(self):
+        for wanted in range(1, 20, 2):
+            self.other.write(lambda tx: add(tx, self.ref, 1))
+            self.assertEqual(self.db.read(lambda view: view.get(self.ref)), Count(wanted))
+            self.other.write(lambda tx: add(tx, self.ref, 1))
+            self.db.update(lambda tx, n=wanted + 1: self.assertEqual(tx.get(self.ref), Count(n)))
+
+    def test_a_body_that_raises_writes_nothing(self):
+        for error in (LookupError, KeyboardInterrupt):
+
+            def body(tx, error=error):
+                self.assertEqual(add(tx, self.ref, 1), tx.get(self.ref).value)
+                raise error
+
+            with self.assertRaises(error):
+                self.db.update(body)
+        self.assertEqual(self.db.update(lambda tx: add(tx, self.ref, 5)), 5)
+
+    def test_threads_of_two_workstations_lose_no_update(self):
+        total = self.db.update(lambda tx: tx.create_sum())
+
+        def count(db):
+            return db.update(lambda tx: total.add(tx, 2) or add(tx, self.ref, 1))
+
+        with ThreadPoolExecutor(6) as threads:
+            self.assertCountEqual(threads.map(count, [self.db, self.other] * 30), range(1, 61))
+        self.assertEqual(self.db.read(total.get), 120)
+
+    def test_a_transaction_is_of_no_use_outside_its_body(self):
+        tx = self.db.update(lambda tx: tx)
+        with self.assertRaisesRegex(RuntimeError, "has ended"):
+            tx.get(self.ref)
+        with self.assertRaisesRegex(RuntimeError, "cannot start a transaction"):
+            self.db.update(lambda tx: self.db.read(lambda view: None))
+
+    def test_a_value_that_can_be_changed_is_not_shared(self):
+        untyped = Ref(keelson.Document, self.ref.id)
+        for _ in range(5):
+            self.assertEqual(self.db.read(lambda view: view.get(untyped)).fields.pop("value"), 0)
+
+    def test_roots_and_deletion(self):
+        root = Root("count", Ref[Count])
+        self.db.write(lambda tx: (tx.set_root(root, self.ref), tx.delete(self.ref)))
+        self.assertEqual(self.db.read(lambda view: view.roots())["count"], self.ref)
+        self.assertIsNone(self.db.read(lambda view: view.find(view.root(root))))
+        self.db.write(lambda tx: tx.remove_root(root))
+        for body in (lambda view: view.get(self.ref), lambda view: view.root(root)):
+            with self.assertRaises(keelson.NoSuchObjectError):
+                self.db.read(body)
+
+    def test_a_batch_may_take_several_answers(self):
+        mesh = Mesh(bytes(range(256)) * 4000)
+        ref = self.db.update(lambda tx: tx.create(mesh))
+        self.assertTrue(self.db.read(lambda view: view.get_all([ref] * 8)) == [mesh] * 8)
+        with self.assertRaises(keelson.LimitExceededError):
+            self.db.write(lambda tx: tx.create(Mesh(bytes(17 << 20))))
+
+    def test_an_index_is_read_in_batches_in_both_directions(self):
+        index = self.db.update(lambda tx: tx.create_index(int, Count))
+        self.db.write(lambda tx: index.put_all(tx, dict.fromkeys(range(500), self.ref)))
+
+        def keys(*bounds, **order):
+            return self.db.read(lambda view: [k for k, _ in index.range(view, *bounds, **order)])
+
+        self.assertEqual(keys(), list(range(500)))
+        self.assertEqual(keys(0, 16), list(range(16)))
+        self.assertEqual(keys(7, 300, descending=True), list(range(299, 6, -1)))
+        self.assertEqual(self.db.read(lambda view: index.get_all(view, [3, 500])), [self.ref, None])
+
+        def thin_out(tx):
+            return [index.remove(tx, key + 1) or key for key, _ in index.range(tx, end=40)]
+
+        self.assertEqual(self.db.update(thin_out), list(range(0, 40, 2)))
+
+    def test_a_set(self):
+        members = self.db.update(lambda tx: tx.create_set(Count))
+        self.db.write(lambda tx: members.add(tx, self.ref))
+        self.assertEqual(self.other.read(members.members), [self.ref])
+        self.db.write(lambda tx: members.remove(tx, self.ref))
+        self.assertFalse(self.other.read(lambda view: members.contains(view, self.ref)))
+
+    def test_a_watch_tells_of_changes_until_it_is_closed(self):
+        with self.db.watch([self.ref]) as watch, ThreadPoolExecutor(1) as thread:
+            self.assertEqual(watch.changes(timeout=0), [])
+            commit = self.other.write(lambda tx: add(tx, self.ref, 1))
+            (change,) = watch.changes()
+            self.assertEqual(
+                (change.ref, change.commit, change.value), (self.ref, commit, Count(1))
+            )
+            self.other.write(lambda tx: tx.delete(self.ref))
+            self.assertIsNone(next(iter(watch)).value)
+            rest = thread.submit(list, watch)
+            watch.close()
+            self.assertEqual(rest.result(), [])
+
+    def test_a_bridge_that_dies_commits_nothing(self):
+        def body(tx):
+            add(tx, self.ref, 1)
+            db._pipe._process.kill()
+            db._pipe._reader.join()
+
+        with keelson.connect(*ADDRESSES) as db, self.assertRaises(keelson.BridgeError):
+            db.update(body)
+        self.assertEqual(self.value(), 0)
+
+    def test_the_manuals_program_runs(self):
+        page = Path("../docs/develop/python.md").read_text("utf-8")
+        program = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
+        program, count = re.subn(r"keelson.connect\(.*\)", "connection('ada')", program)
+        self.assertEqual(count, 1)
+        exec(program, {"connection": connection, "__name__": __name__})
+
+
+class WithoutQuorumTest(unittest.TestCase):
+    def test_the_error_and_its_resolution_say_what_became_of_a_commit(self):
+        other = connection("ben")
+        ref = other.update(lambda tx: tx.create(Count(0)))
+        stops = []
+
+        def body(tx):
+            add(tx, ref, 1)
+            if not stops:
+                stops.append(java("lose quorum"))
+
+        failure = None
+        while not stops:  # On a busy machine, so short a timeout may pass before the body runs.
+            try:
+                with keelson.connect(ADDRESSES[0], timeout=2) as db:
+                    db.update(body)
+            except (keelson.InDoubtError, keelson.UnavailableError) as error:
+                failure = error
+        java("regain quorum")
+
+        self.assertIsNotNone(failure)
+        in_doubt = isinstance(failure, keelson.InDoubtError)
+        outcome = other.resolve(failure.transaction) if in_doubt else keelson.Aborted()
+        value = other.read(lambda view: view.get(ref).value)
+        self.assertIsInstance(outcome, keelson.Committed if value else keelson.Aborted)
