@@ -70,7 +70,7 @@ final class BaselineCommand {
         } else if (all.isEmpty()) {
           out().println("There are no baselines.");
         } else {
-          StatusCommand.printTable(
+          TextTable.print(
               Stream.concat(
                       Stream.of(List.of("COMMIT", "KEPT", "BY", "NAME")),
                       all.stream().map(ListAll::toRow))

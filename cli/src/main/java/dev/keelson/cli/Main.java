@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       NodeCommand.class,
       StatusCommand.class,
+      SessionsCommand.class,
       CredentialsCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,

@@ -1,7 +1,10 @@
 package dev.keelson.cli;
 
 import dev.keelson.client.View;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
 import dev.keelson.protocol.Ids;
+import org.jspecify.annotations.Nullable;
 
 /** How a command line names an object: by a root, or by its id. */
 final class ObjectNames {
@@ -9,6 +12,18 @@ final class ObjectNames {
 
   static long idOf(View view, String name) {
     return view.root(name).orElseGet(() -> parseId(name));
+  }
+
+  /** An object's type, or what it is instead. */
+  static String typeOf(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return "(deleted)";
+    }
+    try {
+      return Document.decode(bytes).type();
+    } catch (WrongTypeException e) {
+      return "(" + Units.bytes(bytes.length) + " of plain bytes)";
+    }
   }
 
   private static long parseId(String name) {

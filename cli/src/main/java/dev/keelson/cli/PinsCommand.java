@@ -42,7 +42,7 @@ final class PinsCommand extends Subcommand {
       } else if (all.isEmpty()) {
         out().println("No snapshots are open.");
       } else {
-        StatusCommand.printTable(
+        TextTable.print(
             Stream.concat(
                     Stream.of(List.of("CLIENT", "COMMITS", "OLDEST", "LAST NOTED", "NAME")),
                     all.stream().map(PinsCommand::toRow))

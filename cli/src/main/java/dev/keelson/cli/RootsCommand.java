@@ -5,13 +5,10 @@ import static dev.keelson.cli.Printable.printable;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
-import dev.keelson.objects.Document;
-import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,18 +47,8 @@ final class RootsCommand extends Subcommand {
     List<String> lines = new ArrayList<>();
     lines.add(row.formatted("root", "id", "type"));
     roots.forEach(
-        (name, id) -> lines.add(printable(row.formatted(name, id, describe(view.get(id))))));
+        (name, id) ->
+            lines.add(printable(row.formatted(name, id, ObjectNames.typeOf(view.get(id))))));
     return lines;
-  }
-
-  private static String describe(byte @Nullable [] bytes) {
-    if (bytes == null) {
-      return "(deleted)";
-    }
-    try {
-      return Document.decode(bytes).type();
-    } catch (WrongTypeException e) {
-      return "(" + Units.bytes(bytes.length) + " of plain bytes)";
-    }
   }
 }

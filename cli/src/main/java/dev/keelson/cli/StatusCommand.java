@@ -13,8 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,7 +110,7 @@ final class StatusCommand extends Subcommand {
               String.valueOf(member.replicas()),
               member.condition() + (member.draining() ? ", draining" : "")));
     }
-    printTable(rows, out);
+    TextTable.print(rows, out);
     printHistory(health, out);
     print(health.releases(), out);
   }
@@ -150,14 +148,5 @@ final class StatusCommand extends Subcommand {
           String.join(", ", names.subList(0, Math.min(names.size(), SHOWN_NAMES))),
           names.size() > SHOWN_NAMES ? ", and more in --json" : "");
     }
-  }
-
-  static void printTable(List<List<String>> rows, PrintWriter out) {
-    String format =
-        IntStream.range(0, rows.getFirst().size())
-            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
-            .mapToObj(width -> "%-" + width + "s")
-            .collect(Collectors.joining("  "));
-    rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
   }
 }

@@ -2,12 +2,16 @@ package dev.keelson.client;
 
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.SessionList;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
-/** What operators do to a cluster. All but {@link #status} need the admin role. */
+/**
+ * What operators do to a cluster. All but {@link #status} and {@link #sessions} need the admin
+ * role.
+ */
 public interface Admin extends AutoCloseable {
   /** Makes no connection until one is needed, so it also serves a cluster without a quorum. */
   static Admin connect(ClientOptions options) {
@@ -23,6 +27,14 @@ public interface Admin extends AutoCloseable {
    * @throws UnavailableException at once if nothing listens there, or else after the timeout
    */
   NodeStatus status(String address);
+
+  /**
+   * Asks every node for its workstations and contended objects. It needs no quorum. The list names
+   * the nodes that did not answer within the timeout.
+   *
+   * @throws UnavailableException if none of the nodes in the options answers
+   */
+  SessionList sessions();
 
   /** Declares one node's disk to be its newest, so that it votes without catching up. */
   void vouch(String address);

@@ -1,5 +1,7 @@
 package dev.keelson.protocol;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -9,7 +11,7 @@ import java.util.List;
  * @param leader the sequencer's leader as far as this node knows, or 0
  * @param waiting in plain words, what the node is waiting for; empty once it counts in every group
  * @param counters totals since the node started
- * @param contended the objects with the most recent conflicts at this gateway
+ * @param contended the objects with the most recent conflicts and waits at this gateway
  * @param slow the nodes that the cluster is working around, as far as this node knows
  * @param latencies since the node started
  */
@@ -121,6 +123,40 @@ public record NodeStatus(
             10_000_000L);
   }
 
-  /** The holder is the name of the client that has locked the object, or empty. */
-  public record Contended(long id, long conflicts, String holder) {}
+  /**
+   * An object that transactions have lately lost on or waited for. The counts halve every 10 s.
+   *
+   * @param holder the name of the client that has locked the object, or empty
+   * @param waits how many reservations have waited for it
+   * @param waitMicros for how long, in all
+   */
+  public record Contended(long id, long conflicts, String holder, long waits, long waitMicros) {
+    private static final int LISTED = 10;
+
+    public Contended(long id, long conflicts, String holder) {
+      this(id, conflicts, holder, 0, 0);
+    }
+
+    /** The few with the most conflicts and waits, the worst first. */
+    public static List<Contended> worstOf(Collection<Contended> all) {
+      return all.stream()
+          .sorted(Comparator.comparingLong(object -> -object.conflicts - object.waits))
+          .limit(LISTED)
+          .toList();
+    }
+
+    public long meanWaitMicros() {
+      return waitMicros / Math.max(1, waits);
+    }
+
+    /** Adds up two counts of the same object. */
+    public Contended plus(Contended other) {
+      return new Contended(
+          id,
+          conflicts + other.conflicts,
+          holder.isEmpty() ? other.holder : holder,
+          waits + other.waits,
+          waitMicros + other.waitMicros);
+    }
+  }
 }

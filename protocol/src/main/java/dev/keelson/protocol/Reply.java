@@ -114,6 +114,10 @@ public sealed interface Reply {
   @Tag(12)
   record Holder(String name) implements Reply {}
 
+  /** One node's own sessions, and the addresses of all nodes, by which to ask for the rest. */
+  @Tag(119)
+  record Sessions(SessionList own, List<String> nodes) implements Reply {}
+
   @Tag(13)
   record Status(NodeStatus status) implements Reply {}
 

@@ -44,6 +44,7 @@ public sealed interface Request {
    * @param holder a random number that the client keeps through all its sessions, or 0 if it has
    *     never pinned anything
    * @param turn rises with each heartbeat of that holder
+   * @param usage for operators, or null if there is none to report
    */
   @Tag(2)
   record Heartbeat(
@@ -52,10 +53,26 @@ public sealed interface Request {
       long[] reservations,
       long[] pins,
       long holder,
-      long turn)
+      long turn,
+      @Nullable Usage usage)
       implements Request {
     /** Keeps only the session alive. */
     public static final Heartbeat PING = new Heartbeat(0, Reply.Stamp.NONE, new long[0]);
+
+    /** Says nothing of usage. */
+    public Heartbeat(
+        long lockingClient,
+        Reply.Stamp stamp,
+        long[] reservations,
+        long[] pins,
+        long holder,
+        long turn) {
+      this(lockingClient, stamp, reservations, pins, holder, turn, null);
+    }
+
+    public Heartbeat with(@Nullable Usage usage) {
+      return new Heartbeat(lockingClient, stamp, reservations, pins, holder, turn, usage);
+    }
 
     /** Leaves any pins as they are. */
     public Heartbeat(long lockingClient, Reply.Stamp stamp, long[] reservations) {
@@ -536,6 +553,10 @@ public sealed interface Request {
     /** Answered {@link Reply.Status}. */
     @Tag(30)
     record Status() implements Local {}
+
+    /** Answered {@link Reply.Sessions}. */
+    @Tag(119)
+    record Sessions() implements Local {}
 
     /** Answered {@link Reply.RevokedNodes}. */
     @Tag(50)

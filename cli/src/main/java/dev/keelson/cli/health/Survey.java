@@ -17,10 +17,13 @@ public final class Survey implements AutoCloseable {
   private final StatusPoll poll;
 
   public Survey(ClientOptions options) {
-    admin =
-        Admin.connect(
-            options.withTimeout(Collections.min(List.of(options.timeout(), StatusPoll.PATIENCE))));
+    admin = Admin.connect(impatient(options));
     poll = new StatusPoll(options.addresses());
+  }
+
+  /** With a timeout short enough that one frozen node does not hold up a report. */
+  public static ClientOptions impatient(ClientOptions options) {
+    return options.withTimeout(Collections.min(List.of(options.timeout(), StatusPoll.PATIENCE)));
   }
 
   /**

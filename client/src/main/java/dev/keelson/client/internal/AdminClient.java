@@ -13,14 +13,13 @@ import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
-import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.time.Duration;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +41,11 @@ public final class AdminClient implements Admin {
   private final Platform platform;
   private final Hello.Client hello;
   private final Client client;
+  private final List<String> addresses;
 
   private AdminClient(ClientOptions options, Platform platform) {
     this.platform = platform;
+    this.addresses = options.addresses();
     this.hello = new Hello.Client(options.name());
     this.client = new Client(options.withCacheFile(null).withCacheBytes(CACHE_BYTES), platform);
     client.session.openAsOperator();
@@ -83,6 +83,44 @@ public final class AdminClient implements Admin {
   @Override
   public NodeStatus status(String address) {
     return Caller.expect(ask(address, new Request.Admin.Status()), Reply.Status.class).status();
+  }
+
+  @Override
+  public SessionList sessions() {
+    List<String> nodes = anySessions().nodes();
+    List<NodeCall> calls = nodes.stream().map(this::askForSessions).toList();
+    try {
+      return SessionList.join(
+          calls.stream()
+              .map(
+                  call ->
+                      call.reply() instanceof Reply.Refused refusal
+                          ? SessionList.missing(call.address, refusal.message())
+                          : Caller.expect(call.reply(), Reply.Sessions.class).own())
+              .toList());
+    } finally {
+      calls.forEach(NodeCall::close);
+    }
+  }
+
+  /** The answer of the first node in the options that knows the others. */
+  private Reply.Sessions anySessions() {
+    Reply reply = new Reply.Refused(Reply.Reason.UNAVAILABLE, "No node has joined a database yet");
+    for (String address : addresses) {
+      try (NodeCall call = askForSessions(address)) {
+        if (!(call.reply() instanceof Reply.Sessions sessions)) {
+          reply = call.reply();
+        } else if (!sessions.nodes().isEmpty()) {
+          return sessions;
+        }
+      }
+    }
+    return Caller.expect(reply, Reply.Sessions.class);
+  }
+
+  private NodeCall askForSessions(String address) {
+    return new NodeCall(
+        platform, hello, address, new Request.Admin.Sessions(), client.timeoutNanos, () -> {});
   }
 
   @Override
@@ -310,45 +348,9 @@ public final class AdminClient implements Admin {
     return ask(address, request, () -> {});
   }
 
-  /** Makes one call on a connection of its own, with no session. */
   private Reply ask(String address, Request.Admin.Local request, Runnable onNode) {
-    Platform.Signal done = platform.newSignal();
-    CompletableFuture<Reply> result = new CompletableFuture<>();
-    Platform.Listener listener =
-        new Platform.Listener() {
-          @Override
-          public void onAnswer(Answer answer) {
-            // Of what is sent unasked, only a refusal ends the call.
-            if (answer.id() != 0 || answer.reply() instanceof Reply.Refused) {
-              result.complete(answer.reply());
-              done.raise();
-            }
-          }
-
-          @Override
-          public void onProgress() {}
-
-          @Override
-          public void onNode() {
-            onNode.run();
-          }
-
-          @Override
-          public void onClosed(String reason, boolean denied) {
-            Reply.Reason why = denied ? Reply.Reason.DENIED : Reply.Reason.UNAVAILABLE;
-            result.complete(new Reply.Refused(why, address + ": " + reason));
-            done.raise();
-          }
-        };
-    Platform.Link link = platform.connect(address, hello, listener);
-    try {
-      link.send(new Call(1, request));
-      link.flush();
-      done.await(platform.nanoTime() + client.timeoutNanos);
-      return result.getNow(
-          new Reply.Refused(Reply.Reason.UNAVAILABLE, address + " did not answer in time"));
-    } finally {
-      link.close();
+    try (var call = new NodeCall(platform, hello, address, request, client.timeoutNanos, onNode)) {
+      return call.reply();
     }
   }
 }

@@ -1,45 +1,45 @@
 package dev.keelson.server.core;
 
-import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.NodeStatus.Contended;
 import dev.keelson.server.ledger.Ledger;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
-/** Counts recent conflicts by object, for operators. */
+/** Counts recent conflicts and waits for reservations by object, for operators. */
 final class Contention {
   private static final int MAX_OBJECTS = 4096;
-  private static final int SHOWN = 10;
 
-  private final Long2LongOpenHashMap conflicts = new Long2LongOpenHashMap();
+  private final Long2ObjectOpenHashMap<Contended> objects = new Long2ObjectOpenHashMap<>();
 
-  void note(long[] ids) {
-    for (long id : ids) {
-      conflicts.addTo(id, 1);
+  void note(long[] conflicts, List<Contended> waits) {
+    for (long id : conflicts) {
+      objects.merge(id, new Contended(id, 1, ""), Contended::plus);
     }
-    while (conflicts.size() > MAX_OBJECTS) {
+    waits.forEach(object -> objects.merge(object.id(), object, Contended::plus));
+    while (objects.size() > MAX_OBJECTS) {
       fade();
     }
   }
 
   /** Halves every count. */
   void fade() {
-    conflicts.replaceAll((_, count) -> count / 2);
-    conflicts.values().removeIf((long count) -> count == 0);
+    objects.replaceAll((_, object) -> halved(object));
+    objects.values().removeIf(object -> object.conflicts() + object.waits() == 0);
   }
 
-  List<NodeStatus.Contended> worst(Ledger ledger) {
-    return conflicts.long2LongEntrySet().stream()
-        .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
-        .limit(SHOWN)
+  private static Contended halved(Contended object) {
+    long waits = object.waits() / 2;
+    return new Contended(
+        object.id(), object.conflicts() / 2, "", waits, waits * object.meanWaitMicros());
+  }
+
+  List<Contended> worst(Ledger ledger) {
+    return Contended.worstOf(objects.values()).stream()
         .map(
-            e ->
-                new NodeStatus.Contended(
-                    e.getLongKey(),
-                    e.getLongValue(),
-                    Objects.requireNonNullElse(
-                        ledger.locks().holderAgainst(0, e.getLongKey()), "")))
+            object ->
+                ledger.locks().holderAgainst(0, object.id()) instanceof String holder
+                    ? object.plus(new Contended(object.id(), 0, holder))
+                    : object)
         .toList();
   }
 }

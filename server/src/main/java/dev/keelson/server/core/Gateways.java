@@ -4,6 +4,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.gateway.Gateway;
 import dev.keelson.server.gateway.GatewayContext;
@@ -171,16 +172,22 @@ final class Gateways implements LedgerView.Listener {
 
   List<NodeStatus.Clients> clients() {
     Map<ReleaseNumber, List<String>> names = new TreeMap<>();
-    for (Link link : links) {
-      link.report
-          .clients()
-          .forEach(
-              (release, some) ->
-                  names.computeIfAbsent(release, _ -> new ArrayList<>()).addAll(some));
-    }
+    workstations()
+        .forEach(
+            one -> names.computeIfAbsent(one.release(), _ -> new ArrayList<>()).add(one.name()));
     return names.entrySet().stream()
         .map(of -> new NodeStatus.Clients(of.getKey().toString(), of.getValue()))
         .toList();
+  }
+
+  private List<SessionList.Workstation> workstations() {
+    return links.stream().flatMap(link -> link.report.workstations().stream()).toList();
+  }
+
+  private Reply listSessions() {
+    return new Reply.Sessions(
+        new SessionList(workstations(), contended(), List.of()),
+        feed.ledger().topology().nodes().stream().map(Topology.Node::address).toList());
   }
 
   List<NodeStatus.Contended> contended() {
@@ -234,6 +241,7 @@ final class Gateways implements LedgerView.Listener {
                         new ToGateway.Present(
                             ticket, feed.ledger().commitNumber(), quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
+        case ToCore.AskSessions(long call) -> answer(call, listSessions());
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.Retire(long call, String admin, Request.Admin.Retire request) -> {
@@ -253,7 +261,7 @@ final class Gateways implements LedgerView.Listener {
           report = latest;
           context.setHoldsWritesBack(
               links.stream().anyMatch(link -> link.report.holdsWritesBack()));
-          contention.note(latest.conflicts());
+          contention.note(latest.conflicts(), latest.waits());
         }
       }
     }

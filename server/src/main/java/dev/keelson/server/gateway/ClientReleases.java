@@ -1,16 +1,11 @@
 package dev.keelson.server.gateway;
 
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.Counter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/** Lists the clients by release, and turns away those that are older than the operator allows. */
+/** Turns away the clients that are older than the operator allows. */
 final class ClientReleases {
   private final LedgerView feed;
   private final Sessions sessions;
@@ -18,17 +13,6 @@ final class ClientReleases {
   ClientReleases(LedgerView feed, Sessions sessions) {
     this.feed = feed;
     this.sessions = sessions;
-  }
-
-  /** The name of each open session. */
-  Map<ReleaseNumber, List<String>> names() {
-    Map<ReleaseNumber, List<String>> names = new TreeMap<>();
-    for (Session session : sessions.all()) {
-      if (session.open) {
-        names.computeIfAbsent(session.link.release(), _ -> new ArrayList<>()).add(session.name);
-      }
-    }
-    return names;
   }
 
   boolean isOutdated(Session session) {

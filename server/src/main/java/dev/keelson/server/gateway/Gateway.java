@@ -69,6 +69,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Revocations revocations;
   private final Openings openings;
   private final ClientReleases releases;
+  private final Workstations workstations;
+  private final ReservationWaits reservationWaits;
   private final Period housekeeping = new Period(1_000_000);
   private final Ticker ticker = new Ticker();
   private final Period reporting = new Period(REPORT_MICROS);
@@ -103,6 +105,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
+    this.workstations = new Workstations(context, sessions);
+    this.reservationWaits = new ReservationWaits(hot);
     this.releases = new ClientReleases(feed, sessions);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
     feed.subscribe(hotReaders);
@@ -218,7 +222,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         gauges(),
         commits.takeConflicts(),
         commits.areHeldBack(),
-        releases.names());
+        workstations.list(),
+        reservationWaits.take());
   }
 
   @Override
@@ -279,7 +284,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       return;
     }
     switch (request) {
-      case Request.Heartbeat heartbeat -> heartbeats.onHeartbeat(session, call, heartbeat);
+      case Request.Heartbeat heartbeat -> {
+        workstations.onHeartbeat(session, heartbeat);
+        heartbeats.onHeartbeat(session, call, heartbeat);
+      }
       case Request.Forget forget -> sessions.interest().forget(session, forget);
       case Request.Release release -> forwarder.release(session, release.reservation());
       default -> {
@@ -309,6 +317,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Claims(ClaimCall.Query _), Request.Ticket _ -> Role.READER;
       case Request.Pin _ -> Role.READER;
       case Request.Pins _ -> Role.ADMIN;
+      case Admin.Sessions _ -> Role.READER;
       case Request.Ticketed ticketed -> roleFor(ticketed.change());
       case Admin _, Request.Claims(ClaimCall.Break _) -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
@@ -321,6 +330,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Admin.Status _ -> {
         context.core.send(takeReport());
         core.ask(ToCore.AskStatus::new, reply -> sessions.answer(session, call, reply));
+      }
+      case Admin.Sessions _ -> {
+        context.core.send(takeReport());
+        core.ask(ToCore.AskSessions::new, reply -> sessions.answer(session, call, reply));
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
       case Admin.Vouch _ ->
@@ -424,6 +437,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
                     ? Latency.READ_RESERVATION
                     : Latency.WRITE_RESERVATION,
                 context.now() - arrivedMicros);
+            reservationWaits.onGranted(request, context.now() - arrivedMicros);
             grant(session, call, request, reply, spared);
           }
         };

@@ -1,12 +1,11 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WriterLoad;
 import java.util.List;
-import java.util.Map;
 
 /** What a gateway asks of its node's core. */
 public sealed interface ToCore {
@@ -18,6 +17,9 @@ public sealed interface ToCore {
 
   /** Answered {@link PeerMessage.CommitResult}. */
   record AskStatus(long call) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record AskSessions(long call) implements ToCore {}
 
   /**
    * An operator's assurance that this node's disk is up to date. Answered {@link
@@ -41,7 +43,7 @@ public sealed interface ToCore {
    * The gateway's part of the node's status.
    *
    * @param conflicts the objects that commits have lost on since the last report
-   * @param clients by release, the name of each open session
+   * @param waits the objects that reservations have waited for since then
    */
   record Report(
       int sessions,
@@ -49,6 +51,7 @@ public sealed interface ToCore {
       List<NodeStatus.Measure> gauges,
       long[] conflicts,
       boolean holdsWritesBack,
-      Map<ReleaseNumber, List<String>> clients)
+      List<SessionList.Workstation> workstations,
+      List<NodeStatus.Contended> waits)
       implements ToCore {}
 }

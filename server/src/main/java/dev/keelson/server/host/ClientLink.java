@@ -25,6 +25,11 @@ public interface ClientLink {
     return ReleaseNumber.CURRENT;
   }
 
+  /** Where the connection comes from, for operators. */
+  default String address() {
+    return "";
+  }
+
   /** Queues an answer. A client that lets too many bytes pile up is disconnected. */
   void send(Answer answer);
 

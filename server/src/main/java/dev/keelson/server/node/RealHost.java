@@ -25,7 +25,7 @@ import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.web.ClusterHealth;
 import dev.keelson.server.node.web.Site;
-import dev.keelson.server.node.web.StatusQuery;
+import dev.keelson.server.node.web.WebSession;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.WalRecord;
@@ -358,8 +358,7 @@ final class RealHost implements Host, Closeable {
     Site.serve(
         channel,
         usesTls,
-        onReply ->
-            StatusQuery.ask(scheduler.runner(1), logic().gateways().getFirst(), principal, onReply),
+        () -> new WebSession(scheduler.runner(1), logic().gateways().getFirst(), principal),
         health);
   }
 

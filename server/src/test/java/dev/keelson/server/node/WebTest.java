@@ -14,6 +14,9 @@ import dev.keelson.protocol.NodeStatus.Member;
 import dev.keelson.protocol.NodeStatus.Shard;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
+import dev.keelson.protocol.Usage;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +45,24 @@ class WebTest {
   void start() {
     node = new Puppet(Puppet.config(1, folder));
     absent = Puppet.config(2, folder).listen();
-    node.answerer = _ -> new Reply.Status(statusAfter(++seconds));
+    node.answerer =
+        request ->
+            request instanceof Request.Admin.Sessions
+                ? sessions()
+                : new Reply.Status(statusAfter(++seconds));
+  }
+
+  /** A whole yard, of which each workstation waits longer than the one before. */
+  private Reply sessions() {
+    List<SessionList.Workstation> yard = new ArrayList<>();
+    for (long i = 1; i <= 3000; i++) {
+      var usage = new Usage(5000, 50, 5, 1, 0, 100, 1000 * i, 90_000, 500 * i);
+      yard.add(
+          new SessionList.Workstation("ws-" + i, "10.0.0.1:" + i, ReleaseNumber.CURRENT, 1, usage));
+    }
+    return new Reply.Sessions(
+        new SessionList(yard, statusAfter(0).contended(), List.of()),
+        List.of(node.config.listen(), absent));
   }
 
   @AfterEach
@@ -118,7 +138,9 @@ class WebTest {
         .contains("<output>1,200</output>", "<output>2.50 ms</output>")
         .contains("<output>p50 2.5 ms · p99 3.0 ms</output>", " has a slow disk.</li>")
         .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
-        .doesNotContain("<img");
+        .contains("3,000 of 3,000 sessions. Each second: 30,000 transactions", "Missing: " + absent)
+        .contains("<tbody id=\"workstations\"><tr><td>ws-3000</td>", "<td>60%</td><td>30%</td>")
+        .doesNotContain("<img", "<td>ws-1</td>");
   }
 
   private String get(String path) throws IOException {

@@ -94,6 +94,7 @@ public final class Session {
   private final Gateways gateways;
   private final Succession succession;
   private final List<IdentityProbe> probes = new ArrayList<>();
+  private final UsageMeter usage;
   private final Liveness liveness = new Liveness();
   private final Lifeline lifeline;
   private final ParallelDials dials;
@@ -140,6 +141,7 @@ public final class Session {
 
   public Session(Platform platform, ClientOptions options, Cache cache) {
     this.platform = platform;
+    usage = new UsageMeter(counters, platform.nanoTime());
     this.hello = new Hello.Client(options.name());
     this.gateways = new Gateways(platform, options.addresses());
     this.lifeline = new Lifeline(this, hello, gateways);
@@ -394,7 +396,9 @@ public final class Session {
   private void postHeartbeat() {
     send(
         new Exchange(
-            leases.heartbeat(cache.pins(platform.nanoTime()), platform::randomLong),
+            leases
+                .heartbeat(cache.pins(platform.nanoTime()), platform::randomLong)
+                .with(usage.last()),
             null,
             null,
             null));
@@ -698,6 +702,7 @@ public final class Session {
     }
     if (exchange != null) {
       window.onAnswered(answer.id(), exchange.request, reply, now);
+      usage.onAnswered(exchange, reply, now);
       if (exchange.onReply != null) {
         exchange.onReply.accept(reply);
       }
@@ -1008,7 +1013,9 @@ public final class Session {
           false);
       return;
     }
+    boolean hasUsage = usage.tick(platform.nanoTime()) && current.open;
     if (leases.tick(cache.pins(platform.nanoTime()))
+        || hasUsage
         || liveness.wantsPing()
         || roundTrips.takePing()) {
       postHeartbeat();

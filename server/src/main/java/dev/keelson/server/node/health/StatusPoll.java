@@ -36,7 +36,8 @@ public final class StatusPoll {
     return answers;
   }
 
-  private static List<Answer> askAll(Stream<String> addresses, Function<String, Answer> ask) {
+  /** Asks on several threads, and keeps the order. */
+  public static <T> List<T> askAll(Stream<String> addresses, Function<String, T> ask) {
     return addresses.gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, ask)).toList();
   }
 }

@@ -14,6 +14,8 @@ import dev.keelson.server.host.ClientLink;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ final class ClientConnection extends Connection implements ClientLink {
 
   private final Clients clients;
   private final ClientTerms terms;
+  private final String address;
   private final Intake intake;
   private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
 
@@ -57,6 +60,10 @@ final class ClientConnection extends Connection implements ClientLink {
 
   ClientConnection(Channel channel, Traffic traffic, Clients clients, ClientTerms terms) {
     super(channel, traffic);
+    address =
+        channel.remoteAddress() instanceof InetSocketAddress from
+            ? NetUtil.toSocketAddressString(from)
+            : "";
     this.clients = clients;
     this.terms = terms;
     intake = new Intake(clients.calls());
@@ -84,6 +91,11 @@ final class ClientConnection extends Connection implements ClientLink {
   @Override
   public Principal principal() {
     return terms.principal();
+  }
+
+  @Override
+  public String address() {
+    return address;
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
-import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -18,11 +17,16 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Iterator;
 
-/** Asks a node for its status as a client would, with this node's credentials. It blocks. */
+/** Asks a node about itself as a client would, with this node's credentials. It blocks. */
 public final class StatusCall {
   private StatusCall() {}
 
-  public static NodeStatus ask(Network.Settings from, String address, Duration patience)
+  public static <R extends Reply> R ask(
+      Network.Settings from,
+      String address,
+      Request.Admin.Local request,
+      Class<R> expected,
+      Duration patience)
       throws IOException {
     Iterator<InetSocketAddress> targets = Addresses.toCall(address, from.tls() != null).iterator();
     while (true) {
@@ -30,7 +34,11 @@ public final class StatusCall {
         socket.setSoTimeout((int) patience.toMillis());
         socket.connect(targets.next(), (int) patience.toMillis());
         Tls tls = from.tls();
-        return ask(tls == null ? socket : tls.credentials().secure(socket), from.node());
+        return ask(
+            tls == null ? socket : tls.credentials().secure(socket),
+            from.node(),
+            request,
+            expected);
       } catch (MalformedException e) {
         throw new IOException(e.getMessage(), e);
       } catch (IOException e) {
@@ -41,7 +49,8 @@ public final class StatusCall {
     }
   }
 
-  private static NodeStatus ask(Socket socket, int node) throws IOException {
+  private static <R extends Reply> R ask(
+      Socket socket, int node, Request request, Class<R> expected) throws IOException {
     Output frames = new Output();
     Wire.HELLO.writeFrame(new Hello.Client(Credentials.Subject.ofNode(node).name()), frames);
     socket.getOutputStream().write(Wire.preamble());
@@ -49,13 +58,13 @@ public final class StatusCall {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     FormatVersion version = Wire.readNodesPreamble(in);
     frames.clear();
-    Wire.CALL.at(version).writeFrame(new Call(1, new Request.Admin.Status()), frames);
+    Wire.CALL.at(version).writeFrame(new Call(1, request), frames);
     socket.getOutputStream().write(frames.toArray());
     byte[] frame = in.readNBytes(Math.clamp(in.readInt(), 0, Limits.FRAME_BYTES));
     return switch (Wire.ANSWER.at(version).decode(frame).reply()) {
-      case Reply.Status reply -> reply.status();
+      case Reply reply when expected.isInstance(reply) -> expected.cast(reply);
       case Reply.Refused refused -> throw new IOException(refused.message());
-      default -> throw new MalformedException("it did not answer with its status");
+      default -> throw new MalformedException("it did not answer what was asked");
     };
   }
 }

@@ -1,6 +1,9 @@
 package dev.keelson.server.node.web;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
 import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.StatusPoll;
@@ -8,10 +11,11 @@ import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the cluster's health as {@code keelson status} does, starting from this node. */
+/** Finds the cluster's health and sessions as the commands do, starting from this node. */
 public final class ClusterHealth {
   private final Network.Settings node;
   private @Nullable CompletableFuture<Health> latest;
@@ -34,9 +38,31 @@ public final class ClusterHealth {
 
   private Answer ask(String address) {
     try {
-      return new Answer.Given(address, StatusCall.ask(node, address, StatusPoll.PATIENCE));
+      return new Answer.Given(
+          address, ask(address, new Request.Admin.Status(), Reply.Status.class).status());
     } catch (IOException | IllegalArgumentException e) {
-      return new Answer.None(address, e.getMessage() == null ? "it hung up" : e.getMessage());
+      return new Answer.None(address, reasonOf(e));
     }
+  }
+
+  private <R extends Reply> R ask(String address, Request.Admin.Local request, Class<R> expected)
+      throws IOException {
+    return StatusCall.ask(node, address, request, expected, StatusPoll.PATIENCE);
+  }
+
+  SessionList sessions(List<String> addresses) {
+    return SessionList.join(StatusPoll.askAll(addresses.stream(), this::sessionsAt));
+  }
+
+  private SessionList sessionsAt(String address) {
+    try {
+      return ask(address, new Request.Admin.Sessions(), Reply.Sessions.class).own();
+    } catch (IOException | IllegalArgumentException e) {
+      return SessionList.missing(address, reasonOf(e));
+    }
+  }
+
+  private static String reasonOf(Exception failure) {
+    return Objects.requireNonNullElse(failure.getMessage(), "it hung up");
   }
 }

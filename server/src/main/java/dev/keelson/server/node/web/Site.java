@@ -6,8 +6,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,20 +21,26 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Serves one HTTP connection, a request at a time. Nothing here changes anything. */
 public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
   private static final int IDLE_SECONDS = 60;
   private static final String TEXT = "text/plain; charset=utf-8";
+  private static final String HTML = "text/html; charset=utf-8";
   private static final String JSON = "application/json";
   private static final String METRICS = "text/plain; version=0.0.4";
   private static final String POLICY =
@@ -46,34 +52,31 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
       Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
 
   private final boolean certified;
-  private final Consumer<Consumer<Reply>> askStatus;
+  private final Supplier<WebSession> sessions;
   private final ClusterHealth health;
   private boolean answering;
 
-  private Site(boolean certified, Consumer<Consumer<Reply>> askStatus, ClusterHealth health) {
+  private Site(boolean certified, Supplier<WebSession> sessions, ClusterHealth health) {
     this.health = health;
     this.certified = certified;
-    this.askStatus = askStatus;
+    this.sessions = sessions;
   }
 
   /**
    * Takes over a connection.
    *
    * @param certified whether the other side has shown a certificate
-   * @param askStatus passes the result of a {@link StatusQuery} to its argument, on any thread
+   * @param sessions connects to a gateway with the other side's rights
    */
   public static void serve(
-      Channel channel,
-      boolean certified,
-      Consumer<Consumer<Reply>> askStatus,
-      ClusterHealth health) {
+      Channel channel, boolean certified, Supplier<WebSession> sessions, ClusterHealth health) {
     channel
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(IDLE_SECONDS),
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new Site(certified, askStatus, health));
+            new Site(certified, sessions, health));
   }
 
   @Override
@@ -92,7 +95,7 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
     } else if (!request.method().equals(HttpMethod.GET)) {
       respond(context, METHOD_NOT_ALLOWED, TEXT, "Only GET is allowed\n");
     } else {
-      route(context, request.uri().replaceFirst("\\?.*", ""));
+      route(context, new QueryStringDecoder(request.uri()));
     }
   }
 
@@ -101,47 +104,98 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
     var _ = context.close();
   }
 
-  private void route(ChannelHandlerContext context, String path) {
+  private void route(ChannelHandlerContext context, QueryStringDecoder query) {
+    String path = query.rawPath();
     switch (path) {
-      case "/" -> respond(context, OK, "text/html; charset=utf-8", resource("status.html"));
-      case "/status.css" -> respond(context, OK, "text/css", resource("status.css"));
-      case "/status.js", "/latency.js" ->
+      case "/" -> respond(context, OK, HTML, resource("status.html"));
+      case "/objects" -> respond(context, OK, HTML, resource("objects.html"));
+      case "/status.css" -> respond(context, OK, "text/css; charset=utf-8", resource("status.css"));
+      case "/status.js", "/latency.js", "/page.js", "/sessions.js", "/stored.js", "/objects.js" ->
           respond(context, OK, "text/javascript", resource(path.substring(1)));
-      case "/status.json" ->
-          withStatus(context, status -> respond(context, OK, JSON, StatusFormats.json(status)));
-      case "/health.json" -> withStatus(context, status -> respondWithHealth(context, status));
+      case "/status.json" -> answer(context, JSON, session -> StatusFormats.json(session.status()));
+      case "/health.json" ->
+          answer(context, JSON, session -> health.poll(session.status()).join().toJson());
       case "/metrics" ->
-          withStatus(
-              context, status -> respond(context, OK, METRICS, StatusFormats.prometheus(status)));
+          answer(context, METRICS, session -> StatusFormats.prometheus(session.status()));
+      case "/sessions.json" -> answer(context, JSON, this::listSessions);
+      case "/objects.json" ->
+          answer(
+              context,
+              JSON,
+              session ->
+                  reader(session, query)
+                      .objects(
+                          numbers(query, "ids").toArray(),
+                          query.parameters().containsKey("whole")));
+      case "/history.json" ->
+          answer(
+              context,
+              JSON,
+              session ->
+                  reader(session, query).history(numbers(query, "id").findFirst().orElse(0)));
       default ->
           respond(
               context,
               NOT_FOUND,
               TEXT,
-              "The pages are /, /health.json, /status.json and /metrics\n");
+              "The pages are /, /objects, /health.json, /status.json and /metrics\n");
     }
   }
 
-  private void withStatus(ChannelHandlerContext context, Consumer<NodeStatus> then) {
-    // A promise, because its listener runs back on this connection's thread.
-    Promise<Reply> answered = context.executor().newPromise();
-    answered.addListener(
-        _ -> {
-          switch (answered.getNow()) {
-            case Reply.Status reply -> then.accept(reply.status());
-            case Reply.Refused refused -> respond(context, FORBIDDEN, TEXT, refused.message());
-            default -> throw new IllegalStateException("Not a status: " + answered.getNow());
-          }
-        });
-    askStatus.accept(answered::trySuccess);
+  private String listSessions(WebSession session) {
+    List<String> nodes = session.call(new Request.Admin.Sessions(), Reply.Sessions.class).nodes();
+    return StatusFormats.json(health.sessions(nodes));
   }
 
-  private void respondWithHealth(ChannelHandlerContext context, NodeStatus own) {
+  private static ObjectQueries reader(WebSession session, QueryStringDecoder query) {
+    return new ObjectQueries(session, numbers(query, "at").findFirst());
+  }
+
+  private static LongStream numbers(QueryStringDecoder query, String name) {
+    List<String> all =
+        query.parameters().getOrDefault(name, List.of()).stream()
+            .flatMap(list -> Stream.of(list.split(",")))
+            .toList();
+    if (!all.stream().allMatch(number -> number.matches("\\d{1,18}"))) {
+      throw new IllegalArgumentException("\"" + name + "\" takes whole numbers");
+    }
+    return all.stream().mapToLong(Long::parseLong);
+  }
+
+  /** Works out a page on a thread that may wait. */
+  private void answer(
+      ChannelHandlerContext context, String type, Function<WebSession, String> page) {
+    Supplier<String> work =
+        () -> {
+          try (WebSession session = sessions.get()) {
+            return page.apply(session);
+          }
+        };
     var _ =
-        health
-            .poll(own)
-            .thenAcceptAsync(
-                found -> respond(context, OK, JSON, found.toJson()), context.executor());
+        CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
+            .whenCompleteAsync(
+                (body, failure) -> {
+                  if (failure == null) {
+                    respond(context, OK, type, body);
+                  } else {
+                    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                    respond(context, statusOf(cause), TEXT, String.valueOf(cause.getMessage()));
+                  }
+                },
+                context.executor());
+  }
+
+  private static HttpResponseStatus statusOf(Throwable failure) {
+    return switch (failure) {
+      case WebSession.RefusedException e ->
+          switch (e.reason) {
+            case DENIED -> FORBIDDEN;
+            case INVALID, TOO_OLD -> NOT_FOUND;
+            default -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+          };
+      case IllegalArgumentException _ -> BAD_REQUEST;
+      default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+    };
   }
 
   private void respond(

@@ -1,10 +1,14 @@
 package dev.keelson.server.node.web;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.NodeStatus.Histogram;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.protocol.SessionList;
 import dev.keelson.server.core.MetricHelp;
 import dev.keelson.server.host.Gauge;
 import java.math.BigDecimal;
@@ -14,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's status as JSON, and in Prometheus's text format. */
 final class StatusFormats {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .registerModule(
+              new SimpleModule().addSerializer(ReleaseNumber.class, ToStringSerializer.instance));
 
   private StatusFormats() {}
 
@@ -25,6 +32,10 @@ final class StatusFormats {
     putAll(root.putObject("counters"), status.counters());
     putAll(root.putObject("gauges"), status.gauges());
     return root.toString();
+  }
+
+  static String json(SessionList sessions) {
+    return JSON.valueToTree(sessions).toString();
   }
 
   static String prometheus(NodeStatus status) {

@@ -1,7 +1,7 @@
 // The whole cluster's latencies over time, from the growth of its nodes' histograms between polls.
 const WINDOW_MILLIS = 120000;
 const SVG = "http://www.w3.org/2000/svg";
-const WIDTH = 520;
+const WIDTH = 340;
 const HEIGHT = 150;
 const LEFT = 48;
 const BOTTOM = 18;

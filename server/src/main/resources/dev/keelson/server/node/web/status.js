@@ -1,6 +1,7 @@
-// Polls status.json and health.json once a second. Everything reaches the page as text, never as markup.
+// Polls status.json and health.json once a second.
 
 import { duration, growth, latencyChart, percentile } from "./latency.js";
+import { byId, count, element, fillTable, size } from "./page.js";
 
 const POLL_MILLIS = 1000;
 const TIMEOUT_MILLIS = 3000;
@@ -9,20 +10,7 @@ const SHOWN_NAMES = 20;
 const POINTS = 60;
 const SVG = "http://www.w3.org/2000/svg";
 
-const count = (value) => Math.round(value).toLocaleString("en");
 const millis = (micros) => `${(micros / 1000).toFixed(2)} ms`;
-
-function size(bytes) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
-  const power = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), units.length - 1);
-  return `${(bytes / 1024 ** power).toFixed(power === 0 ? 0 : 1)} ${units[power]}`;
-}
-
-function element(tag, text = "") {
-  return Object.assign(document.createElement(tag), { textContent: text });
-}
-
-const byId = (id) => document.getElementById(id);
 
 /** A figure with its last minute. `measure` takes a counter's growth and the seconds passed. */
 function chart(title, format, measure) {
@@ -58,18 +46,6 @@ const charts = [
   chart("Mean sync time, this node", millis, mean("sync_micros", "syncs")),
 ];
 
-function fillTable(id, rows, whenEmpty) {
-  const filled = rows.map((cells) => cells.map((cell) => element("td", cell)));
-  const none = Object.assign(element("td", whenEmpty), { className: "none", colSpan: 12 });
-  byId(id).replaceChildren(
-    ...(filled.length > 0 ? filled : [[none]]).map((cells) => {
-      const row = element("tr");
-      row.append(...cells);
-      return row;
-    }),
-  );
-}
-
 const MOODS = { healthy: "good", degraded: "warn", unavailable: "bad" };
 
 function showState(text, mood, stale) {
@@ -77,7 +53,8 @@ function showState(text, mood, stale) {
   document.querySelector("main").classList.toggle("stale", stale);
 }
 
-const latencyCharts = ["sync", "commit"].map((name) => [name, latencyChart(byId(name))]);
+const HISTOGRAMS = { sync: ["sync"], commit: ["commit"], reservation: ["read_reservation", "write_reservation"] };
+const latencyCharts = Object.entries(HISTOGRAMS).map(([id, names]) => [names, latencyChart(byId(id))]);
 let lastLatencies = new Map();
 
 function showReleases({ cluster_version, oldest_client, advice, clients }) {
@@ -100,8 +77,8 @@ function showHealth(health) {
   const bounds = health.latency_bounds_micros;
   const grown = (m, name) => growth(m.latencies[name], before.get(m.node)?.[name]);
   const recent = (m, name, share) => duration(percentile(grown(m, name), bounds, share));
-  for (const [name, update] of latencyCharts) {
-    update(health.nodes.map((m) => grown(m, name)), bounds, health.state !== "healthy");
+  for (const [names, update] of latencyCharts) {
+    update(health.nodes.flatMap((m) => names.map((name) => grown(m, name))), bounds, health.state !== "healthy");
   }
   showReleases(health.releases);
   showState(health.headline, MOODS[health.state], false);
@@ -144,11 +121,6 @@ function show(status) {
     "shards",
     shards.map((s) => [s.shard, s.replicas.join(", "), s.moving ? `node ${s.moving}` : "", size(s.bytes)]),
     "None yet",
-  );
-  fillTable(
-    "contended",
-    status.contended.map((object) => [object.id, object.holder, count(object.conflicts)]),
-    "No recent conflicts",
   );
 }
 

@@ -1,0 +1,143 @@
+package dev.keelson.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.keelson.client.Admin;
+import dev.keelson.objects.Blob;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class ObjectPagesTest {
+  private static final String MARKUP = "<img src=x> & Åse";
+  private static final String ESCAPED = "&lt;img src=x&gt; &amp; Åse";
+
+  record Tank(String name) {}
+
+  record Pipe(
+      String name,
+      long serial,
+      BigDecimal price,
+      Map<String, Double> limits,
+      Set<Ref<Tank>> tanks,
+      Blob mesh) {}
+
+  @TempDir Path scratch;
+
+  @Test
+  void aBrowserGoesFromTheRootsToAnObjectAndItsPast() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect(cluster.options().withName("<b>ada")));
+      Ref<Tank> tank = db.update(tx -> tx.create(new Tank("first")));
+      var value =
+          new Pipe(
+              MARKUP,
+              Long.MAX_VALUE,
+              new BigDecimal("-0.050"),
+              Map.of(MARKUP, 2.0),
+              Set.of(tank),
+              Blob.of(new byte[20_480]));
+      Ref<Pipe> pipe = db.update(tx -> tx.create(value));
+      long named = db.write(tx -> tx.setRoot(Root.of(MARKUP, Pipe.class), pipe));
+      long deletion =
+          db.write(
+              tx -> {
+                tx.setMessage(MARKUP);
+                tx.delete(tank);
+              });
+      String page = "http://" + cluster.addresses().getFirst() + "/objects";
+
+      assertThat(browse(page)).contains("<td>" + ESCAPED, "objects?id=" + pipe.id(), ">Pipe<");
+      assertThat(browse(page + "?id=" + pipe.id()))
+          .contains("<q>" + ESCAPED, "<dt>" + ESCAPED, ">9223372036854775807<", ">-0.050<", ">2.0<")
+          .contains("set of 1", ">(deleted)<", "20.0 KiB", "<td>&lt;b&gt;ada</td>");
+      assertThat(browse(page + "?id=" + tank.id() + "&at=" + named))
+          .contains("<q>first</q>", deletion + ", deleted", "<td>" + ESCAPED);
+    }
+  }
+
+  @Test
+  void onlyThoseWhoMayReadAreAnswered() throws Exception {
+    try (LocalCluster cluster =
+            Clusters.started(scratch.resolve("cluster"), Clusters.small(1).withTls(true));
+        Keelson db = Keelson.connect(cluster.clientOptions());
+        Admin admin = Admin.connect(cluster.clientOptions())) {
+      long id = db.update(tx -> tx.create(new Tank("secret"))).id();
+      Path reader = Clusters.issue(cluster, "ann", "reader", scratch.resolve("ann"));
+      try (var http =
+          HttpClient.newBuilder().sslContext(Credentials.load(reader).context()).build()) {
+        Function<String, Integer> get =
+            path ->
+                http.sendAsync(
+                        HttpRequest.newBuilder(URI.create("https://" + cluster.address(1) + path))
+                            .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                    .join()
+                    .statusCode();
+        var paths = List.of("/objects.json?ids=" + id, "/history.json?id=" + id, "/sessions.json");
+        assertThat(paths).map(get).containsOnly(200);
+        assertThat(
+                List.of(
+                    "/objects.json?ids=x",
+                    "/objects.json?ids=0",
+                    "/history.json",
+                    "/objects.json?ids=64&at=99999"))
+            .map(get)
+            .containsExactly(400, 400, 404, 404);
+        admin.revoke("ann");
+        db.write(tx -> tx.create(new Tank("later")));
+        assertThat(paths).map(get).containsOnly(403);
+      }
+    }
+  }
+
+  /** The page once its scripts have run, which must hold none of the users' markup. */
+  private String browse(String address) throws Exception {
+    Path page = scratch.resolve("page.html");
+    Process browser;
+    try {
+      browser =
+          new ProcessBuilder(
+                  "chromium",
+                  "--headless",
+                  "--no-sandbox", // Containers run tests as root, where the sandbox cannot start.
+                  "--disable-background-networking",
+                  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                  "--user-data-dir=" + scratch.resolve("profile"),
+                  "--virtual-time-budget=2000",
+                  "--dump-dom",
+                  address)
+              .redirectOutput(page.toFile())
+              .redirectError(ProcessBuilder.Redirect.DISCARD)
+              .start();
+    } catch (IOException e) {
+      return abort("chromium is not on the PATH");
+    }
+    try {
+      assertThat(browser.waitFor()).isZero();
+    } finally {
+      browser.destroyForcibly();
+    }
+    assertThat(page).content().doesNotContain("<img", "<b>");
+    return Files.readString(page);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.keelson.client.internal;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+
+/** One call to one node, on a connection of its own and with no session. */
+final class NodeCall implements AutoCloseable {
+  final String address;
+
+  private final CompletableFuture<Reply> result = new CompletableFuture<>();
+  private final Platform.Signal done;
+  private final Platform.Link link;
+  private final long endNanos;
+
+  /** Sends the call. {@code onNode} runs, on any thread, if a node is found to run there. */
+  NodeCall(
+      Platform platform,
+      Hello.Client hello,
+      String address,
+      Request.Admin.Local request,
+      long timeoutNanos,
+      Runnable onNode) {
+    this.address = address;
+    done = platform.newSignal();
+    endNanos = platform.nanoTime() + timeoutNanos;
+    link = platform.connect(address, hello, new Listener(onNode));
+    link.send(new Call(1, request));
+    link.flush();
+  }
+
+  /** Waits for the reply. A node that does not give one counts as refusing. */
+  Reply reply() {
+    if (!result.isDone()) {
+      done.await(endNanos);
+      result.complete(
+          new Reply.Refused(Reply.Reason.UNAVAILABLE, address + " did not answer in time"));
+    }
+    return result.join();
+  }
+
+  @Override
+  public void close() {
+    link.close();
+  }
+
+  private final class Listener implements Platform.Listener {
+    private final Runnable onNode;
+
+    Listener(Runnable onNode) {
+      this.onNode = onNode;
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+      // Of what is sent unasked, only a refusal ends the call.
+      if (answer.id() != 0 || answer.reply() instanceof Reply.Refused) {
+        result.complete(answer.reply());
+        done.raise();
+      }
+    }
+
+    @Override
+    public void onProgress() {}
+
+    @Override
+    public void onNode() {
+      onNode.run();
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      Reply.Reason why = denied ? Reply.Reason.DENIED : Reply.Reason.UNAVAILABLE;
+      result.complete(new Reply.Refused(why, address + ": " + reason));
+      done.raise();
+    }
+  }
+}

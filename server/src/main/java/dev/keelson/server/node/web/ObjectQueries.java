@@ -1,0 +1,137 @@
+package dev.keelson.server.node.web;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Objects and their histories as JSON. The page decodes the bytes: a node knows no types. */
+final class ObjectQueries {
+  private static final int VERSIONS_AT_ONCE = 20;
+
+  /** Enough of a large object to show its type. */
+  private static final int START_BYTES = 512;
+
+  private final WebSession session;
+  private final long commit;
+
+  /** Reads as of this commit, or of the newest if none is given. */
+  ObjectQueries(WebSession session, OptionalLong at) {
+    this.session = session;
+    commit = at.orElse(session.open());
+  }
+
+  /**
+   * Those that exist or did. Only if one alone is asked for {@code whole} may its bytes be many.
+   */
+  String objects(long[] ids, boolean whole) {
+    ObjectNode result = JsonNodeFactory.instance.objectNode().put("commit", commit);
+    ArrayNode objects = result.putArray("objects");
+    long largeBytes = 0;
+    for (Version version : fetch(ids, commit, whole && ids.length == 1)) {
+      ObjectNode object = describe(objects, version).put("id", version.id());
+      if (version.kind() == Version.Kind.VALUE) {
+        object.put("bytes", version.bytes());
+      } else if (version.kind() == Version.Kind.WITHHELD && largeBytes < Limits.FETCH_BYTES) {
+        byte[] large = fetch(new long[] {version.id()}, commit, true).getFirst().bytes();
+        object.put("start", Arrays.copyOf(large, START_BYTES));
+        largeBytes += large.length;
+      }
+    }
+    return result.toString();
+  }
+
+  /**
+   * An object's last versions, newest first, and whether "more" follow, or "none", or "expired".
+   */
+  String history(long id) {
+    List<Version> versions = new ArrayList<>();
+    boolean isKept = unlessTooOld(() -> findVersions(id, versions));
+    Map<Long, CommitRecord> commits = new HashMap<>();
+    var _ = unlessTooOld(() -> findCommits(versions, commits));
+
+    ObjectNode result = JsonNodeFactory.instance.objectNode();
+    result.put(
+        "earlier", !isKept ? "expired" : versions.size() < VERSIONS_AT_ONCE ? "none" : "more");
+    ArrayNode rows = result.putArray("versions");
+    for (Version version : versions) {
+      ObjectNode row = describe(rows, version);
+      if (commits.get(version.number()) instanceof CommitRecord made) {
+        row.put("millis", made.millis())
+            .put("author", made.author())
+            .put("message", made.message());
+      }
+    }
+    return result.toString();
+  }
+
+  private static ObjectNode describe(ArrayNode list, Version version) {
+    return list.addObject()
+        .put("commit", version.number())
+        .put("deleted", version.kind() == Version.Kind.DELETED);
+  }
+
+  private void findVersions(long id, List<Version> versions) {
+    for (long through = commit; through > 0 && versions.size() < VERSIONS_AT_ONCE; ) {
+      var request = new Request.Versions(id, through, VERSIONS_AT_ONCE - versions.size());
+      // That call finds none if the next one is large, or was made long before.
+      if (!versions.addAll(session.call(request, Reply.Scanned.class).versions())
+          && !versions.addAll(fetch(new long[] {id}, through, false))) {
+        return;
+      }
+      through = versions.getLast().number() - 1;
+    }
+  }
+
+  private void findCommits(List<Version> versions, Map<Long, CommitRecord> commits) {
+    for (int known = -1; known < commits.size() && commits.size() < versions.size(); ) {
+      known = commits.size();
+      long[] rest = versions.stream().skip(known).mapToLong(Version::number).toArray();
+      for (Version found :
+          session.call(new Request.Commits(rest), Reply.Scanned.class).versions()) {
+        commits.put(found.number(), CommitRecord.CODEC.decode(found.bytes()));
+      }
+    }
+  }
+
+  private List<Version> fetch(long[] ids, long at, boolean whole) {
+    if (!Arrays.stream(ids).allMatch(Ids::isValid) || ids.length > Limits.FETCH_PAGES) {
+      throw new IllegalArgumentException("Give up to " + Limits.FETCH_PAGES + " object ids");
+    }
+    ObjectSet wanted = ObjectSet.of(ids);
+    List<PageQuery> queries = new ArrayList<>();
+    for (int i = 0; i < wanted.pageCount(); i++) {
+      // A query for several slots is sent no large value.
+      queries.add(new PageQuery(wanted.page(i), wanted.mask(i) | (whole ? 0 : 0b11), 0, false));
+    }
+    return session.call(new Request.Fetch(at, queries), Reply.Pages.class).pages().stream()
+        .flatMap(page -> page.versions().stream())
+        .filter(version -> wanted.contains(version.id()))
+        .toList();
+  }
+
+  private static boolean unlessTooOld(Runnable reading) {
+    try {
+      reading.run();
+      return true;
+    } catch (WebSession.RefusedException e) {
+      if (e.reason != Reply.Reason.TOO_OLD) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

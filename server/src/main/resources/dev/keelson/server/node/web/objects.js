@@ -1,0 +1,123 @@
+// Shows the roots, or one object with its history, now or as of a commit.
+
+import { byId, count, element, fillTable, quiet, size } from "./page.js";
+import { fetchHistory, fetchObjects, fetchRoots, fieldsOf, hex, objectLink, typeOf } from "./stored.js";
+
+const BATCH = 100;
+const SHOWN_BYTES = 64;
+const SHOWN_CHARS = 2000;
+const OPEN_DEPTH = 2;
+const OPEN_ENTRIES = 12;
+
+const query = new URLSearchParams(location.search);
+const [id, at] = [query.get("id"), query.get("at")];
+
+function showProblem(error) {
+  Object.assign(byId("problem"), { textContent: error.message, hidden: false });
+}
+
+/** The references on the page that still lack their targets' types. */
+const untyped = [];
+
+function reference(target) {
+  const label = quiet("");
+  untyped.push([Number(target), label]);
+  return element("span", objectLink(target, at), " ", label);
+}
+
+async function addTypes() {
+  while (untyped.length > 0) {
+    const batch = untyped.splice(0, BATCH);
+    // The links work without their types.
+    const objects = await fetchObjects(batch.map(([target]) => target), at).catch(() => []);
+    const types = new Map(objects.map((object) => [object.id, typeOf(object)]));
+    batch.forEach(([target, label]) => (label.textContent = types.get(target) ?? ""));
+  }
+}
+
+/** Its content is made only once it is opened, since an object may have millions of parts. */
+function folded(summary, makeContent, open) {
+  const details = Object.assign(element("details", element("summary", summary)), { open });
+  const fill = () => details.append(makeContent());
+  if (open) fill();
+  else details.addEventListener("toggle", () => (fill(), addTypes()), { once: true });
+  return details;
+}
+
+function render(item, depth) {
+  if (item.entries) {
+    const { kind, entries } = item;
+    const summary = quiet(kind === "record" ? `${count(entries.length)} fields` : `${kind} of ${count(entries.length)}`);
+    const open = depth <= OPEN_DEPTH && entries.length <= OPEN_ENTRIES;
+    return entries.length === 0 ? summary : folded(summary, () => renderEntries(entries, depth), open);
+  } else if (item.bytes) {
+    const more = item.bytes.length > SHOWN_BYTES ? " …" : "";
+    return element("span", quiet(`${size(item.bytes.length)}: `), element("code", hex(item.bytes.slice(0, SHOWN_BYTES), " ") + more));
+  } else if ("text" in item) {
+    const whole = () => element("q", item.text);
+    return item.text.length > SHOWN_CHARS ? folded(quiet(`text of ${count(item.text.length)} characters`), whole, false) : whole();
+  }
+  return "reference" in item ? reference(item.reference) : element("code", String(item.literal));
+}
+
+function renderEntries(entries, depth) {
+  const list = element("dl");
+  const more = element("button", "Show more");
+  let shown = 0;
+  const extend = () => {
+    for (const [key, item] of entries.slice(shown, (shown += Math.max(BATCH, shown)))) {
+      list.append(element("dt", String(key)), element("dd", render(item, depth + 1)));
+    }
+    more.hidden = shown >= entries.length;
+  };
+  more.onclick = () => (extend(), addTypes());
+  extend();
+  return element("div", list, more);
+}
+
+async function showRoots() {
+  const roots = await fetchRoots(at);
+  const show = () => {
+    const found = roots.filter(([name]) => name.toLowerCase().includes(byId("find").value.toLowerCase()));
+    byId("roots-note").textContent = found.length > BATCH ? `The first ${BATCH} of ${count(found.length)}.` : "";
+    fillTable("roots", found.slice(0, BATCH).map(([name, target]) => [name, reference(target)]), "No roots");
+    addTypes();
+  };
+  byId("find").oninput = show;
+  show();
+  byId("roots-section").hidden = false;
+}
+
+async function showObject() {
+  const [object] = await fetchObjects([id], at, true);
+  if (!object) throw new Error(`Object ${id} ${at ? `did not exist at commit ${at}` : "does not exist"}.`);
+  document.title = byId("title").textContent = `${typeOf(object)} #${object.id}`;
+  byId("version").append(`${object.deleted ? "Deleted" : "Written"} by commit ${object.commit}. `);
+  if (at) byId("version").append(`This is the database as of commit ${at}. `, objectLink(object.id, null, "Show the newest"));
+  if (object.bytes) {
+    const entries = fieldsOf(object.bytes)?.entries;
+    byId("value").append(entries ? renderEntries(entries, 0) : render({ bytes: object.bytes }));
+  }
+  byId("object-section").hidden = false;
+  addTypes();
+  await showHistory(object, [], null);
+}
+
+const timeOf = (millis) => (millis ? new Date(millis).toISOString().slice(0, 19).replace("T", " ") : "–");
+
+async function showHistory(object, later, through) {
+  const { versions, earlier } = await fetchHistory(object.id, through);
+  const all = [...later, ...versions];
+  const commitCell = ({ commit, deleted }) => {
+    const text = deleted ? `${commit}, deleted` : String(commit);
+    return commit === object.commit ? element("strong", text) : objectLink(object.id, commit, text);
+  };
+  fillTable("history", all.map((v) => [commitCell(v), timeOf(v.millis), v.author ?? "–", v.message ?? ""]), "None is kept");
+  byId("expired").hidden = earlier !== "expired";
+  byId("earlier").hidden = earlier !== "more";
+  byId("earlier").onclick = () => showHistory(object, all, String(all.at(-1).commit - 1)).catch(showProblem);
+  byId("history-section").hidden = false;
+}
+
+for (const input of byId("summary").querySelectorAll("input")) input.value = query.get(input.name) ?? "";
+(id ? showObject() : showRoots()).catch(showProblem);
