@@ -14,15 +14,17 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The protocol as a program in any language sees it. Single quotes stand for double ones. */
 class BridgeTest {
-  private static final TestDatabase CLUSTER = TestDatabase.start();
   private static final String STORED =
       "{'n':2.0,'d':{'$decimal':'1.50'},'s':{'$set':[1,2]},'l':[{'x':1,'y':null}]}";
+
+  private static TestDatabase cluster;
 
   private final OutputStream calls;
   private final BufferedReader answers;
@@ -37,6 +39,11 @@ class BridgeTest {
     bridge = Thread.ofPlatform().start(new Bridge(pipe)::serve);
   }
 
+  @BeforeAll
+  static void startTheCluster() {
+    cluster = TestDatabase.start();
+  }
+
   @AfterEach
   void endTheInput() throws Exception {
     calls.close();
@@ -45,7 +52,7 @@ class BridgeTest {
 
   @AfterAll
   static void stopTheCluster() {
-    CLUSTER.close();
+    cluster.close();
   }
 
   @Test
@@ -139,7 +146,7 @@ class BridgeTest {
     call("'op':'delete','tx':1,'force':true,'object':" + id);
     calls.write("{\"id\":1,\"op\":\"commit\",\"tx\":1}".getBytes(StandardCharsets.UTF_8));
     endTheInput();
-    assertThat(CLUSTER.connect().<Boolean>read(view -> view.get(id) != null)).isTrue();
+    assertThat(cluster.connect().<Boolean>read(view -> view.get(id) != null)).isTrue();
   }
 
   @Test
@@ -149,7 +156,7 @@ class BridgeTest {
     assertThat(lines).hasSizeGreaterThan(8);
     String object = "4160";
     for (int i = 0; i < lines.size(); i += 2) {
-      String line = lines.get(i).substring(2).replace("db1:7400", CLUSTER.addresses().getFirst());
+      String line = lines.get(i).substring(2).replace("db1:7400", cluster.addresses().getFirst());
       JsonNode answer = exchange(line.replace("4160", object));
       object = answer.path("object").asText(object);
       String varying = "(\"object\"|\"commit\"|\"stamp\"):\\d+";
@@ -159,7 +166,7 @@ class BridgeTest {
   }
 
   private void connect() throws IOException {
-    String address = CLUSTER.addresses().getFirst();
+    String address = cluster.addresses().getFirst();
     assertThat(call("'op':'connect','version':1,'addresses':['" + address + "']").has("error"))
         .isFalse();
   }
