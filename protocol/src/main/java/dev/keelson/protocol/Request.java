@@ -231,7 +231,8 @@ public sealed interface Request {
    * @param defers whether its number may be deferred, which takes a reservation that defers. If it
    *     has none and would wait for readers, it is answered with a conflict at once.
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
-   * @param hotReads what it read after a {@link Reply.Shown}, or null
+   * @param hotReads what it read after a {@link Reply.Shown}. Unless this is null, the commit waits
+   *     for the numbers of those whose values it read, and does not hasten them
    */
   @Tag(8)
   record Commit(
@@ -442,8 +443,8 @@ public sealed interface Request {
    * @param holdMillis how long it expects to hold them, if it gives way to their writers; else 0
    * @param limitMillis how long after the grant others may stop waiting for it
    * @param wanted as in a {@link Refresh}
-   * @param defers whether it is a writer that has reserved all that it reads, and takes deferred
-   *     values. If there are any, it is answered {@link Reply.Granted}.
+   * @param defers whether it has reserved all that it reads, and takes deferred values. If there
+   *     are any, it is answered {@link Reply.Granted}.
    * @param firm whether no commit may be deferred behind this reader. A deferred commit is numbered
    *     early if its client stops waiting, and the reader then loses.
    * @param optional the hot objects among the shared ones that the gateway may leave out. If it
@@ -487,14 +488,18 @@ public sealed interface Request {
     }
 
     public Reserve withoutOptional() {
-      return insistingOn(shared.without(optional));
+      return with(shared.without(optional), ObjectSet.EMPTY, slowMillis);
     }
 
     public Reserve withNothingOptional() {
-      return insistingOn(shared);
+      return with(shared, ObjectSet.EMPTY, slowMillis);
     }
 
-    private Reserve insistingOn(ObjectSet reads) {
+    public Reserve asQuick() {
+      return with(shared, optional, 0);
+    }
+
+    private Reserve with(ObjectSet reads, ObjectSet optional, long slowMillis) {
       return new Reserve(
           reservation,
           reads,
@@ -502,9 +507,9 @@ public sealed interface Request {
           holdMillis,
           limitMillis,
           wanted,
-          false,
+          defers,
           firm,
-          ObjectSet.EMPTY,
+          optional,
           slowMillis);
     }
 

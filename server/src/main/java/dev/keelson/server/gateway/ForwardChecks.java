@@ -42,6 +42,8 @@ final class ForwardChecks {
               "A reservation may have "
                   + Request.HotReads.MAX_OBJECTS
                   + " optional objects at most");
+      case Request.Reserve reserve when reserve.defers() && reserve.optional().pageCount() > 0 ->
+          invalid("A reservation that takes deferred values needs all its objects");
       case Request.Lock lock when lock.lock() < 1 || lock.objects().pageCount() == 0 ->
           invalid("A lock needs a positive number and at least one object");
       case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->

@@ -31,7 +31,7 @@ final class HotReaders implements LedgerView.Listener {
   /** An object's readers reserve it again once this many changes in a row were not deferred. */
   private static final int UNDEFERRED_CHANGES = 3;
 
-  /** A reader is short if it takes up to twice as long as most do, and this much more. */
+  /** A reader is short if it takes up to three times as long as most do, and this much more. */
   private static final long SLACK_MILLIS = 8;
 
   /** The deferred values that one answer carries. If there are more, it carries none. */
@@ -73,13 +73,20 @@ final class HotReaders implements LedgerView.Listener {
     followLedger();
   }
 
-  /** The request, with nothing optional if it would outlast a grace that suits most readers. */
+  /**
+   * The request, with nothing optional if it would outlast a grace that suits most readers. In a
+   * backlog near clients look distant too, so one that is not much slower than most is not slow.
+   */
   Request.Reserve screen(Request.Reserve request) {
-    if (request.optional().pageCount() == 0) {
+    if (request.slowMillis() > 0) {
+      return request.slowMillis() <= 2 * usualHoldMillis.value()
+          ? request.asQuick()
+          : request.withNothingOptional();
+    } else if (request.optional().pageCount() == 0) {
       return request;
     }
     usualHoldMillis.add(request.holdMillis());
-    return request.holdMillis() <= 2 * usualHoldMillis.value() + SLACK_MILLIS
+    return request.holdMillis() <= 3 * usualHoldMillis.value() + SLACK_MILLIS
         ? request
         : request.withNothingOptional();
   }

@@ -113,6 +113,11 @@ final class Reservation {
     return holdMicros != 0;
   }
 
+  /** Whether it has waited since then, and would wait for any deferred commit. */
+  boolean isKeptOutSince(long micros) {
+    return state == State.QUEUED && !defers && enteredMicros < micros;
+  }
+
   boolean isSlow() {
     return slowMicros != 0;
   }

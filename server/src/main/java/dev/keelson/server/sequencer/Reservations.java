@@ -50,6 +50,9 @@ final class Reservations {
   /** Readers up to this long count as alike, and as short. */
   private static final long SHORT_HOLD_MICROS = 20_000;
 
+  /** Graces are cut short at most once in so many, since their readers then lose. */
+  private static final int GRACES_A_CUT = 6;
+
   /** Hears what becomes of a request, once. */
   interface Waiter {
     void onOutcome(boolean granted);
@@ -76,6 +79,9 @@ final class Reservations {
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
 
+  /** When graces were last cut short. */
+  private long cutMicros = Long.MIN_VALUE;
+
   private long events;
   private int requestCount;
 
@@ -94,7 +100,7 @@ final class Reservations {
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
       reservation.slowMicros = micros(request.slowMillis());
-      reservation.defers = request.defers() && !reservation.sharedOnly && !reservation.isReader();
+      reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
@@ -148,9 +154,7 @@ final class Reservations {
       return true;
     } else if (own != null && keepsPriority(own, writes)) {
       own.dueMicros =
-          deferred && !keepsReaderOut(own, graceMicros)
-              ? context.now() + graceMicros
-              : Long.MIN_VALUE;
+          deferred && !cutsGrace(own, graceMicros) ? context.now() + graceMicros : Long.MIN_VALUE;
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
       moveToHead(own, writes, deferred);
@@ -304,17 +308,20 @@ final class Reservations {
     return other -> !other.equals(own) && !other.hasExpired(micros);
   }
 
-  /** Graces that overlap leave no moment at which a reader with a reservation could begin. */
-  private boolean keepsReaderOut(Reservation writer, long graceMicros) {
-    long since = context.now() - graceMicros;
-    return graceMicros > 0
+  /**
+   * Graces that overlap leave no moment at which a reader with a reservation could begin. So for
+   * the length of one, further commits get none.
+   */
+  private boolean cutsGrace(Reservation writer, long graceMicros) {
+    long now = context.now();
+    if (graceMicros > 0
+        && now >= cutMicros + GRACES_A_CUT * graceMicros
         && index.findClash(
-                writer,
-                (_, other) ->
-                    other.reservation.state == State.QUEUED
-                        && !other.reservation.defers
-                        && other.reservation.enteredMicros < since)
-            != null;
+                writer, (_, other) -> other.reservation.isKeptOutSince(now - graceMicros))
+            != null) {
+      cutMicros = now;
+    }
+    return now < cutMicros + graceMicros;
   }
 
   private boolean keepsPriority(Reservation own, ObjectSet writes) {
@@ -417,7 +424,11 @@ final class Reservations {
         && index.isCovered(
             request,
             other ->
-                other.state == State.HELD && other.grantedMicros + other.holdMicros > endMicros);
+                other.state == State.HELD
+                    && (other.isSlow() && !request.isSlow()
+                            ? other.expiryMicros()
+                            : other.grantedMicros + other.holdMicros)
+                        > endMicros);
   }
 
   /** Gives a reader its place, or else returns what it must wait for first. */
@@ -488,7 +499,7 @@ final class Reservations {
       request.grantedMicros = now;
       index.refile(request);
       // Writers that waited for its place in the order may be able to run beside it.
-      if (request.sharedOnly || request.isReader()) {
+      if (request.sharedOnly || request.isReader() || request.defers) {
         wakeBlocked(request);
       } else if (!request.blocked.isEmpty()) {
         awaited.add(request);

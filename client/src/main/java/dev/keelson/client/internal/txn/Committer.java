@@ -131,7 +131,7 @@ public final class Committer {
               tx.message,
               tx.defers(),
               tx.deferredReads(),
-              reservation == null ? null : reservation.hotReads());
+              reservation == null ? null : reservation.report());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

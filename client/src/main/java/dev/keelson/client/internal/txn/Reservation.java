@@ -126,6 +126,18 @@ final class Reservation {
     }
   }
 
+  /**
+   * What its commit tells the sequencer. One that changes no deferred value gives way to their
+   * readers.
+   */
+  Request.@Nullable HotReads report() {
+    return grant instanceof Reply.Granted granted
+            && granted.deferred().stream()
+                .noneMatch(one -> terms.exclusive.contains(one.write().id()))
+        ? new Request.HotReads(ObjectSet.EMPTY, 0)
+        : hotReads;
+  }
+
   /** The hot objects that the gateway has left out, or null. */
   Request.@Nullable HotReads hotReads() {
     return hotReads;

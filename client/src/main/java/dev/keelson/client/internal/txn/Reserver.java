@@ -45,7 +45,7 @@ final class Reserver {
   private static final long GRANT_MILLIS = 25;
 
   /** After losing this often on hot objects that were left out, an update insists on them. */
-  private static final int MAX_MISSES = 3;
+  private static final int MAX_MISSES = 2;
 
   /** A body that computes for this long waits for a round, as a distant one does. */
   private static final long SLOW_BODY_NANOS = 64_000_000;
@@ -70,6 +70,7 @@ final class Reserver {
   private @Nullable ObjectSet deferrableReads;
 
   private boolean asked;
+  private boolean askedAfterBody;
 
   /** Whether the body of the current attempt has returned. */
   private boolean returned;
@@ -164,6 +165,7 @@ final class Reserver {
       }
     } else if (reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody()) {
       asked = true;
+      askedAfterBody = true;
       reserveHotReads(
           tx.hotReads.toSet(), tx.computeNanos() + hotUsage.commitNanos(false), deadline);
     }
@@ -178,7 +180,9 @@ final class Reserver {
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
     if (reservation != null && reservation.hotReads() instanceof Request.HotReads unreserved) {
-      onLostUnreserved(tx, unreserved.objects());
+      if (!askedAfterBody || reservation.isSpent()) {
+        onLostUnreserved(tx, unreserved.objects());
+      }
     } else if (tx.strayed()) {
       hotUsage.onStrayed();
     }
@@ -213,6 +217,7 @@ final class Reserver {
     }
     keepsForRerun = false;
     returned = false;
+    askedAfterBody = false;
     waitedNanos = 0;
   }
 
@@ -243,14 +248,7 @@ final class Reserver {
     boolean slow = isSlow(nanos - hotUsage.commitNanos(false));
     await(
         new Reservation.Terms(
-            reads,
-            ObjectSet.EMPTY,
-            hold,
-            limit,
-            false,
-            false,
-            slow ? ObjectSet.EMPTY : optional(reads),
-            slow ? hold : 0),
+            reads, ObjectSet.EMPTY, hold, limit, false, false, optional(reads), slow ? hold : 0),
         reads,
         deadline);
   }
@@ -271,7 +269,7 @@ final class Reserver {
   /** These hot objects, if the attempt may do without reserving them, and otherwise none. */
   private ObjectSet optional(ObjectSet objects) {
     return misses < MAX_MISSES
-            && losses < CHANCE_LOSSES + MAX_MISSES
+            && losses < 2 * CHANCE_LOSSES
             && !firm
             && objects.size() <= Request.HotReads.MAX_OBJECTS
             && hotUsage.suitsDeferral()
@@ -279,8 +277,10 @@ final class Reserver {
         : ObjectSet.EMPTY;
   }
 
+  /** An update that has been given a grace is not distant in its gateway's eyes. */
   private boolean isSlow(long computeNanos) {
-    return computeNanos >= SLOW_BODY_NANOS || shared.session.roundTrips.isDistant();
+    return computeNanos >= SLOW_BODY_NANOS
+        || (shared.session.roundTrips.isDistant() && misses == 0);
   }
 
   private void learnFrom(Tx tx) {
@@ -293,7 +293,9 @@ final class Reserver {
     writesHotObject |= tx.writesHotObject();
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
-        tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
+        (tx.writesHotObject() && suitsDeferral(tx)) || queuesWithWriters(tx)
+            ? tx.reads.without(tx.created)
+            : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
@@ -311,6 +313,19 @@ final class Reserver {
         && hotUsage.suitsDeferral();
   }
 
+  /**
+   * A reader that has missed its graces would otherwise need a gap between them, and making one
+   * costs other readers theirs.
+   */
+  private boolean queuesWithWriters(Tx tx) {
+    return misses == MAX_MISSES
+        && !isSlow(bodyNanos)
+        && !firm
+        && tx.reads.pageCount() <= MODEST_PAGES
+        && hotUsage.suitsDeferral()
+        && losses < 2 * CHANCE_LOSSES;
+  }
+
   private boolean isLong() {
     return bodyNanos > Bodies.LONG_NANOS;
   }
@@ -324,7 +339,8 @@ final class Reserver {
         Math.clamp(SLACK * longest, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
     boolean defers = false;
-    if (!givesWay && deferrableReads != null) {
+    if ((!givesWay || misses == MAX_MISSES) && deferrableReads != null) {
+      givesWay = false;
       defers = true;
       read.addAll(deferrableReads);
     }
@@ -337,7 +353,7 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? ObjectSet.EMPTY : optional(hot.without(written)),
+            defers ? ObjectSet.EMPTY : optional(hot.without(written)),
             slow ? hold : 0),
         contested.toSet(),
         deadline);
