@@ -79,6 +79,24 @@ final class DeckPlanTest {
   }
 
   @Test
+  void aDistantReadOfThePlanTakesOneRoundTrip() {
+    User far = engineers(1, 240 * MILLIS).getFirst().user;
+    offer(
+        5,
+        4,
+        () -> {
+          long began = world.nowMicros();
+          others.add(
+              far.start(
+                  db -> {
+                    var _ = db.read(view -> view.get(plan));
+                    return new Done(world.nowMicros() - began, 1, -1, 0);
+                  }));
+        });
+    assertThat(percentile(others, 50)).isLessThan(270 * MILLIS);
+  }
+
+  @Test
   void aDistantSaveAfterAPauseTakesOneRoundTrip() {
     Engineer far = engineers(1, 240 * MILLIS).getFirst();
     for (int i = 0; i < 8; i++) {

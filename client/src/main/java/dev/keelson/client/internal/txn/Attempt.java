@@ -432,6 +432,7 @@ public class Attempt extends OnlineView {
       return false;
     }
     onReadIndex(fetcher.readIndex(cache, id, afterCall, deadline()));
+    metStaleCopies |= isReplaced(id);
     return true;
   }
 
