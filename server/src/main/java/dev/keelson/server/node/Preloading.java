@@ -2,12 +2,14 @@ package dev.keelson.server.node;
 
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.core.NodeImage;
+import dev.keelson.server.core.WarmUp;
 import dev.keelson.server.node.net.Tls;
 import dev.keelson.server.node.net.Transport;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.WalRecord;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +17,9 @@ import java.util.function.Supplier;
  * cores, ahead of the thread that needs them. If it fails, so does that thread, which reports it.
  */
 final class Preloading {
+  /** The start needs the cores until then. */
+  private static final long WARM_UP_DELAY_NANOS = 2_000_000_000L;
+
   private Preloading() {}
 
   static void start() {
@@ -23,6 +28,11 @@ final class Preloading {
     inBackground(NodeConfig::preload);
     inBackground(() -> List.of(WalRecord.CODEC, NodeImage.WithHistory.CODEC, Batch.CODEC));
     inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
+    inBackground(
+        () -> {
+          LockSupport.parkNanos(WARM_UP_DELAY_NANOS);
+          return WarmUp.run();
+        });
   }
 
   @SuppressWarnings("ReturnValueIgnored") // Only the loading is wanted.

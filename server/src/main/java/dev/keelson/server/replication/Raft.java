@@ -108,6 +108,9 @@ public final class Raft {
   private long campaignMicros;
   private long stickyUntilMicros = Long.MIN_VALUE;
 
+  /** Whether it has put off its own campaign for another's, since it last heard a leader. */
+  private boolean hasGivenWay;
+
   public Raft(CoreContext context, StateMachine machine) {
     this.context = context;
     this.machine = machine;
@@ -543,6 +546,7 @@ public final class Raft {
       following = new Follower(leader, log);
     }
     vouched &= isOutdated();
+    hasGivenWay = false;
     long timeout = backoff.stretch(RaftLimits.ELECTION_TIMEOUT_MICROS);
     stickyUntilMicros = backoff.now() + timeout - RaftLimits.HEARTBEAT_MICROS;
     campaignIn(timeout + (context.avoids(context.node()) ? DEFERENCE_MICROS : 0));
@@ -581,9 +585,24 @@ public final class Raft {
       context.send(from, vote(ask, false));
     } else if (ask.preVote()) {
       context.send(from, vote(ask, true));
+      giveWay();
     } else {
       observe(ask.term());
       castVote(from, ask, RaftLimits.ELECTION_TIMEOUT_MICROS);
+    }
+  }
+
+  /**
+   * Voters grant every pre-vote, so two that overlap would both be won, and split the real vote.
+   * This node yields only once, since the other may be unable to win.
+   */
+  private void giveWay() {
+    if (!hasGivenWay && !rejoining && (election == null || election.isPreVote())) {
+      hasGivenWay = true;
+      election = null;
+      long plannedMicros = campaignMicros;
+      campaignIn(RaftLimits.CAMPAIGN_MICROS);
+      campaignMicros = Math.max(campaignMicros, plannedMicros);
     }
   }
 

@@ -31,6 +31,31 @@ class ElectionTest {
     assertThat(group.text(3)).isEqualTo("ab");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6, 9, 12, 20})
+  void survivorsWhoAllSeeTheLeaderDieNeedOneTerm(int delayMillis) {
+    group = RaftGroup.of(5);
+    group.nominate(ANY);
+    group.delayMillis = delayMillis;
+    for (int round = 0; round < 20; round++) {
+      int dead = group.raft(1).leader();
+      int witness = dead % 5 + 1;
+      long before = group.raft(dead).term();
+      group.node(dead).crash();
+      group.run(delayMillis);
+      group.nodes().stream()
+          .filter(ScriptedNode::isUp)
+          .forEach(node -> node.logic().onLinkDown(dead));
+
+      group.runUntil(
+          () -> group.raft(witness).leader() != 0 && group.raft(witness).leader() != dead);
+
+      assertThat(group.raft(witness).term()).isEqualTo(before + 1);
+      group.node(dead).start();
+      group.run(1000 + round);
+    }
+  }
+
   @Test
   void voterGivesOneVoteInATermEvenAcrossARestart() {
     loseLeader();

@@ -234,6 +234,7 @@ public final class Scheduler {
     if (spread) {
       seats.reversed().stream()
           .filter(seat -> main.loop.has(seat.runner))
+          .filter(_ -> threading != Threading.RESTLESS || ThreadLocalRandom.current().nextBoolean())
           .findFirst()
           .ifPresent(this::spread);
     } else if (gather && idlest != null) {
@@ -247,6 +248,7 @@ public final class Scheduler {
     seat.own.recalled = false;
     seat.runner.moveTo(seat.own.loop);
     onMoved();
+    fullSamples = SAMPLES_TO_SPREAD - 2; // If that was not the busy one, the next follows sooner.
   }
 
   private void onMoved() {

@@ -74,7 +74,13 @@ final class Acceptor implements AutoCloseable {
 
   private final Complaints complaints;
   private final ConnectionLimit limit;
+
+  /** Accepts every connection, and greets the nodes. */
   private final EventLoopGroup threads;
+
+  /** For the TLS handshakes of all other callers. */
+  private final EventLoopGroup clientThreads;
+
   private final long run = new SecureRandom().nextLong();
   private volatile long database;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
@@ -85,11 +91,16 @@ final class Acceptor implements AutoCloseable {
 
     this.complaints = complaints;
     int cores = Runtime.getRuntime().availableProcessors();
-    threads =
-        new MultiThreadIoEventLoopGroup(
-            settings.tls() == null ? 1 : Math.clamp(cores / 2, 1, 4),
-            new DefaultThreadFactory("keelson-acceptor", true),
-            Transport.handlers());
+    threads = newThreads("keelson-acceptor", 1);
+    clientThreads =
+        settings.tls() == null
+            ? threads
+            : newThreads("keelson-handshake", Math.clamp(cores / 2, 1, 4));
+  }
+
+  private static EventLoopGroup newThreads(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), Transport.handlers());
   }
 
   void listen(Inside inside) throws IOException {
@@ -184,6 +195,7 @@ final class Acceptor implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    clientThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   /** Runs on the thread that will own the channel, which thus cannot stop half way through. */
@@ -218,8 +230,11 @@ final class Acceptor implements AutoCloseable {
       protected void initChannel(Channel channel) {
         channel.setOption(ChannelOption.TCP_NODELAY, true);
         channel.setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers());
-        if (settings.tls() != null) {
-          channel.pipeline().addLast(settings.tls().handler(channel, dialing));
+        if (settings.tls() instanceof Tls tls) {
+          channel
+              .pipeline()
+              .addLast(
+                  dialing ? tls.handler(channel, true) : new HandshakeTriage(tls, clientThreads));
         }
         channel.pipeline().addLast(greeting.get());
       }

@@ -24,12 +24,17 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS 1.3 with a node's credentials, and what a certificate entitles its holder to. */
 public final class Tls {
+  /** The server name that a node asks for when it calls another. See {@link HandshakeTriage}. */
+  static final String PEER_SERVER_NAME = "peer.keelson.invalid";
+
   private static final AttributeKey<X509Certificate> OWN_CERTIFICATE =
       AttributeKey.valueOf("keelson.certificate");
 
@@ -83,7 +88,14 @@ public final class Tls {
   SslHandler handler(Channel channel, boolean isDialing) {
     Contexts current = contexts.get();
     channel.attr(OWN_CERTIFICATE).set(current.credentials().certificate());
-    return (isDialing ? current.dialing() : current.answering()).newHandler(channel.alloc());
+    if (!isDialing) {
+      return current.answering().newHandler(channel.alloc());
+    }
+    SslHandler handler = current.dialing().newHandler(channel.alloc());
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setServerNames(List.of(new SNIHostName(PEER_SERVER_NAME)));
+    handler.engine().setSSLParameters(parameters);
+    return handler;
   }
 
   /**
