@@ -160,8 +160,12 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
 
   @Override
   public NodeStatus status() {
+    return statusOf(config.node(), identity);
+  }
+
+  static NodeStatus statusOf(int node, long identity) {
     return new NodeStatus(
-        config.node(),
+        node,
         identity,
         0,
         0,
