@@ -109,9 +109,15 @@ public final class ObjectSet {
   }
 
   public ObjectSet without(ObjectSet other) {
-    LongUnaryOperator rest = page -> maskOf(page) & ~other.maskOf(page);
-    return ofPages(
-        Arrays.stream(pages).filter(page -> rest.applyAsLong(page) != 0).toArray(), rest);
+    long[] keptPages = new long[pages.length];
+    long[] keptMasks = new long[pages.length];
+    int count = 0;
+    for (int i = 0; i < pages.length; i++) {
+      keptPages[count] = pages[i];
+      keptMasks[count] = masks[i] & ~other.maskOf(pages[i]);
+      count += keptMasks[count] == 0 ? 0 : 1;
+    }
+    return new ObjectSet(Arrays.copyOf(keptPages, count), Arrays.copyOf(keptMasks, count));
   }
 
   /** Each page is its distance from the last, then one byte for a single slot or else the mask. */

@@ -343,6 +343,13 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
+  public boolean lacksRedundancy() {
+    Topology topology = feed.ledger().topology();
+    return topology.nodes().stream().filter(node -> raft.voters().contains(node.id())).count() < 2
+        || topology.shards().stream().anyMatch(shard -> shard.replicas().size() < 2);
+  }
+
+  @Override
   public Optional<String> addressIfAlone() {
     return raft.unapplied()
         .flatMap(Feed::topologiesIn)

@@ -39,6 +39,11 @@ public interface NodeLogic extends Agent, PeerReceiver {
 
   NodeStatus status();
 
+  /** Whether the log has fewer than two voters, or some shard fewer than two replicas. */
+  default boolean lacksRedundancy() {
+    return true;
+  }
+
   /** If this node is the only voter, its address by the newest entry of its log. */
   default Optional<String> addressIfAlone() {
     return Optional.empty();

@@ -369,17 +369,16 @@ final class RealHost implements Host, Closeable {
   private void checkStatus() {
     if (nowMicros() >= nextStatusCheckMicros) {
       nextStatusCheckMicros = nowMicros() + STATUS_CHECK_MICROS;
-      NodeStatus status = logic().status();
-      noteIdentity(status);
-      disk.setOnlyCopy(
-          status.members().stream().filter(NodeStatus.Member::voter).count() < 2
-              || status.shards().stream().anyMatch(shard -> shard.replicas().size() < 2));
+      if (!joined) {
+        noteIdentity(logic().status());
+      }
+      disk.setOnlyCopy(logic().lacksRedundancy());
     }
   }
 
   /** A node that starts with an empty folder learns its database's identity from the others. */
   private void noteIdentity(NodeStatus status) {
-    if (!joined && status.identity() != 0) {
+    if (status.identity() != 0) {
       joined = true;
       disk.joined(status.identity());
       network.haltIfCopy(status.identity(), addressIn(status), halt);
