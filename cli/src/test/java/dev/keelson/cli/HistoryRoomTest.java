@@ -9,15 +9,19 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.protocol.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +95,39 @@ class HistoryRoomTest {
 
       filling.join();
       assertThat(db.history().baselines()).allSatisfy(each -> assertShowsItsRound(db, each));
+    }
+  }
+
+  @Test
+  void theHistorySharesTheCheckpointsTablesAndOutlastsTheirMerging() throws IOException {
+    try (LocalCluster cluster = Clusters.started(folder, Clusters.small(1));
+        Database db = Database.connect(cluster.clientOptions())) {
+      long[] ids =
+          db.update(tx -> LongStream.range(0, 100).map(_ -> tx.createApart(value(1))).toArray());
+      for (int round = 2; round <= 30; round++) {
+        byte[] value = value(round);
+        db.write(tx -> LongStream.of(ids).forEach(id -> tx.overwrite(id, value)));
+      }
+      cluster.kill(1);
+      try (var files = Files.list(folder.resolve("node-1/data/history"))) {
+        // A shared table's name is a negative number.
+        Map<Boolean, Long> bytes =
+            files.collect(
+                Collectors.partitioningBy(
+                    file -> file.getFileName().toString().charAt(0) >= '8',
+                    Collectors.summingLong(file -> file.toFile().length())));
+        assertThat(bytes.get(true)).isPositive();
+        assertThat(bytes.get(false) + bytes.get(true))
+            .as("each value once")
+            .isLessThan(305_000_000);
+      }
+      cluster.start(1);
+
+      for (int round = 1; round <= 30; round++) {
+        try (Snapshot past = db.history().asOf(round)) {
+          assertThat(past.get(ids[round])).isEqualTo(value(round));
+        }
+      }
     }
   }
 

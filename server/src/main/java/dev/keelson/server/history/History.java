@@ -8,8 +8,10 @@ import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.RefCount;
+import dev.keelson.server.history.files.TableValues;
 import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.support.CoreContext;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +83,7 @@ public final class History {
 
   /** A generation that has ended, on its way through a checkpoint. */
   public final class Cut {
-    public final Generation generation;
+    final Generation generation;
 
     /** Its own file, and those that the disk declined before a pin needed them. */
     private final List<SpanFile> files;
@@ -90,6 +93,7 @@ public final class History {
     private final List<Archive> archives =
         shards.values().stream().flatMap(shard -> shard.archives.stream()).toList();
     private volatile @Nullable Generation made;
+    private TableValues table = new TableValues();
 
     private Cut(Span closed) {
       generation = Objects.requireNonNull(closed.generation);
@@ -108,11 +112,21 @@ public final class History {
               List.of());
     }
 
+    /**
+     * Gives the objects to store. If the same thread then calls {@link #save}, it may share their
+     * table.
+     */
+    public void forEachNewest(IntPredicate wantsShard, ObjectVisitor visitor) {
+      table = new TableValues();
+      generation.forEachNewest(wantsShard, table.noting(visitor));
+    }
+
     /** Writes the files for which there is room, and returns what to record. Any thread. */
     public HistoryImage save() {
       HistoryImage image = skip();
       for (SpanFile file : files) {
-        if (file.write() instanceof SpanImage saved) {
+        if (file.write(file.hasAllOf(generation) ? table : new TableValues())
+            instanceof SpanImage saved) {
           image = image.with(saved);
         }
       }

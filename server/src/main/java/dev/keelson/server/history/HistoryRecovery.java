@@ -107,7 +107,7 @@ final class HistoryRecovery {
 
   /** Null unless all of them are there. */
   private @Nullable List<HistoryFile> take(List<HistoryFile.Image> wanted) {
-    List<Long> names = wanted.stream().map(HistoryFile.Image::name).toList();
+    List<Long> names = wanted.stream().flatMap(file -> file.names().stream()).toList();
     if (!files.containsAll(names)) {
       return null;
     }

@@ -3,6 +3,7 @@ package dev.keelson.server.history;
 import dev.keelson.server.history.HistoryImage.SpanImage;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.HistoryFileWriter;
+import dev.keelson.server.history.files.TableValues;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -37,14 +38,14 @@ final class SpanFile {
   }
 
   /** Returns the span as saved, or null if there is no room. Any thread. */
-  @Nullable SpanImage write() {
+  @Nullable SpanImage write(TableValues table) {
     List<HistoryFile.Image> files = List.of();
     if (generation.pages() > 0) {
-      HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied);
+      HistoryFile.Image file = HistoryFileWriter.write(store, name, this::forEachApplied, table);
       if (file == null && favoured) {
         onReserve = true;
         store.favour(name);
-        file = HistoryFileWriter.write(store, name, this::forEachApplied);
+        file = HistoryFileWriter.write(store, name, this::forEachApplied, table);
       }
       if (file == null) {
         return null;
@@ -53,6 +54,11 @@ final class SpanFile {
     }
     written = files;
     return image.with(files);
+  }
+
+  /** Whether a table of this generation has nothing but its history, and no shard's copy. */
+  boolean hasAllOf(Generation written) {
+    return generation == written && followedAfter.isEmpty();
   }
 
   /** The checkpoint is stored. The span is among these, unless it was dropped meanwhile. */
@@ -65,7 +71,7 @@ final class SpanFile {
       span.saved = true;
       span.onReserve = onReserve;
     } else {
-      files.forEach(file -> store.delete(file.name()));
+      files.forEach(file -> file.names().forEach(store::delete));
     }
   }
 

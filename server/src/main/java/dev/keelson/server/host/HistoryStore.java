@@ -74,6 +74,14 @@ public interface HistoryStore {
     return false;
   }
 
+  /**
+   * Durably makes the table that a checkpoint has just written a file of the history too, without
+   * writing it again. Returns its length, or 0 if that cannot be done. Waits, on any thread.
+   */
+  default long share(long file, long table) {
+    return 0;
+  }
+
   /** Lets this one file be written from the reserve, where others are refused. */
   default void favour(long file) {}
 

@@ -8,6 +8,7 @@ import dev.keelson.server.host.PageLookup;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.WalRecord;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ public final class Disk {
   private int syncedRecords;
 
   final Map<Long, byte[]> historyFiles = new TreeMap<>();
+
+  /** The values of the checkpoint that is being stored. */
+  ByteArrayOutputStream table = new ByteArrayOutputStream();
 
   /**
    * The old store snapshots that the last checkpoint recorded, and those that the next one will.
@@ -178,24 +182,10 @@ public final class Disk {
   /** Stores a checkpoint, and discards so many records from the start of the log. */
   void store(Checkpoint checkpoint, int cut) {
     drop(checkpoint.droppedShards());
-    long[] previous = {0};
-    checkpoint
-        .contents()
-        .forEach(
-            (id, number, bytes, offset, length) -> {
-              if (id <= previous[0]) {
-                throw new Violation("host", "a checkpoint's ids do not ascend at " + id);
-              }
-              previous[0] = id;
-              objects.put(
-                  id,
-                  length == ObjectVisitor.DELETED
-                      ? Version.deleted(id, number)
-                      : Version.value(
-                          id, number, Arrays.copyOfRange(bytes, offset, offset + length)));
-              return true;
-            });
+
+    checkpoint.contents().forEach(new Storing());
     state = checkpoint.state().get();
+    table = new ByteArrayOutputStream();
     keptStoreSnapshots.values().removeIf(storeSnapshot -> storeSnapshot.released);
     recordedStoreSnapshots = new TreeMap<>();
     keptStoreSnapshots.forEach(
@@ -206,6 +196,34 @@ public final class Disk {
 
   private static Map<Long, Version> shard(NavigableMap<Long, Version> objects, int shard) {
     return objects.subMap(Ids.firstOf(shard), Ids.firstOf(shard + 1));
+  }
+
+  private final class Storing implements Checkpoint.TableVisitor {
+    private long lastId;
+    private long lastOffset;
+
+    @Override
+    public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+      if (id <= lastId) {
+        throw new Violation("host", "a checkpoint's ids do not ascend at " + id);
+      }
+      lastId = id;
+      lastOffset = table.size();
+      Version version = ObjectVisitor.copyOf(id, number, bytes, offset, length);
+      table.writeBytes(version.bytes());
+      objects.put(id, version);
+      return true;
+    }
+
+    @Override
+    public long table() {
+      return 0;
+    }
+
+    @Override
+    public long lastOffset() {
+      return lastOffset;
+    }
   }
 
   private static final class StoreSnapshot implements StoredObjects {

@@ -64,6 +64,13 @@ final class HistoryDisk implements HistoryStore {
   }
 
   @Override
+  public long share(long file, long table) {
+    cluster.world().trace().count("tables shared with the history", 1);
+    disk.historyFiles.put(file, disk.table.toByteArray());
+    return disk.table.size();
+  }
+
+  @Override
   public boolean read(long file, long offset, byte[] into) {
     if (!(disk.historyFiles.get(file) instanceof byte[] bytes)) {
       throw new Violation("host", "a history file is read after it was deleted");

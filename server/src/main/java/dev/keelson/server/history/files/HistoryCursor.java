@@ -27,6 +27,7 @@ final class HistoryCursor {
       (16 << 10) + PLAIN_HEADER_BYTES + HistoryFile.CHECKSUM_BYTES;
 
   private final HistoryFile file;
+  private final TableReader table;
   private ByteBuffer leaf = NOTHING;
 
   /** Its position is after the version at hand. */
@@ -45,6 +46,10 @@ final class HistoryCursor {
   private long offset;
   private int length;
 
+  // Of the last value in this block that the table has.
+  private long sharedOffset;
+  private int sharedChecksum;
+
   /** The start and end in the block of each difference since then. */
   private final IntArrayList differences = new IntArrayList();
 
@@ -55,6 +60,7 @@ final class HistoryCursor {
 
   HistoryCursor(HistoryFile file) {
     this.file = file;
+    table = new TableReader(file);
   }
 
   /**
@@ -115,6 +121,9 @@ final class HistoryCursor {
     if (form == Form.WHOLE) {
       return Arrays.copyOfRange(block.array(), (int) offset, (int) offset + length);
     }
+    if (form == Form.SHARED) {
+      return table.read(id, offset, length, sharedChecksum);
+    }
     int start = file.image().packed() ? 0 : PLAIN_HEADER_BYTES;
     ByteBuffer section = file.section(offset, start + length + HistoryFile.CHECKSUM_BYTES, id);
     return Arrays.copyOfRange(section.array(), start, start + length);
@@ -137,6 +146,11 @@ final class HistoryCursor {
     switch (next) {
       case WHOLE, DELETED -> beginValue(next, skip(size), size);
       case APART -> beginValue(next, readVarLong(), size);
+      case SHARED -> {
+        sharedOffset += readVarLong();
+        sharedChecksum = Integer.reverseBytes(block.getInt());
+        beginValue(next, sharedOffset, size);
+      }
       case DIFFERENCE -> {
         differences.add(skip(size));
         differences.add(block.position());
@@ -195,6 +209,7 @@ final class HistoryCursor {
       block = child(leaf, entry);
       id = 0;
       number = 0;
+      sharedOffset = 0;
       readEntry();
     }
     return true;

@@ -42,7 +42,12 @@ public final class HistoryFile {
     /** A {@link dev.keelson.protocol.Delta} follows, from the block's entry before this one. */
     DIFFERENCE,
     /** The offset of the value's own section follows. */
-    APART
+    APART,
+    /**
+     * The value is in the table. Its offset less the last such (varint) and its checksum (4,
+     * big-endian) follow.
+     */
+    SHARED
   }
 
   /**
@@ -51,6 +56,7 @@ public final class HistoryFile {
    * @param rootBytes the length of the root, which ends the file
    * @param lowest with {@code highest}, the range of its commit numbers
    * @param packed false if its blocks are plain
+   * @param tableBytes the length of the checkpoint's table that has most of its values, or 0
    */
   public record Image(
       long name,
@@ -60,7 +66,13 @@ public final class HistoryFile {
       long lastId,
       long lowest,
       long highest,
-      @Since(FormatVersion.V0_5) boolean packed) {}
+      @Since(FormatVersion.V0_5) boolean packed,
+      @Since(FormatVersion.V0_5) long tableBytes) {
+    /** Its own, and that of its table if it has one. */
+    public List<Long> names() {
+      return tableBytes == 0 ? List.of(name) : List.of(name, tableNameOf(name));
+    }
+  }
 
   private final HistoryStore store;
   private final Image image;
@@ -71,7 +83,7 @@ public final class HistoryFile {
   public HistoryFile(HistoryStore store, Image image) {
     this.store = store;
     this.image = image;
-    references = new RefCount(() -> store.delete(image.name));
+    references = new RefCount(() -> image.names().forEach(store::delete));
   }
 
   public static long bytesOf(List<HistoryFile> files) {
@@ -80,7 +92,11 @@ public final class HistoryFile {
 
   /** What it takes on the disk. */
   public long bytes() {
-    return image.bytes;
+    return image.bytes + image.tableBytes;
+  }
+
+  public static long tableNameOf(long name) {
+    return ~name;
   }
 
   /** Whether a read of it has failed. */
@@ -119,10 +135,23 @@ public final class HistoryFile {
     int end = length - CHECKSUM_BYTES;
     if (!store.read(image.name, offset, section.array())
         || section.getInt(end) != checksum(image.name, offset, section.array(), 0, end)) {
-      damaged = true;
-      throw new DamagedHistoryException(image.name, offset, lastId);
+      throw damageAt(offset, lastId);
     }
     return section.limit(end);
+  }
+
+  /** Reads part of the table, up to its end at most. The caller checks each value. */
+  byte[] readTable(long offset, int length, long id) {
+    byte[] bytes = new byte[(int) Math.min(length, image.tableBytes - offset)];
+    if (!store.read(tableNameOf(image.name), offset, bytes)) {
+      throw damageAt(offset, id);
+    }
+    return bytes;
+  }
+
+  DamagedHistoryException damageAt(long offset, long lastId) {
+    damaged = true;
+    return new DamagedHistoryException(image.name, offset, lastId);
   }
 
   /** It covers the section's place too, so bytes that belong elsewhere do not pass. */

@@ -41,6 +41,7 @@ public final class HistoryFileWriter implements ObjectVisitor {
 
   private final long name;
   private final HistoryStore.Sink sink;
+  private final TableValues shared;
   private final Output block = new Output();
   private final Section leaf = new Section();
   private final Section root = new Section();
@@ -50,6 +51,7 @@ public final class HistoryFileWriter implements ObjectVisitor {
   private long lastNumber;
   private long lowest = Long.MAX_VALUE;
   private long highest;
+  private long lastSharedOffset;
 
   // The last version's value, and the sum of the lengths since one was written whole.
   private byte[] lastBytes = {};
@@ -57,8 +59,9 @@ public final class HistoryFileWriter implements ObjectVisitor {
   private int lastLength;
   private long chainBytes;
 
-  private HistoryFileWriter(long name, HistoryStore.Sink sink) {
+  private HistoryFileWriter(long name, HistoryStore.Sink sink, TableValues shared) {
     this.name = name;
+    this.shared = shared;
     this.sink = sink;
   }
 
@@ -70,15 +73,29 @@ public final class HistoryFileWriter implements ObjectVisitor {
    */
   public static HistoryFile.@Nullable Image write(
       HistoryStore store, long name, Checkpoint.Contents versions) {
+    return write(store, name, versions, new TableValues());
+  }
+
+  /** The same, but it leaves those values in a table, if the store can share that. */
+  public static HistoryFile.@Nullable Image write(
+      HistoryStore store, long name, Checkpoint.Contents versions, TableValues table) {
+    long tableName = HistoryFile.tableNameOf(name);
+    long[] tableBytes = {0};
     HistoryFile.Image[] image = new HistoryFile.Image[1];
     boolean written =
         store.write(
             name,
             sink -> {
-              HistoryFileWriter writer = new HistoryFileWriter(name, sink);
+              tableBytes[0] = table.isWorthSharing() ? store.share(tableName, table.table()) : 0;
+              HistoryFileWriter writer =
+                  new HistoryFileWriter(name, sink, tableBytes[0] == 0 ? new TableValues() : table);
               versions.forEach(writer);
-              image[0] = writer.finish();
+              image[0] = writer.finish(tableBytes[0]);
             });
+    if (!written && tableBytes[0] > 0) {
+      table.giveUp();
+      store.delete(tableName);
+    }
     return written ? image[0] : null;
   }
 
@@ -124,12 +141,19 @@ public final class HistoryFileWriter implements ObjectVisitor {
   }
 
   private void writeWhole(long id, long number, byte[] bytes, int start, int length) {
-    boolean apart = length > BLOCK_BYTES;
+    long sharedOffset = shared.offsetOf(id, number);
+    boolean apart = length > BLOCK_BYTES || sharedOffset >= 0;
     if (block.size() + (apart ? 0 : length) > BLOCK_BYTES) {
       endBlock();
     }
     if (length == DELETED) {
       writeHead(id, number, 0, HistoryFile.Form.DELETED);
+    } else if (sharedOffset >= 0) {
+      writeHead(id, number, length, HistoryFile.Form.SHARED);
+      block.writeVarLong(sharedOffset - lastSharedOffset);
+      block.setInt(
+          block.reserveInt(), HistoryFile.checksum(name, sharedOffset, bytes, start, length));
+      lastSharedOffset = sharedOffset;
     } else if (apart) {
       writeHead(id, number, length, HistoryFile.Form.APART);
       block.writeVarLong(offset);
@@ -149,11 +173,12 @@ public final class HistoryFileWriter implements ObjectVisitor {
     block.writeVarLong((length << HistoryFile.FORM_BITS) | form.ordinal());
   }
 
-  private HistoryFile.Image finish() {
+  private HistoryFile.Image finish(long tableBytes) {
     endBlock();
     endLeaf();
     int rootBytes = flush(root);
-    return new HistoryFile.Image(name, offset, rootBytes, firstId, lastId, lowest, highest, true);
+    return new HistoryFile.Image(
+        name, offset, rootBytes, firstId, lastId, lowest, highest, true, tableBytes);
   }
 
   private void endBlock() {
@@ -161,6 +186,7 @@ public final class HistoryFileWriter implements ObjectVisitor {
       leaf.room(CHILD_BYTES).putLong(lastId).putLong(lastNumber).putLong(offset);
       leaf.bytes.putInt(writeSection(block.array(), 0, block.size()));
       block.clear();
+      lastSharedOffset = 0;
     }
     if (leaf.bytes.position() >= LEAF_BYTES) {
       endLeaf();

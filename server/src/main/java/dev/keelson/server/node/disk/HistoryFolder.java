@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -134,6 +135,33 @@ final class HistoryFolder implements HistoryStore, Closeable {
     } catch (IOException e) {
       if (FullDisk.isCauseOf(e)) {
         return false;
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * With a hard link. The store overwrites an old table only if it sees none, so that is checked.
+   */
+  @Override
+  public long share(long file, long table) {
+    try {
+      try {
+        Path link = Files.createLink(pathOf(file), store.pathOf(table));
+        if (Tables.isShared(store.pathOf(table))) {
+          DurableFiles.syncFolderOf(link);
+          long bytes = Files.size(link);
+          open(file);
+          return bytes;
+        }
+      } catch (FileSystemException | UnsupportedOperationException e) {
+        LOG.debug("The history cannot share a table, and copies its values", e);
+      }
+      Files.deleteIfExists(pathOf(file));
+      return 0;
+    } catch (IOException e) {
+      if (FullDisk.isCauseOf(e)) {
+        return 0;
       }
       throw new UncheckedIOException(e);
     }

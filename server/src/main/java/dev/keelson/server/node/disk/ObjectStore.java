@@ -185,7 +185,7 @@ final class ObjectStore implements Closeable {
             System.nanoTime() - storedNanos < SOON_NANOS ? IoRateLimiter.FULL_HASTE : 0,
             () -> isHurried);
     giveWayToMerges();
-    byte[] state = checkpoint.state().get();
+
     long table = tables.newNumber();
     List<Place> places = new ArrayList<>();
     FullDisk.outlast(
@@ -195,6 +195,7 @@ final class ObjectStore implements Closeable {
                 checkpointWriter
                     .write(table, List.of(checkpoint.contents()), rateLimiter)
                     .getFirst()));
+    byte[] state = checkpoint.state().get();
     FullDisk.outlast("a checkpoint", () -> log.writeImage(catalog.present() + 1, state));
     List<Run> runs = new ArrayList<>();
     FullDisk.outlast(
@@ -208,6 +209,10 @@ final class ObjectStore implements Closeable {
     isHurried = false;
     merger.onCheckpoint();
     wakeMerging();
+  }
+
+  Path pathOf(long table) {
+    return tables.pathOf(table);
   }
 
   /** Lifts the rate limit of the checkpoint under way, or else of the next. */

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.node.disk.Place.Directory;
 import dev.keelson.server.node.disk.Place.Kind;
 import java.io.IOException;
@@ -71,7 +70,7 @@ final class TableWriter {
     }
   }
 
-  private final class Draft implements ObjectVisitor {
+  private final class Draft implements Checkpoint.TableVisitor {
     private final long table;
     private final FileChannel file;
     private final IoRateLimiter rateLimiter;
@@ -79,6 +78,7 @@ final class TableWriter {
     private long flushedBytes;
     private long lastId = -1;
     private boolean lastWasLarge;
+    private long lastOffset;
 
     // The run under way: an entry for each finished block.
     private final List<RunIndex.Block> index = new ArrayList<>();
@@ -139,6 +139,7 @@ final class TableWriter {
       }
       if (!isBare) {
         room(Long.BYTES).putLong(number << 1 | (length == DELETED ? 1 : 0));
+        lastOffset = position();
         put(bytes, offset, length);
         ends[Long.bitCount(mask)] = (int) (position() - sectionOffset);
         hasValues = true;
@@ -148,6 +149,16 @@ final class TableWriter {
       lastId = id;
       lastWasLarge = large;
       return true;
+    }
+
+    @Override
+    public long table() {
+      return table;
+    }
+
+    @Override
+    public long lastOffset() {
+      return lastOffset;
     }
 
     /** Returns the table's length. */

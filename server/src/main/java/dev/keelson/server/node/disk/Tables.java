@@ -83,12 +83,15 @@ final class Tables implements Closeable {
     return bySize.descendingSet().stream().findFirst().map(Table::bytes).orElse(0L);
   }
 
-  /** Closes a table, which ends the reads of it, and keeps its file as a spare. */
+  /**
+   * Closes a table, which ends the reads of it, and keeps its file as a spare unless the history
+   * shares it.
+   */
   void retire(Table table) throws IOException {
     known.remove(table.number());
     bySize.remove(table);
     table.close();
-    if (spares.size() < MAX_SPARES) {
+    if (spares.size() < MAX_SPARES && !isShared(pathOf(table.number()))) {
       spares.add(new Spare(pathOf(table.number()), table.bytes()));
     } else {
       Files.delete(pathOf(table.number()));
@@ -119,11 +122,18 @@ final class Tables implements Closeable {
     all().forEach(Table::close);
   }
 
+  /** Whether the file is known to have a second name. */
+  static boolean isShared(Path file) throws IOException {
+    return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+        && Files.exists(file)
+        && (Integer) Files.getAttribute(file, "unix:nlink") > 1;
+  }
+
   private long spareBytes() {
     return spares.stream().mapToLong(Spare::bytes).sum();
   }
 
-  private Path pathOf(long number) {
+  Path pathOf(long number) {
     return folder.resolve(PREFIX + number);
   }
 }
