@@ -1,6 +1,8 @@
 package dev.keelson.client.internal;
 
 import dev.keelson.client.History.Change;
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLog;
 import dev.keelson.client.internal.view.PastReads;
@@ -31,8 +33,26 @@ record ChangeBatch(long first, List<long[]> changed, List<Version> versions) {
       (a, b) ->
           a.id() != b.id() ? Long.compare(a.id(), b.id()) : Long.compare(b.number(), a.number());
 
-  /** Up to so many commits, as far as one call can ask for their versions. */
-  static ChangeBatch fetch(PastReads reads, long first, int most, int maxBytes) {
+  /** A batch whose versions are on their way, unless it needs none. */
+  record Asked(long first, List<long[]> changed, @Nullable Exchange call) {
+    long last() {
+      return first + changed.size() - 1;
+    }
+
+    /** {@link #NONE} if it is refused. Reading one commit by itself then tells why. */
+    ChangeBatch await(PastReads reads) {
+      if (call == null) {
+        return new ChangeBatch(first, changed, List.of());
+      }
+      return new Caller(reads.session(), reads.deadlines().get()).finish(call)
+              instanceof Reply.Scanned scanned
+          ? new ChangeBatch(first, changed, scanned.versions().stream().sorted(ORDER).toList())
+          : NONE;
+    }
+  }
+
+  /** Asks for up to so many commits, as far as one call can name their versions. */
+  static Asked ask(PastReads reads, long first, int most, int maxBytes) {
     List<long[]> changed = new ArrayList<>();
     List<Version> wanted = new ArrayList<>();
     for (CommitRecord record : new CommitLog(reads).records(first, most)) {
@@ -52,7 +72,7 @@ record ChangeBatch(long first, List<long[]> changed, List<Version> versions) {
       changed.add(ids);
     }
     if (wanted.isEmpty()) {
-      return new ChangeBatch(first, changed, List.of());
+      return new Asked(first, changed, null);
     }
     wanted.sort(ORDER);
     List<Version> distinct =
@@ -65,10 +85,7 @@ record ChangeBatch(long first, List<long[]> changed, List<Version> versions) {
             distinct.stream().mapToLong(Version::id).toArray(),
             distinct.stream().mapToLong(Version::number).toArray(),
             maxBytes);
-    List<Version> versions =
-        new ArrayList<>(reads.call(first, request, Reply.Scanned.class).versions());
-    versions.sort(ORDER);
-    return new ChangeBatch(first, changed, versions);
+    return new Asked(first, changed, reads.session().submit(reads.cache(), request, null));
   }
 
   int size() {

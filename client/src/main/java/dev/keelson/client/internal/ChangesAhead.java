@@ -23,12 +23,18 @@ final class ChangesAhead {
   private static final int FIRST_BATCH = 8;
   private static final int GROWTH = 4;
 
+  /**
+   * After a batch of this many commits the follower is far behind, and the next is asked for early.
+   */
+  private static final int BEHIND_COMMITS = 256;
+
   /** One follower. A thread takes it out of the queue while it uses it. */
   private static final class Run {
     final Cache cache;
     volatile long last;
     int commits = FIRST_BATCH;
     ChangeBatch batch = ChangeBatch.NONE;
+    ChangeBatch.@Nullable Asked next;
 
     Run(Cache cache) {
       this.cache = cache;
@@ -70,9 +76,17 @@ final class ChangesAhead {
   }
 
   private static void fetch(PastReads reads, long commit, Run run) {
-    int maxBytes = Math.clamp(reads.cache().budget.changesBytes / RUNS / 2, 0, Limits.FETCH_BYTES);
+    int maxBytes = Math.clamp(reads.cache().budget.changesBytes / RUNS / 4, 0, Limits.FETCH_BYTES);
     run.batch = ChangeBatch.NONE;
-    run.batch = ChangeBatch.fetch(reads, commit, run.commits, maxBytes);
+    ChangeBatch.Asked asked = run.next;
+    run.next = null;
+    if (asked == null || commit < asked.first() || commit > asked.last()) {
+      asked = ChangeBatch.ask(reads, commit, run.commits, maxBytes);
+    }
+    if (asked.changed().size() >= BEHIND_COMMITS && asked.last() < reads.cache().through()) {
+      run.next = ChangeBatch.ask(reads, asked.last() + 1, run.commits, maxBytes);
+    }
+    run.batch = asked.await(reads);
     // Half of the room, since each shard has only its share of it.
     long fitting = run.batch.size() * (maxBytes / 2L) / Math.max(1, run.batch.bytes());
     long next =

@@ -533,6 +533,30 @@ class HistoryTest {
   }
 
   @Test
+  void aFollowerThatIsFarBehindGetsEveryChangeThoughItsGatewayRestarts() {
+    for (int i = 0; i < 3000; i++) {
+      user.increment(counters[i % 3]);
+    }
+    settle();
+
+    for (int i = 0; i < 3000; i++) {
+      long number = i + 2L;
+      assertThat(user.<List<History.Change>>call(db -> db.history().changes(number)))
+          .singleElement()
+          .satisfies(
+              change -> {
+                assertThat(change.id()).isEqualTo(counters[(int) (number - 2) % 3]);
+                assertThat(change.before()).containsExactly((byte) ((number - 2) / 3));
+                assertThat(change.after()).containsExactly((byte) ((number - 2) / 3 + 1));
+              });
+      if (i == 500) {
+        founders.forEach(Machine::crash);
+        founders.forEach(Machine::start);
+      }
+    }
+  }
+
+  @Test
   void aNodeThatWasAwayFetchesWhatItMissed() {
     Machine away = scene.followers().getFirst();
     work(2);

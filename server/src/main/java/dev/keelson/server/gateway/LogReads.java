@@ -54,7 +54,7 @@ final class LogReads {
   private final Places forVersions = new Places(16);
 
   /** And each of these twice {@link Limits#FETCH_BYTES}. */
-  private final Places forBatches = new Places(4);
+  private final Places forBatches = new Places(8);
 
   LogReads(LedgerView feed, Sessions sessions, ShardReader reader) {
     this.feed = feed;

@@ -33,6 +33,11 @@ final class Archive {
     return Arrays.binarySearch(numbers, number) >= 0;
   }
 
+  /** Whether one of its commits is no longer pinned. */
+  boolean isOutdatedBy(Pins pins) {
+    return !Arrays.stream(numbers).allMatch(pins::has);
+  }
+
   HistoryImage.ArchiveImage image() {
     return new HistoryImage.ArchiveImage(numbers, base, files.images());
   }

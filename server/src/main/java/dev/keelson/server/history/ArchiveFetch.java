@@ -11,9 +11,15 @@ final class ArchiveFetch extends Fetch {
 
   private final long[] numbers;
 
+  /** Whether it replaces an archive that has versions for a pin which has ended. */
+  private final boolean freesRoom;
+
   ArchiveFetch(Setting setting, Want.Pinned pinned, long neededBytes, Consumer<End> then) {
     super(setting, pinned, neededBytes, then);
     numbers = pinned.numbers().toLongArray();
+    Pins pins = setting.pins().get();
+    freesRoom =
+        pinned.isCompaction() && shard.archives.stream().anyMatch(each -> each.isOutdatedBy(pins));
   }
 
   @Override
@@ -34,7 +40,7 @@ final class ArchiveFetch extends Fetch {
   /** Or dropping a baseline could not make room. */
   @Override
   boolean mayUseReserve() {
-    return want().isCompaction()
+    return freesRoom
         && bytes() < setting.context().host().diskSpace().workingBytes() / RESERVE_PARTS;
   }
 }

@@ -327,8 +327,7 @@ final class Backfill {
     return held.archives.size()
                 + beforeHorizon.mapToInt(set -> Math.max(1, set.files().size())).sum()
             > MAX_PINNED_PARTS
-        || held.archives.stream()
-            .anyMatch(archive -> !Arrays.stream(archive.numbers).allMatch(pins::has));
+        || held.archives.stream().anyMatch(archive -> archive.isOutdatedBy(pins));
   }
 
   private static List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {

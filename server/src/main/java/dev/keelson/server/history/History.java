@@ -409,26 +409,25 @@ public final class History {
    * the shard cannot be read as a whole. Other objects may be outdated or missing.
    */
   public ReadView writesOf(int shard, long number) {
-    if (at(shard, number) instanceof ReadView whole) {
-      return whole;
-    }
+    return at(shard, number) instanceof ReadView whole
+        ? whole
+        : writesBetween(shard, number, number);
+  }
+
+  /** The same for the commits from one number through another, by way of {@link ExactVersions}. */
+  public ReadView writesBetween(int shard, long first, long last) {
     List<HistoryFile> files =
         spans.reversed().stream()
             .flatMap(span -> span.files.files().stream())
             .filter(file -> !file.isDamaged())
             .filter(
-                file ->
-                    file.mayHold(Ids.firstOf(shard), Ids.firstOf(shard + 1), number - 1, number))
+                file -> file.mayHold(Ids.firstOf(shard), Ids.firstOf(shard + 1), first - 1, last))
             .toList();
     StoredObjects stored = newestStored().storeSnapshot();
     return new ReadView(
         generations(),
         new PastObjects(
-            number,
-            stored,
-            stored,
-            files.stream().map(VersionFinder.Place::of).toList(),
-            List.of()),
+            last, stored, stored, files.stream().map(VersionFinder.Place::of).toList(), List.of()),
         Stream.concat(
                 Stream.of(newestStored().storeSnapshotReferences()),
                 files.stream().map(HistoryFile::references))
@@ -463,14 +462,19 @@ public final class History {
 
   /** The files that may have versions of these ids after one number and up to another. */
   List<HistoryFile> files(int shard, long fromId, long toId, long after, long through) {
-    return Stream.concat(
-            spans.stream().flatMap(span -> span.files.files().stream()),
-            shard(shard).patches.stream()
-                .filter(
-                    patch -> patch.stretch().from() < through && patch.stretch().through() > after)
-                .flatMap(patch -> patch.files().files().stream()))
+    return fileSets(shard, after, through)
+        .flatMap(set -> set.files().stream())
         .filter(file -> file.mayHold(fromId, toId, after, through))
         .toList();
+  }
+
+  /** Those of all spans, and of the patches that have some of these commits. */
+  Stream<FileSet> fileSets(int shard, long after, long through) {
+    return Stream.concat(
+        spans.stream().map(span -> span.files),
+        shard(shard).patches.stream()
+            .filter(patch -> patch.stretch().from() < through && patch.stretch().through() > after)
+            .map(Patch::files));
   }
 
   /** Ends the current generation at these numbers, by shard. */

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.HistoryImage.Stretch;
 import dev.keelson.server.history.files.DamagedHistoryException;
+import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.MergedFiles;
 import dev.keelson.server.history.files.PastObjects;
@@ -41,9 +42,6 @@ final class HistoryReads {
 
   /** A peer is sent this many files' versions at a time. Each answer seeks in all of them. */
   private static final int PATCH_FILES = 16;
-
-  /** Bounds the time of an answer about an object that seldom changes. */
-  private static final int MAX_SEARCHED_FILES = 256;
 
   private record Asked(int from, long call) {}
 
@@ -130,7 +128,12 @@ final class HistoryReads {
           for (long number : query.numbers()) {
             long id = CommitLog.idOf(number);
             NewestVersions record = new NewestVersions(id, number - 1, number, 1, Long.MAX_VALUE);
-            record.search(generations, files);
+            record.search(
+                generations,
+                files.stream()
+                    .filter(file -> file.mayHold(id, id + 1, number - 1, number))
+                    .map(VersionFinder.Place::of)
+                    .toList());
             if (!answer.addAll(record.newestFirst()) || answer.isFull()) {
               break;
             }
@@ -146,21 +149,18 @@ final class HistoryReads {
       decline(asked, Status.TOO_OLD);
       return;
     }
-    long kept = Math.max(range.from(), query.after());
+    long after = Math.max(range.from(), query.after());
     List<Generation> generations = history.generations();
-    List<HistoryFile> all =
-        history.files(shard, id, id + 1, kept, through).stream()
-            .sorted(Comparator.comparingLong(file -> -file.image().highest()))
-            .toList();
-    List<HistoryFile> files = all.subList(0, Math.min(all.size(), MAX_SEARCHED_FILES));
-    long after = all.size() > files.size() ? all.get(files.size()).image().highest() : kept;
+    List<FileSet> sets = history.fileSets(shard, after, through).toList();
+    List<HistoryFile> files = sets.stream().flatMap(FileSet::all).toList();
+    List<VersionFinder.Place> places = sets.stream().flatMap(set -> set.places().stream()).toList();
     run(
         asked,
         files,
         List.of(),
         () -> {
           NewestVersions found = new NewestVersions(id, after, through, query.most(), MAX_BYTES);
-          found.search(generations, files);
+          found.search(generations, places);
           return new ReadResult(asked.call, Status.OK, found.newestFirst(), 0);
         });
   }

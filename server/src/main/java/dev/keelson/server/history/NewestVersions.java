@@ -2,8 +2,7 @@ package dev.keelson.server.history;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.history.files.HistoryFile;
-import dev.keelson.server.history.files.MergedFiles;
+import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.ObjectVisitor;
 import java.util.List;
 import java.util.Objects;
@@ -31,8 +30,8 @@ final class NewestVersions implements ObjectVisitor {
     this.maxBytes = maxBytes;
   }
 
-  /** Any thread may search. It is quickest if the newest files come first. */
-  void search(List<Generation> generations, List<HistoryFile> files) {
+  /** Any thread may search. */
+  void search(List<Generation> generations, List<VersionFinder.Place> places) {
     for (Generation generation : generations) {
       generation
           .chain(Ids.page(id))
@@ -42,10 +41,17 @@ final class NewestVersions implements ObjectVisitor {
                 return true; // A page's versions are in the order in which they were added.
               });
     }
-    for (HistoryFile file : files) {
-      if (file.mayHold(id, id + 1, after, through) && byNumber.size() < through - after) {
-        MergedFiles.scan(List.of(file), id, through, this);
-      }
+    VersionFinder finder = new VersionFinder(places, List.of(), _ -> 0);
+    for (long[] atMost = {through}; atMost[0] > after && byNumber.size() < through - after; ) {
+      long bound = atMost[0];
+      atMost[0] = 0;
+      finder.visit(
+          id,
+          bound,
+          (_, number, value, offset, length) -> {
+            atMost[0] = number - 1;
+            return visit(id, number, value, offset, length);
+          });
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.flow.Credits;
+import dev.keelson.server.history.ExactVersions;
 import dev.keelson.server.history.History;
 import dev.keelson.server.history.PageSource;
 import dev.keelson.server.history.RangeRead;
@@ -25,6 +26,7 @@ import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,8 +61,9 @@ final class Reads {
 
   private record Waiting(int from, Read read, long deadlineMicros) {}
 
-  /** An object's page at the number that was asked for, now, and at the base of a difference. */
-  private record Sources(PageSource then, PageSource now, @Nullable PageSource base) {}
+  /** The version that was asked for, and its object's page now and at the base of a difference. */
+  private record Sources(
+      Supplier<@Nullable Version> exact, PageSource now, @Nullable PageSource base) {}
 
   private final CoreContext context;
   private final Feed feed;
@@ -227,13 +230,32 @@ final class Reads {
     Map<Long, History.ReadView> views = new LinkedHashMap<>(Map.of(Long.MAX_VALUE, newest));
     Function<Long, History.ReadView> open =
         number -> history.writesOf(request.read.shard(), number);
+    long[] ids = wanted.ids();
+    long[] numbers = wanted.numbers();
+    long first = Arrays.stream(numbers).min().orElseThrow();
+    ExactVersions inFiles = null;
+    if (ids.length > Ids.SLOTS && views.computeIfAbsent(first, open).isPast()) {
+      History.ReadView all =
+          history.writesBetween(
+              request.read.shard(), first, Arrays.stream(numbers).max().orElseThrow());
+      views.put(Long.MIN_VALUE, all);
+      inFiles = new ExactVersions(all, ids, numbers);
+    }
     List<Sources> sources = new ArrayList<>();
     for (int i = 0; i < wanted.ids().length; i++) {
       long page = Ids.page(wanted.ids()[i]);
       long base = wanted.bases()[i];
+      int place = i;
+      Supplier<@Nullable Version> exact;
+      if (inFiles instanceof ExactVersions batch) {
+        exact = () -> batch.find(place);
+      } else {
+        PageSource then = views.computeIfAbsent(numbers[i], open).page(page);
+        exact = () -> then.findExactly(ids[place], numbers[place]);
+      }
       sources.add(
           new Sources(
-              views.computeIfAbsent(wanted.numbers()[i], open).page(page),
+              exact,
               newest.page(page),
               base == 0 ? null : views.computeIfAbsent(base, open).page(page)));
     }
@@ -250,7 +272,7 @@ final class Reads {
     for (int i = 0; i < sources.size() && bytes < RANGE_BYTES; i++) {
       long id = wanted.ids()[i];
       long number = wanted.numbers()[i];
-      Version version = sources.get(i).then.findExactly(id, number);
+      Version version = sources.get(i).exact.get();
       if (version == null) {
         version = sources.get(i).now.readOne(id, Long.MAX_VALUE);
         if (version == null || version.number() < number) {

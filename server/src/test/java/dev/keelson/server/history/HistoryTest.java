@@ -77,7 +77,9 @@ class HistoryTest {
     model.forEach(
         (id, versions) -> {
           NewestVersions found = new NewestVersions(id, 0, number, 5, 30_000);
-          found.search(history.generations(), history.files(0, id, id + 1, 0, number));
+          found.search(
+              history.generations(),
+              history.fileSets(0, 0, number).flatMap(set -> set.places().stream()).toList());
           long[] bytes = {0};
           assertThat(found.newestFirst().stream().map(HistoryTest::describe))
               .isEqualTo(
