@@ -35,10 +35,19 @@ final class KeelsonDriver implements Driver {
 
   @Override
   public void load(int from, int to) {
-    if (ship.layout() == Layout.FLAT) {
+    if (PageLoader.suits(ship)) {
+      new PageLoader(options, ship, from, to).load();
+    } else if (ship.layout() == Layout.FLAT) {
       loadFlat(from, to);
-      return;
+    } else {
+      loadGraph(from, to);
     }
+    if (ship.layout() != Layout.FLAT) {
+      join();
+    }
+  }
+
+  private void loadGraph(int from, int to) {
     int first = Math.clamp(ship.firstOfCatalogue(), from, to);
     int end = Math.clamp(ship.firstColdPage(), from, to);
     loadFlat(from, first);
@@ -46,6 +55,9 @@ final class KeelsonDriver implements Driver {
     for (int next = first; next < end; next += Graph.STRETCH) {
       new GraphLoader(options, ship, next, Math.min(end, next + Graph.STRETCH)).load(LOADERS);
     }
+  }
+
+  private void join() {
     try (Database database = Database.connect(options)) {
       GraphLoader.join(database, catalog());
     } catch (Catalog.IncompleteException e) {
