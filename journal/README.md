@@ -99,6 +99,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup and promotion
 
+- [A backup in parts](backup-in-parts.md). Machines share only a commit number, and the target keeps each shard's progress.
+- [A parallel import that resumes](parallel-import.md). Names are joined by sorting, and all ids are known before anything is written.
+- [Rebuilds, absences and idle shards](rebuilds-and-idle-shards.md). Several shards are copied at once, and a node that returns gets its old ones back.
 - [Backup, restore and salvage](backup.md). One logical format serves backup, restore and salvage.
 - [A restored database serves nobody until it is promoted](promotion.md). A restored database is a rehearsal until an operator promotes it.
 - [A promotion retires the original](retiring-the-original.md). Every node of the original is retired or declared gone. Silence is not consent.

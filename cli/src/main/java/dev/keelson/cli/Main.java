@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       CredentialsCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,
+      MaintenanceCommand.class,
       ReplaceNodeCommand.class,
       UpgradeCommand.class,
       VouchCommand.class,

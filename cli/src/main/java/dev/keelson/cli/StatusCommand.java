@@ -108,7 +108,11 @@ final class StatusCommand extends Subcommand {
               member.up() ? member.release() : "-",
               member.node() == health.leader() ? "leader" : member.voter() ? "voter" : "learner",
               String.valueOf(member.replicas()),
-              member.condition() + (member.draining() ? ", draining" : "")));
+              member.condition()
+                  + (member.draining() ? ", draining" : "")
+                  + (member.maintenanceMinutes() > 0
+                      ? ", maintenance for " + member.maintenanceMinutes() + " min"
+                      : "")));
     }
     TextTable.print(rows, out);
     printHistory(health, out);

@@ -49,6 +49,14 @@ public interface Admin extends AutoCloseable {
   void drainNode(int node);
 
   /**
+   * Lets a node be away for this long from now, up to 7 days, before its replicas are rebuilt on
+   * other nodes. Zero ends that.
+   *
+   * @throws KeelsonException if some shard or the sequencer would lack a majority without it
+   */
+  void setMaintenance(int node, Duration time);
+
+  /**
    * Lets the cluster use the formats of the release that its nodes run. Until then a node can go
    * back to the earlier release, and afterwards it cannot. It may be repeated.
    *

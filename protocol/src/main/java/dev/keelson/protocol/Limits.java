@@ -28,6 +28,7 @@ public final class Limits {
   public static final int LOCKED_OBJECTS = 100_000;
   public static final int CLAIMED_OBJECTS = 100_000;
   public static final int CLAIM_DAYS = 90;
+  public static final int MAINTENANCE_DAYS = 7;
   public static final int WATCHED_OBJECTS = 100_000;
   public static final int NAME_CHARS = 256;
   public static final int MESSAGE_CHARS = 1000;

@@ -75,7 +75,22 @@ public record NodeStatus(
     public static final Standing GOOD = new Standing(false, List.of(), List.of());
   }
 
-  public record Member(int node, String address, String zone, boolean voter, boolean draining) {}
+  /**
+   * A node of the cluster.
+   *
+   * @param maintenanceMillis what is left of its maintenance, or 0
+   */
+  public record Member(
+      int node,
+      String address,
+      String zone,
+      boolean voter,
+      boolean draining,
+      long maintenanceMillis) {
+    public Member(int node, String address, String zone, boolean voter, boolean draining) {
+      this(node, address, zone, voter, draining, 0);
+    }
+  }
 
   /**
    * A shard's placement.

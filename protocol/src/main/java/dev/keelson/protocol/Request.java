@@ -597,6 +597,10 @@ public sealed interface Request {
     @Tag(126)
     record DropPins(long holder) implements Change {}
 
+    /** For so long the node may be silent without being rebuilt elsewhere. With 0 that ends. */
+    @Tag(117)
+    record SetMaintenance(int node, long millis) implements Change {}
+
     /** Shuts out every certificate with this name. */
     @Tag(34)
     record Revoke(String name) implements Change {}

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,11 @@ public final class AdminClient implements Admin {
   @Override
   public void drainNode(int node) {
     change(new Request.Admin.DrainNode(node));
+  }
+
+  @Override
+  public void setMaintenance(int node, Duration time) {
+    change(new Request.Admin.SetMaintenance(node, TimeUnit.MILLISECONDS.convert(time)));
   }
 
   @Override

@@ -296,7 +296,8 @@ public final class NodeCore implements NodeLogic {
                         node.address(),
                         node.zone(),
                         raft.voters().contains(node.id()),
-                        node.draining()))
+                        node.draining(),
+                        node.maintenanceLeftAt(ledger.timeMillis())))
             .toList();
     List<NodeStatus.Shard> placed = new ArrayList<>();
     for (Topology.Placement placement : topology.shards()) {
@@ -450,7 +451,8 @@ public final class NodeCore implements NodeLogic {
                 shards.wantedBytes(),
                 context.tuning().waitingBytes(),
                 shards.isBusy(),
-                shards.reports()));
+                shards.reports(),
+                shards.staleCopies()));
       }
     }
   }

@@ -30,6 +30,9 @@ final class ForwardChecks {
       case Request.Allocate(long _, int pages, long _)
           when pages < 1 || pages > Limits.ALLOCATION_PAGES ->
           limit("Ask for 1 to " + Limits.ALLOCATION_PAGES + " pages at a time");
+      case Admin.SetMaintenance(int _, long millis)
+          when millis < 0 || millis > Limits.MAINTENANCE_DAYS * MILLIS_PER_DAY ->
+          limit("Maintenance may last up to " + Limits.MAINTENANCE_DAYS + " days");
       case Admin.Allocate(int pages) -> check(new Request.Allocate(0, pages));
       case Request.Resolve resolve when !ClientOutcomes.isWellFormed(resolve.id()) ->
           invalid("That is not a transaction id");

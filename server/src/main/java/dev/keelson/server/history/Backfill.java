@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -60,7 +61,9 @@ final class Backfill {
       boolean mayLack,
       boolean awaitsRoom,
       boolean lacksRoomForPin,
-      long lostBefore) {}
+      long lostBefore) {
+    static final Standing COMPLETE = new Standing(false, false, false, false, 0);
+  }
 
   /** What is known of a want. */
   private enum State {
@@ -107,6 +110,7 @@ final class Backfill {
 
   private final Map<Want, Attempt> attempts = new HashMap<>();
   private final Map<ShardHistory, Fetch> fetches = new LinkedHashMap<>();
+  private final SuspectShards suspects;
   private long fetchedVersions;
 
   /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
@@ -118,15 +122,27 @@ final class Backfill {
     context = setting.context();
     history = setting.history();
     retention = setting.retention();
+    suspects = new SuspectShards(history);
   }
 
   void tick() {
     List.copyOf(fetches.values()).forEach(Fetch::tick);
     Pins pins = setting.pins().get();
-    List<Want> wants =
-        history.shards().stream().flatMap(shard -> wants(shard, pins).stream()).toList();
+    List<Want> wants = suspects().stream().flatMap(shard -> wants(shard, pins).stream()).toList();
     attempts.keySet().retainAll(new HashSet<>(wants));
     start(wants);
+  }
+
+  /** The others are {@link Standing#COMPLETE}. */
+  Set<ShardHistory> suspects() {
+    Pins pins = setting.pins().get();
+    return suspects.get(
+        pins,
+        shard ->
+            applied.applyAsLong(shard.shard) >= pins.horizon()
+                && history.spans.getLast().covers(shard.shard)
+                && shard.soundRanges(history.spans).contains(applied.applyAsLong(shard.shard))
+                && wants(shard, pins).isEmpty());
   }
 
   Standing standingOf(int shard) {

@@ -143,6 +143,7 @@ public final class History {
     public void onStored(StoredObjects storeSnapshot) {
       files.forEach(file -> file.onStored(spans));
       setStoreSnapshot(storeSnapshot);
+      coverageChanges++;
       spare = made;
       archives.forEach(archive -> archive.saved = true);
       needless.forEach(file -> file.references().release());
@@ -159,6 +160,7 @@ public final class History {
   private final CoreContext context;
   private final HistoryStore store;
   private final Map<Integer, ShardHistory> shards = new TreeMap<>();
+  private long coverageChanges;
   private final Set<Integer> copying = new TreeSet<>();
 
   /**
@@ -248,6 +250,18 @@ public final class History {
     return spans.reversed().stream().flatMap(span -> Stream.ofNullable(span.generation)).toList();
   }
 
+  /**
+   * Rises whenever the spans come to cover other commits of a shard, with none added or dropped.
+   */
+  long coverageChanges() {
+    return coverageChanges;
+  }
+
+  /** Its history can be judged from now on. */
+  public void onReplicaReady() {
+    coverageChanges++;
+  }
+
   Collection<ShardHistory> shards() {
     return shards.values();
   }
@@ -272,6 +286,7 @@ public final class History {
    * @param readableFrom where its gaps end, if no more is known of them
    */
   public void startShard(int shard, long applied, long readableFrom) {
+    coverageChanges++;
     if (shards.putIfAbsent(shard, new ShardHistory(shard)) == null) {
       addGap(shard, 0, readableFrom);
     }
@@ -279,6 +294,7 @@ public final class History {
   }
 
   public void dropShard(int shard) {
+    coverageChanges++;
     Objects.requireNonNull(shards.remove(shard)).fileSets().forEach(FileSet::release);
     copying.remove(shard);
     copiesFollowAfter.remove(shard);
@@ -290,6 +306,7 @@ public final class History {
 
   /** The shard lacks versions from one number up to, but without, another. */
   public void addGap(int shard, long from, long until) {
+    coverageChanges++;
     shard(shard).addGap(from, until);
   }
 
@@ -299,6 +316,7 @@ public final class History {
    * @param applied the number after which the replica follows the feed
    */
   public void onCopying(int shard, long wholeThrough, long applied) {
+    coverageChanges++;
     copying.add(shard);
     copiesFollowAfter.putIfAbsent(shard, applied);
     spans.forEach(span -> span.endAtCopy(shard, wholeThrough));
@@ -308,6 +326,7 @@ public final class History {
    * A copy has ended. The shard is covered again from the next checkpoint, which holds it whole.
    */
   public void onCopied(int shard) {
+    coverageChanges++;
     copying.remove(shard);
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.server.wire.PeerMessage.HistoryReport;
 import dev.keelson.server.wire.PinHold;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -113,8 +114,12 @@ public final class HistoryUpkeep {
   /** Gives each shard's, for one report. */
   public IntFunction<Progress> progress() {
     Backfill.Standing log = backfill.standingOf(CommitLog.SHARD);
+    Set<ShardHistory> suspects = backfill.suspects();
     return shard -> {
-      Backfill.Standing own = backfill.standingOf(shard);
+      Backfill.Standing own =
+          suspects.contains(history.shard(shard))
+              ? backfill.standingOf(shard)
+              : Backfill.Standing.COMPLETE;
       return new Progress(
           backfill.hasUnsavedFetches() || own.mayLack() || log.lacks(),
           own.awaitsRoom() || log.awaitsRoom() || log.mayLack());
@@ -205,7 +210,7 @@ public final class HistoryUpkeep {
   }
 
   private Stream<Backfill.Standing> standings() {
-    return history.shards().stream().map(past -> backfill.standingOf(past.shard));
+    return backfill.suspects().stream().map(past -> backfill.standingOf(past.shard));
   }
 
   private KeptHistory kept() {

@@ -318,9 +318,14 @@ public final class Ledger {
         : OptionalLong.empty();
   }
 
-  /** Whether a node is revoked, or has been silent for longer than any is waited for. */
+  /** Whether a node is revoked, or has been silent for longer than it is waited for. */
   public boolean isDead(int node, long deadNodeMicros) {
-    return isRevoked(node) || 1000 * silenceMillis(node).orElse(0) > deadNodeMicros;
+    return isRevoked(node)
+        || (1000 * silenceMillis(node).orElse(0) > deadNodeMicros && !isInMaintenance(node));
+  }
+
+  public boolean isInMaintenance(int node) {
+    return topology.node(node).filter(one -> one.maintenanceLeftAt(timeMillis) > 0).isPresent();
   }
 
   /** Whether it is not expected back: dead, or silent while it is being drained. */

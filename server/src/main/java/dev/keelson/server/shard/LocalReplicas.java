@@ -16,26 +16,31 @@ import org.jspecify.annotations.Nullable;
  * asked of the core like one from another node.
  */
 public final class LocalReplicas {
-  public static final LocalReplicas NONE = new LocalReplicas(null, new int[0], 0);
+  public static final LocalReplicas NONE = new LocalReplicas(null, new int[0], new int[0], 0);
 
   /** One fetch reads this much on the gateway's thread. The core's readers do the rest. */
   private static final int QUICK_BYTES = 1 << 20;
 
   private final History.@Nullable ReadView newest;
 
-  /** In ascending order, the shards that are whole and have applied this number. */
+  /** In ascending order, the node's shards. */
   private final int[] shards;
+
+  /** In ascending order, those of them that are not whole, or have not applied this number. */
+  private final int[] behind;
 
   private final long number;
 
-  LocalReplicas(History.@Nullable ReadView newest, int[] shards, long number) {
+  LocalReplicas(History.@Nullable ReadView newest, int[] shards, int[] behind, long number) {
+    this.behind = behind;
     this.newest = newest;
     this.shards = shards;
     this.number = number;
   }
 
   public boolean holds(long page) {
-    return Arrays.binarySearch(shards, Ids.shardOfPage(page)) >= 0;
+    int shard = Ids.shardOfPage(page);
+    return Arrays.binarySearch(shards, shard) >= 0 && Arrays.binarySearch(behind, shard) < 0;
   }
 
   /**
@@ -69,7 +74,9 @@ public final class LocalReplicas {
     return number;
   }
 
-  boolean shows(int[] otherShards, long otherNumber) {
-    return number == otherNumber && Arrays.equals(shards, otherShards);
+  boolean shows(int[] otherShards, int[] otherBehind, long otherNumber) {
+    return number == otherNumber
+        && Arrays.equals(shards, otherShards)
+        && Arrays.equals(behind, otherBehind);
   }
 }

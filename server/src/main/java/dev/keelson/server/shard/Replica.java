@@ -188,6 +188,22 @@ final class Replica {
     return state == State.READY;
   }
 
+  /** Whether it has nothing to do until its next decision, a gap in the feed or a new placement. */
+  boolean isIdle() {
+    return isReady()
+        && queue.isEmpty()
+        && !isStarved()
+        && !needsCheckpoint()
+        && isWholeAt(applied());
+  }
+
+  /** Whether it, or a move of its shard, waits until what it has applied is stored. */
+  boolean needsCheckpoint() {
+    long changedAt = feed.ledger().topology().shards().get(shard).changedAt();
+    return state == State.SAVING
+        || (isReady() && checkpointed < changedAt && applied() >= changedAt);
+  }
+
   boolean isStarved() {
     return starvedThrough != NOT_STARVED;
   }
@@ -379,6 +395,7 @@ final class Replica {
       catchUpTo = Math.min(catchUpTo, feed.ledger().commitNumber());
       if (applied() >= Math.max(catchUpTo, readableFrom)) {
         state = borrowed ? State.SAVING : State.READY;
+        history.onReplicaReady();
       }
     }
     if (isReady() && applied() >= starvedThrough) {
@@ -408,6 +425,11 @@ final class Replica {
         shard, applied(), state == State.COPYING ? copySince : applied(), readableFrom);
   }
 
+  /** The same without what is only in memory. A replica that is opened from it copies that. */
+  ShardsImage.ReplicaImage storedImage() {
+    return new ShardsImage.ReplicaImage(shard, applied(), checkpointed, readableFrom);
+  }
+
   /** What to do once a checkpoint that starts now is stored. */
   Runnable afterCheckpoint() {
     long whole = image().wholeThrough();
@@ -416,6 +438,7 @@ final class Replica {
       checkpointed = whole;
       if (restarts == restartsThen) {
         state = State.READY;
+        history.onReplicaReady();
       }
     };
   }

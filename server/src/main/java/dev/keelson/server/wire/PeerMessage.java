@@ -348,6 +348,7 @@ public sealed interface PeerMessage {
    * @param spareBytes how much more data its disk would hold
    * @param wantedBytes the room for a commit that it has lately declined and still lacks, or 0
    * @param waitingBytes how much its heap lets commits hold while they wait for reservations
+   * @param staleCopies the shards that it lost while it was away, and whose objects it still has
    */
   @Tag(14)
   record Report(
@@ -357,7 +358,8 @@ public sealed interface PeerMessage {
       long wantedBytes,
       long waitingBytes,
       boolean busy,
-      List<ReplicaReport> replicas)
+      List<ReplicaReport> replicas,
+      List<Integer> staleCopies)
       implements ToSequencer {}
 
   /**

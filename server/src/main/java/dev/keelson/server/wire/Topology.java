@@ -1,5 +1,7 @@
 package dev.keelson.server.wire;
 
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +19,25 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
   /** The fewest copies with which a shard goes on after the loss of one. */
   public static final int USUAL_COPIES = 3;
 
-  /** A node, numbered from 1. An empty zone is a zone of its own. */
-  public record Node(int id, String address, String zone, boolean draining) {}
+  /**
+   * A node, numbered from 1. An empty zone is a zone of its own.
+   *
+   * @param maintenanceUntilMillis until this time on the log's clock, silence does not make it dead
+   */
+  public record Node(
+      int id,
+      String address,
+      String zone,
+      boolean draining,
+      @Since(FormatVersion.V0_5) long maintenanceUntilMillis) {
+    public Node(int id, String address, String zone, boolean draining) {
+      this(id, address, zone, draining, 0);
+    }
+
+    public long maintenanceLeftAt(long millis) {
+      return Math.max(0, maintenanceUntilMillis - millis);
+    }
+  }
 
   /**
    * Where a shard lives. In a move the joining node copies the shard and then takes the place of

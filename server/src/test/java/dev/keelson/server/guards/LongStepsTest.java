@@ -43,7 +43,9 @@ class LongStepsTest {
     cluster
         .node(1)
         .logic()
-        .onMessage(2, new Report(Cluster.IDENTITY, false, 0, 0, Long.MAX_VALUE, false, replicas));
+        .onMessage(
+            2,
+            new Report(Cluster.IDENTITY, false, 0, 0, Long.MAX_VALUE, false, replicas, List.of()));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);

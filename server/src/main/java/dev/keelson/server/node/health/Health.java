@@ -64,6 +64,7 @@ public record Health(
    * One node of the cluster.
    *
    * @param release empty if it is down
+   * @param maintenanceMinutes what is left of its maintenance, rounded up, or 0
    * @param replicas how many shards it holds
    * @param waiting what it is waiting for
    * @param slow why the cluster works around it, in one word, or empty
@@ -76,6 +77,7 @@ public record Health(
       String release,
       boolean voter,
       boolean draining,
+      long maintenanceMinutes,
       int replicas,
       boolean up,
       List<String> waiting,
@@ -351,6 +353,12 @@ public record Health(
                 + " away and start it again.");
       }
     }
+    long maintenanceMinutes = Math.ceilDiv(member.maintenanceMillis(), 60_000);
+    if (own == null && maintenanceMinutes > 0) {
+      problems.add(
+          "Node %d is in maintenance. Its replicas are rebuilt elsewhere unless it is back in %d min."
+              .formatted(id, maintenanceMinutes));
+    }
     int replicas = (int) view.shards().stream().filter(one -> one.replicas().contains(id)).count();
     return new Member(
         id,
@@ -359,6 +367,7 @@ public record Health(
         own == null ? "" : own.release(),
         member.voter(),
         member.draining(),
+        maintenanceMinutes,
         replicas,
         own != null,
         waiting,

@@ -92,7 +92,8 @@ function showHealth(health) {
       m.zone,
       m.release,
       m.node === health.leader ? "leader" : m.voter ? "voter" : "learner",
-      m.draining ? `${m.condition}, draining` : m.condition,
+      m.condition + (m.draining ? ", draining" : "") +
+        (m.maintenance_minutes ? `, maintenance for ${m.maintenance_minutes} min` : ""),
       m.measures.sessions ?? "–",
       recent(m, "sync", 0.99),
       recent(m, "commit", 0.99),
