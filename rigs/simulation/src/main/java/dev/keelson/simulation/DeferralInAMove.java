@@ -54,7 +54,8 @@ final class DeferralInAMove implements Tap {
       }
     }
     return switch (message) {
-      case PeerMessage.Stage stage when stage.staged().shard() == shard ->
+      case PeerMessage.Stage stage
+          when stage.parts().stream().anyMatch(part -> part.shard() == shard) ->
           to == leaving.id() || to == holder.id();
       case PeerMessage.Report _ -> from != joining || !deferred.isEmpty();
       default -> true;

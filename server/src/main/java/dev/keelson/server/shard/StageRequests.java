@@ -7,11 +7,14 @@ import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -54,17 +57,21 @@ final class StageRequests {
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    boolean makesRoom = stage.saving() != null || addsOnlyRoots(stage.staged());
-    Status status = admit(stage.identity(), stage.staged(), stage.saving());
-    if (status == Status.OK
-        && !onlyDeletes(stage.staged())
-        && !context.host().diskSpace().hasRoomBeside(unstoredBytes.getAsLong(), makesRoom)) {
-      status = Status.BUSY;
+    List<PartResult> results = new ArrayList<>(stage.parts().size());
+    for (Staged staged : stage.parts()) {
+      boolean makesRoom = stage.saving() != null || addsOnlyRoots(staged);
+      Status status = admit(stage.identity(), staged, stage.saving());
+      if (status == Status.OK
+          && !onlyDeletes(staged)
+          && !context.host().diskSpace().hasRoomBeside(unstoredBytes.getAsLong(), makesRoom)) {
+        status = Status.BUSY;
+      }
+      if (status == Status.OK) {
+        staging.write(staged);
+      }
+      results.add(resultOf(staged, makesRoom, status));
     }
-    if (status == Status.OK) {
-      staging.write(stage.staged());
-    }
-    answer(from, stage.staged(), makesRoom, status);
+    answer(from, new StageResult(stage.call(), results));
   }
 
   void onPiece(int from, PeerMessage.Piece message) {
@@ -83,7 +90,8 @@ final class StageRequests {
     }
     if (status != Status.OK || piece.isLast()) {
       Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
-      answer(from, staged, message.saving() != null || addsOnlyRoots(whole), status);
+      PartResult part = resultOf(staged, message.saving() != null || addsOnlyRoots(whole), status);
+      answer(from, new StageResult(staged.key(), List.of(part)));
     }
     credits.onPiece(staged.key(), staged.weight());
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
@@ -115,15 +123,19 @@ final class StageRequests {
   }
 
   /** A replica that does not count yet still keeps the writes, which saves fetching them. */
-  private void answer(int from, Staged staged, boolean makesRoom, Status kept) {
+  private PartResult resultOf(Staged staged, boolean makesRoom, Status kept) {
     boolean counts =
         replicas.apply(staged.shard()) instanceof Replica replica && replica.countsFor(makesRoom);
     Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
-    StageResult result = new StageResult(staged.key(), staged.shard(), status);
-    if (status == Status.OK) {
+    context.count(Counter.STAGES_DECLINED, status == Status.OK ? 0 : 1);
+    return new PartResult(staged.key(), staged.shard(), status);
+  }
+
+  private void answer(int from, StageResult result) {
+    if (result.hasDurablePart()) {
       context.whenDurable(() -> throttle.pace(() -> context.send(from, result)));
     } else {
-      context.count(Counter.STAGES_DECLINED);
+
       context.send(from, result);
     }
   }

@@ -56,6 +56,7 @@ public enum Counter implements Metric {
       "Values of deferred commits that were shown with the grant of a reservation."),
   STAGES_PASSED_OVER(
       "Times that a commit's writes were not sent to a replica that was behind or silent."),
+  STAGE_BATCHES("Batches of small writes that this node's gateways sent to replicas."),
   STAGES_DECLINED("Requests to stage writes that this node's replicas declined."),
   STAGES_EXPIRED("Staged sets of writes that were dropped because no decision came in time."),
   READS_DECLINED("Reads that this node's replicas declined, or dropped as too late."),

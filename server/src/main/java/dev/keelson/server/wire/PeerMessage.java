@@ -419,11 +419,12 @@ public sealed interface PeerMessage {
   sealed interface ToShards extends PeerMessage {}
 
   /**
-   * Asks for writes to be made durable. Answered {@link StageResult}, with the key as call. May be
-   * sent again.
+   * Asks for the writes of several commits to be made durable. Answered by one {@link StageResult}.
+   * A part may be sent again.
    */
   @Tag(20)
-  record Stage(long identity, Staged staged, @Nullable Saving saving) implements ToShards {}
+  record Stage(long identity, long call, List<Staged> parts, @Nullable Saving saving)
+      implements ToShards {}
 
   /**
    * Asks for the credit to stage a bulk commit, or keeps it. Answered {@link CreditResult} at once,
@@ -577,8 +578,21 @@ public sealed interface PeerMessage {
     TOO_LARGE
   }
 
+  /** What became of each part of a {@link Stage}. Those that are OK are durable. */
   @Tag(30)
-  record StageResult(long call, int shard, Status status) implements Result {}
+  record StageResult(long call, List<PartResult> parts) implements Result {
+    public boolean hasDurablePart() {
+      for (PartResult part : parts) {
+        if (part.status == Status.OK) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** What became of one commit's writes to one shard. */
+  record PartResult(long key, int shard, Status status) {}
 
   /**
    * A node that cannot make room says that it has granted, so as not to hold up the others.

@@ -211,8 +211,8 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
 
   Status stage(int node, long identity) {
     Staged staged = new Staged(-1, 0, Long.MAX_VALUE, List.of(put(a, "never decided")));
-    deliver(STRANGER, node, new Stage(identity, staged, null));
-    return sent(StageResult.class, node, STRANGER).getLast().status();
+    deliver(STRANGER, node, new Stage(identity, -1, List.of(staged), null));
+    return sent(StageResult.class, node, STRANGER).getLast().parts().getFirst().status();
   }
 
   /** What the node's replica of shard 0 answers. */

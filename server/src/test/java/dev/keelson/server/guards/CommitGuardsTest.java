@@ -55,7 +55,11 @@ class CommitGuardsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void everyWrittenShardNeedsItsOwnMajority(int shard) {
-    var stages = cluster.hold(e -> e.message() instanceof Stage s && s.staged().shard() == shard);
+    var stages =
+        cluster.hold(
+            e ->
+                e.message() instanceof Stage s
+                    && s.parts().stream().anyMatch(part -> part.shard() == shard));
     var commit = ann.send(ann.transaction(put(a, "1"), put(cluster.z, "1")));
     assertNothingIsAsked();
 
@@ -67,9 +71,11 @@ class CommitGuardsTest {
   void onlyAReplicasYesCounts() {
     cluster.hold(Stage.class, 2, ANY);
     var _ = ann.send(ann.transaction(put(a, "1")));
-    long key = cluster.sent(Stage.class, 2, 1).getFirst().staged().key();
-    cluster.deliver(STRANGER, 2, new StageResult(key, 0, Status.OK));
-    cluster.deliver(3, 2, new StageResult(key, 0, Status.NOT_READY));
+    long key = cluster.sent(Stage.class, 2, 1).getFirst().parts().getFirst().key();
+    cluster.deliver(
+        STRANGER, 2, new StageResult(key, List.of(new PeerMessage.PartResult(key, 0, Status.OK))));
+    cluster.deliver(
+        3, 2, new StageResult(key, List.of(new PeerMessage.PartResult(key, 0, Status.NOT_READY))));
 
     assertNothingIsAsked();
   }
@@ -138,7 +144,10 @@ class CommitGuardsTest {
   @Test
   void aCommitOvertakesOneThatIsStuck() {
     Client bob = cluster.connect(2);
-    cluster.hold(e -> e.message() instanceof Stage s && s.staged().shard() == 1);
+    cluster.hold(
+        e ->
+            e.message() instanceof Stage s
+                && s.parts().stream().anyMatch(part -> part.shard() == 1));
     var _ = ann.send(ann.transaction(put(a, "1"), put(cluster.z, "1")));
 
     assertThat(bob.ask(bob.transaction(put(a, "2")))).isInstanceOf(Reply.Committed.class);

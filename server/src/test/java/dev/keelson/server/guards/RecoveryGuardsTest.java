@@ -147,7 +147,11 @@ class RecoveryGuardsTest {
   void decisionOnTwoShardsIsKeptUntilBothHaveSettledIt() {
     cluster.awaitSettled();
     cluster.node(1).checkpointsStalled = true;
-    cluster.hold(e -> e.to() == 3 && e.message() instanceof Stage s && s.staged().shard() == 1);
+    cluster.hold(
+        e ->
+            e.to() == 3
+                && e.message() instanceof Stage s
+                && s.parts().stream().anyMatch(part -> part.shard() == 1));
     cluster.hold(Read.class, 3, ANY);
     writer.commit(put(a, "1"), put(cluster.z, "1"));
     cluster.run(3000);

@@ -24,6 +24,7 @@ import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
+import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.StagePiece;
@@ -197,8 +198,10 @@ public final class Commits {
 
   public void onStaged(int from, StageResult result) {
     stager.onResult(from, result);
-    if (inFlight.get(result.call()) instanceof Commit commit) {
-      commit.onStaged(from, result);
+    for (PartResult part : result.parts()) {
+      if (inFlight.get(part.key()) instanceof Commit commit) {
+        commit.onStaged(from, part);
+      }
     }
   }
 
@@ -222,6 +225,7 @@ public final class Commits {
         stayed++;
       }
     }
+    stager.step();
   }
 
   public void onHeard(int node) {
@@ -458,6 +462,9 @@ public final class Commits {
         }
       }
       parts.forEach(Part::start);
+      if (queuedAsHot) {
+        stager.flush();
+      }
       beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
       return true;
     }
@@ -605,7 +612,7 @@ public final class Commits {
       }
     }
 
-    void onStaged(int from, StageResult result) {
+    void onStaged(int from, PartResult result) {
       if (phase != Phase.STAGING) {
         return;
       }

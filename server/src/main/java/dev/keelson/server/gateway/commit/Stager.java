@@ -24,23 +24,40 @@ import org.jspecify.annotations.Nullable;
  * room, and a replica that has none gets them by repair. {@link BulkStager} sends the rest.
  */
 final class Stager {
+  /**
+   * A packet costs as much as several commits, so a busy gateway lets its batches gather for this
+   * long.
+   */
+  private static final long GATHER_MICROS = Long.getLong("gather", 1000);
+
+  /** What being idle saves up, so that a few commits in a row do not wait. */
+  private static final int SAVED_FLUSHES = 8;
+
   private final AgentContext context;
 
-  private final Int2ObjectOpenHashMap<StageWindow> windows = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<StageOutbox> outboxes = new Int2ObjectOpenHashMap<>();
+
+  private boolean hasUnsent;
+  private long dueMicros = Long.MIN_VALUE;
 
   /** A commit's writes to one shard, and what each of its replicas has said. */
   final class Part {
-    private final PeerMessage.Stage message;
+    private final long identity;
+    private final Staged staged;
+    private final @Nullable Saving saving;
     private Topology.Placement placement;
     private final long weight;
     private final int[] replicas;
     private final boolean[] sent;
     private final @Nullable Status[] statuses;
 
-    private Part(PeerMessage.Stage message, Topology.Placement placement) {
-      this.message = message;
+    private Part(
+        long identity, Staged staged, @Nullable Saving saving, Topology.Placement placement) {
+      this.identity = identity;
+      this.staged = staged;
+      this.saving = saving;
       this.placement = placement;
-      this.weight = message.staged().weight();
+      this.weight = staged.weight();
       this.replicas = new int[placement.replicas().size()];
       Arrays.setAll(replicas, placement.replicas()::get);
       this.sent = new boolean[replicas.length];
@@ -48,11 +65,11 @@ final class Stager {
     }
 
     int shard() {
-      return message.staged().shard();
+      return staged.shard();
     }
 
     @Nullable Saving saving() {
-      return message.saving();
+      return saving;
     }
 
     long weight() {
@@ -60,7 +77,7 @@ final class Stager {
     }
 
     Staged staged() {
-      return message.staged();
+      return staged;
     }
 
     /** Its replicas, and a node that is becoming one. */
@@ -119,14 +136,15 @@ final class Stager {
      * @param isUrgent whether others wait for it, so that it joins even a long queue
      */
     boolean mustWait(boolean isUrgent) {
+      long now = context.now();
       int withRoom = 0;
       int busy = 0;
       for (int node : replicas) {
-        StageWindow window = window(node);
-        if (isUrgent ? window.hasRoom() : !window.isFull(context.now())) {
+        StageOutbox outbox = outbox(node);
+        if (isUrgent ? outbox.hasRoom() : !outbox.isFull(now)) {
           withRoom += context.avoids(node) ? 0 : 1;
         } else {
-          busy += context.avoids(node) && window.isSilent(context.now()) ? 0 : 1;
+          busy += context.avoids(node) && outbox.isSilent(now) ? 0 : 1;
         }
       }
       return busy > 0 && withRoom < placement.majority();
@@ -170,9 +188,8 @@ final class Stager {
 
     void unstage(boolean bulk) {
       for (int node : nodes()) {
-        context.send(
-            node,
-            new PeerMessage.Unstage(message.identity(), message.staged().key(), shard(), bulk));
+        hasUnsent = true;
+        outbox(node).add(new PeerMessage.Unstage(identity, staged.key(), shard(), bulk));
       }
     }
 
@@ -185,11 +202,11 @@ final class Stager {
     }
 
     private boolean send(int node) {
-      StageWindow window = window(node);
-      boolean hasRoom = window.hasRoom();
+      StageOutbox outbox = outbox(node);
+      boolean hasRoom = outbox.hasRoom();
       if (hasRoom) {
-        window.onSent(message.staged().key(), shard(), weight, context.now());
-        context.send(node, message);
+        outbox.add(identity, staged, weight, saving, context.now());
+        hasUnsent = true;
       } else {
         context.count(Counter.STAGES_PASSED_OVER);
       }
@@ -216,26 +233,43 @@ final class Stager {
     for (Staged staged : Staged.split(key, expiryMillis, writes)) {
       parts.add(
           new Part(
-              new PeerMessage.Stage(ledger.identity(), staged, saving),
-              ledger.topology().shards().get(staged.shard())));
+              ledger.identity(), staged, saving, ledger.topology().shards().get(staged.shard())));
     }
     return parts;
   }
 
   void onResult(int from, StageResult result) {
-    window(from)
-        .onAnswered(result.call(), result.shard(), result.status() == Status.OK, context.now());
+    outbox(from).onAnswered(result.call(), result.hasDurablePart(), context.now());
   }
 
   void onLinkDown(int node) {
-    window(node).clear();
+    outbox(node).clear();
+  }
+
+  /** Ends a step. */
+  void step() {
+    if (hasUnsent && context.now() >= dueMicros) {
+      long present =
+          context.now()
+              - Math.floorMod(
+                  context.now(), GATHER_MICROS); // A node's gateways then share packets.
+      dueMicros = Math.max(dueMicros, present - SAVED_FLUSHES * GATHER_MICROS) + GATHER_MICROS;
+      flush();
+    } else if (hasUnsent) {
+      context.wakeBy(dueMicros);
+    }
+  }
+
+  void flush() {
+    hasUnsent = false;
+    outboxes.values().forEach(StageOutbox::flush);
   }
 
   void tick() {
-    windows.values().forEach(window -> window.forgetLost(context.now()));
+    outboxes.values().forEach(outbox -> outbox.forgetLost(context.now()));
   }
 
-  private StageWindow window(int node) {
-    return windows.computeIfAbsent(node, _ -> new StageWindow());
+  private StageOutbox outbox(int node) {
+    return outboxes.computeIfAbsent(node, _ -> new StageOutbox(context, node));
   }
 }

@@ -1,0 +1,111 @@
+package dev.keelson.server.gateway.commit;
+
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Saving;
+import dev.keelson.server.wire.Staged;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The small staged writes for one node: the batch that is being gathered, and the bytes that it has
+ * not answered. A majority can outrun the slowest replica, so without a bound that replica's link
+ * would fill with writes that have long been decided, and its heartbeats and repairs would wait
+ * behind them.
+ */
+final class StageOutbox {
+  private static final long WINDOW_BYTES = 4 << 20;
+  private static final long SILENT_MICROS = 300_000;
+  private static final long LOST_MICROS = 3_000_000;
+
+  /** A batch of this size leaves at once. */
+  private static final long BATCH_BYTES = 32 << 10;
+
+  private final AgentContext context;
+  private final int node;
+
+  /** By call, the batches that have been sent and the one that is being gathered. */
+  private final WritesUnderWay unanswered = new WritesUnderWay();
+
+  private long progressMicros;
+
+  private PeerMessage.@Nullable Stage batch;
+  private long batchBytes;
+
+  /** They must not overtake the writes that they take back. */
+  private final List<PeerMessage.Unstage> unstages = new ArrayList<>();
+
+  StageOutbox(AgentContext context, int node) {
+    this.context = context;
+    this.node = node;
+  }
+
+  /** Whether it may be sent more, rather than be passed over. */
+  boolean hasRoom() {
+    return unanswered.bytes() < WINDOW_BYTES;
+  }
+
+  /** Whether more would only queue for its link or its disk. */
+  boolean isFull(long now) {
+    return !hasRoom() || unanswered.isFull(now);
+  }
+
+  /** Whether it is so slow to answer that nobody should wait for it. */
+  boolean isSilent(long now) {
+    long bytes = unanswered.bytes();
+    return bytes > 0 && now > progressMicros + SILENT_MICROS + Staged.transferMicros(bytes);
+  }
+
+  /** Writes with a saving get a batch of their own. */
+  void add(long identity, Staged staged, long weight, @Nullable Saving saving, long now) {
+    if (saving != null) {
+      flush();
+    }
+    if (unanswered.bytes() == 0) {
+      progressMicros = now;
+    }
+    if (batch == null) {
+      batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), saving);
+    }
+    batch.parts().add(staged);
+    batchBytes += weight;
+    unanswered.add(batch.call(), batchBytes, now);
+    if (saving != null || batchBytes >= BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  void add(PeerMessage.Unstage unstage) {
+    unstages.add(unstage);
+  }
+
+  void flush() {
+    if (batch != null) {
+      context.count(Counter.STAGE_BATCHES);
+      context.send(node, batch);
+      batch = null;
+      batchBytes = 0;
+    }
+    unstages.forEach(unstage -> context.send(node, unstage));
+    unstages.clear();
+  }
+
+  void onAnswered(long call, boolean isDurable, long now) {
+    if (unanswered.end(call, isDurable, now)) {
+      progressMicros = now;
+    }
+  }
+
+  /** Gives up on answers that should have come long ago, so that the node is tried again. */
+  void forgetLost(long now) {
+    if (isSilent(now - LOST_MICROS)) {
+      clear();
+    }
+  }
+
+  void clear() {
+    unanswered.clear();
+  }
+}
