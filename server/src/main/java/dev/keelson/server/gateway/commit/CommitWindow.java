@@ -33,6 +33,9 @@ final class CommitWindow {
     private long remindMicros = Long.MIN_VALUE;
   }
 
+  /** One commit in the window, and the sample in which it arrived. */
+  record Place(Writer writer, long sample, long arrivedMicros) {}
+
   private record Held(Writer writer, long sinceMicros, Runnable answer) {}
 
   private final AgentContext context;
@@ -65,16 +68,17 @@ final class CommitWindow {
     size.onLag(micros);
   }
 
-  /** A commit has arrived. It must {@link #leave} once, with the ticket that this returns. */
-  long enter(Writer writer) {
+  /** A commit has arrived. It must {@link #leave} once. */
+  Place enter(Writer writer) {
     writers += writer.window.unanswered++ == 0 ? 1 : 0;
     expected = Math.max(0, expected - 1);
-    return size.onArrived();
+    return new Place(writer, size.onArrived(), context.now());
   }
 
   /** A commit has ended. Its answer is sent now, or in a later step. */
-  void leave(Writer writer, long ticket, long tookMicros, boolean wasSent, Runnable answer) {
-    size.onEnded(ticket, tookMicros, wasSent);
+  void leave(Place place, boolean wasSent, Runnable answer) {
+    Writer writer = place.writer;
+    size.onEnded(place.sample, context.now() - place.arrivedMicros, wasSent);
     if (held.isEmpty() && hasRoom()) {
       release(writer, answer);
     } else {

@@ -114,7 +114,8 @@ final class WindowSize {
     if (now < sampleMicros + Math.max(SHORTEST_SAMPLE_MICROS, 2 * limitMicros)) {
       return;
     }
-    boolean isSlow = ended >= FEW && 2 * slow > ended;
+    boolean hasEnough = ended >= Math.min(FEW, floor);
+    boolean isSlow = hasEnough && 2 * slow > ended;
     boolean lags =
         lagMicros.getMax() > GatewayLimits.OVERLOAD_LAG_MICROS
             && lagMicros.getAverage() > GatewayLimits.TARGET_LAG_MICROS;
@@ -126,7 +127,7 @@ final class WindowSize {
       double factor = GatewayLimits.TARGET_LAG_MICROS / Math.max(1, lagMicros.getAverage());
       share = Math.clamp(share * Math.clamp(Math.sqrt(factor), 0.4, 1.2), 0.05, 1);
     }
-    if (ended >= FEW) {
+    if (hasEnough) {
       resize((double) ended / (now - sampleMicros), totalMicros / ended, holdsAnswers, isSlow);
     }
     lagMicros = new LongSummaryStatistics();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** Writers that each send a commit as soon as their last is answered. */
 class CommitWindowTest {
-  private record Flight(Writer writer, long ticket, long sentMicros, long endMicros) {}
+  private record Flight(CommitWindow.Place place, long endMicros) {}
 
   private final ManualHost host = new ManualHost();
   private final Random random = new Random(1);
@@ -94,18 +94,13 @@ class CommitWindowTest {
     for (int i = 0; i < millis; i++) {
       for (Writer writer : answered) {
         long takes = (long) (micros.applyAsLong(flights.size()) * random.nextDouble(0.9, 1.1));
-        flights.add(new Flight(writer, window.enter(writer), host.now, host.now + takes));
+        flights.add(new Flight(window.enter(writer), host.now + takes));
       }
       answered.clear();
       host.now += 1000;
       for (; flights.peek() instanceof Flight first && first.endMicros <= host.now; ended++) {
         flights.remove();
-        window.leave(
-            first.writer,
-            first.ticket,
-            host.now - first.sentMicros,
-            true,
-            () -> answered.add(first.writer));
+        window.leave(first.place, true, () -> answered.add(first.place.writer()));
       }
       if (host.now % AgentContext.TICK_MICROS == 0) {
         window.tick();

@@ -1,0 +1,607 @@
+package dev.keelson.server.gateway.commit;
+
+import static dev.keelson.server.support.AgentContext.check;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Reply.Refused;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.TxId;
+import dev.keelson.protocol.Version;
+import dev.keelson.protocol.Write;
+import dev.keelson.server.gateway.commit.BulkStager.Outage;
+import dev.keelson.server.gateway.commit.Stager.Part;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
+import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Latency;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.PeerMessage.CommitResult;
+import dev.keelson.server.wire.PeerMessage.PartResult;
+import dev.keelson.server.wire.StagePiece;
+import dev.keelson.server.wire.Staged;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of a commit at its gateway.
+ *
+ * <pre>
+ * WAITING --the commit that writes what it read has ended, or takes too long--> QUEUED
+ * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
+ * QUEUED --the same, and its writes go in the log--> STAGED
+ * STAGING --a majority of every shard--> STAGED
+ * STAGING --a disk is full, and the writes prove to shrink the data--> QUEUED, under a new key
+ * STAGED --a leader is known--> ASKED --its commit result--> answered
+ * ASKED --the log has no room for its writes--> QUEUED, to be staged
+ * ASKED --refused, since bytes that it counted on have changed--> QUEUED, under a new key
+ * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
+ * </pre>
+ *
+ * <p>The sequencer is asked for a decision once at most, or again once it has refused. So a commit
+ * that ends before that, or is refused, can never commit, and its staged writes are dropped.
+ */
+final class Commit {
+  /** Also the longest wait for another commit. A younger one has nothing to time out. */
+  static final long RESEND_MICROS = 50_000;
+
+  private enum Phase {
+    WAITING,
+    QUEUED,
+    STAGING,
+    STAGED,
+    ASKED
+  }
+
+  /** What is known of whether a commit shrinks the data. It is asked only if a disk is full. */
+  private enum Room {
+    UNKNOWN,
+    WEIGHING,
+    TAKES,
+    MAKES
+  }
+
+  private final CommitPath path;
+  private final AgentContext context;
+  private final LedgerView feed;
+  private final LogView log;
+  final Writer writer;
+  private final long call;
+  private final Request.Commit request;
+  private final ObjectSet blind;
+  final long bytes;
+  private final long weight;
+
+  private final RoomClaim claim;
+
+  /** Whether it reserved a hot object to change it. */
+  private final boolean queuedAsHot;
+
+  final long key;
+  final long arrivedMicros;
+
+  private CommitWindow.@Nullable Place place;
+  private long checkedThrough;
+  private long expiryMillis;
+  private List<Part> parts = List.of();
+
+  private BulkStager.@Nullable Upload upload;
+  private Phase phase = Phase.WAITING;
+  private Room room;
+  private Intents.@Nullable Intent intent;
+  private long stagingMicros;
+  private long resendMicros;
+  private long deadlineMicros;
+  private long askedMicros;
+  private long askedTerm;
+  private int askedNode;
+
+  Commit(CommitPath path, Writer writer, long call, Request.Commit request, RoomClaim claim) {
+    this.path = path;
+    this.context = path.context();
+    this.feed = path.feed();
+    this.log = path.log();
+    this.claim = claim;
+    this.key = context.openCall((_, result) -> onResult(result));
+    this.arrivedMicros = context.now();
+    this.deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
+    this.room = claim.saving() == null ? Room.UNKNOWN : Room.MAKES;
+    this.writer = writer;
+    this.call = call;
+    this.request = request;
+    this.bytes = CommitChecks.bytesOf(request);
+    this.weight = Staged.weightOf(request.writes());
+    this.queuedAsHot =
+        request.reservation() != 0 && path.route().changesHotObject(request.writes());
+    long[] blindIds = ids(request, Write.Kind.BLIND, Write.Kind.BLIND);
+    this.blind = blindIds.length == 0 ? ObjectSet.EMPTY : ObjectSet.of(blindIds);
+  }
+
+  TxId id() {
+    return request.id();
+  }
+
+  void begin() {
+    path.table().add(this);
+    if (isInWindow()) {
+      place = path.window().enter(writer);
+    }
+    proceed();
+  }
+
+  /** Writers of a hot object go one at a time, so they could not make up for a wait. */
+  private boolean isInWindow() {
+    return !queuedAsHot && !Limits.isBulk(weight);
+  }
+
+  /** A bulk commit comes here twice, since it may go stale while it waits for its credit. */
+  private void proceed() {
+    if (checkAgainstFeed() instanceof Reply objection) {
+      giveUp(objection);
+      return;
+    }
+    if (phase == Phase.WAITING && waitsForWinner()) {
+      return;
+    }
+    phase = Phase.QUEUED;
+    checkedThrough = feed.ledger().commitNumber();
+    expiryMillis = feed.ledger().timeMillis() + path.patience().lifeMillis();
+
+    if (isInWindow()) {
+      intent = path.intents().new Intent(request.writes());
+    }
+    if (path.route().goesInLog(request.writes(), weight, queuedAsHot)) {
+      path.route().onSentToLog(key, weight);
+      phase = Phase.STAGED;
+      deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS;
+      ask();
+    } else if (Limits.isBulk(weight)) {
+      stageInPieces();
+    } else {
+      stage();
+    }
+  }
+
+  /** One with a reservation does not wait, since the other may be waiting for it. */
+  private boolean waitsForWinner() {
+    if (request.reservation() == 0
+        && context.now() < arrivedMicros + RESEND_MICROS
+        && path.intents().writing(request.reads()) instanceof Intents.Intent winner) {
+      winner.whenEnded(this::stopWaiting);
+      context.count(Counter.COMMITS_WAITED);
+      return true;
+    }
+    return false;
+  }
+
+  private void stopWaiting() {
+    if (phase == Phase.WAITING && path.table().get(key) != null) {
+      proceed();
+    }
+  }
+
+  private void leaveWindow(boolean wasSent, Runnable answer) {
+    if (place == null) {
+      answer.run();
+    } else {
+      path.window().leave(place, wasSent, answer);
+      place = null;
+    }
+  }
+
+  private void endIntent() {
+    if (intent != null) {
+      intent.end();
+      intent = null;
+    }
+  }
+
+  private void stageInPieces() {
+    split(StagePiece.UNSEALED);
+    if (upload == null) {
+      deadlineMicros = arrivedMicros + GatewayLimits.BULK_COMMIT_QUEUE_MICROS;
+      path.table().awaitCredit(this);
+      upload = path.bulkStager().new Upload(key, request.id(), parts, this::proceed);
+    } else {
+      upload.send(parts);
+      beginStaging(Long.MAX_VALUE);
+    }
+  }
+
+  private void split(long untilMillis) {
+    parts = path.stager().split(key, untilMillis, request.writes(), claim.saving(), feed.ledger());
+  }
+
+  private void stage() {
+    split(expiryMillis);
+    if (!tryToStage()) {
+      path.table().awaitRoom(this);
+    }
+  }
+
+  boolean tryToStage() {
+    for (Part part : parts) {
+      if (part.mustWait(queuedAsHot)) {
+        return false;
+      }
+    }
+    parts.forEach(Part::start);
+    if (queuedAsHot) {
+      path.stager().flush();
+    }
+    beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
+    return true;
+  }
+
+  private void beginStaging(long firstResendMicros) {
+    path.table().onStaging(this);
+    phase = Phase.STAGING;
+    stagingMicros = context.now();
+    resendMicros = firstResendMicros;
+    deadlineMicros = context.now() + GatewayLimits.STAGING_MICROS + Staged.transferMicros(bytes);
+  }
+
+  void tick(long now) {
+    if (phase == Phase.WAITING) {
+      stopWaiting();
+    } else if (phase == Phase.ASKED) {
+      boolean isBulk = request.reads().pageCount() > PeerMessage.BULK_PAGES;
+      if ((isBulk ? context.linkNow(askedNode) : now) >= deadlineMicros
+          || (log.leader() != 0 && log.term() != askedTerm)) {
+        resolve();
+      }
+    } else if (phase == Phase.QUEUED) {
+      if (now >= deadlineMicros
+          || writer.isClosed()
+          || (outage() instanceof Outage outage
+              && now >= outage.sinceMicros() + GatewayLimits.STAGING_MICROS
+              && !areMajoritiesThere())) {
+        onAbandoned();
+      }
+    } else if (now >= deadlineMicros && !isOnlySlow(now)) {
+      String what =
+          parts.stream()
+              .filter(part -> !part.isDurable())
+              .map(part -> "Shard " + part.shard())
+              .findFirst()
+              .orElse("The sequencer");
+      giveUpForLackOfMajority(what);
+    } else if (phase == Phase.STAGED) {
+      ask();
+    } else if (room == Room.UNKNOWN && lacksRoom()) {
+      weigh(); // The other replicas may be down.
+    } else if (now >= resendMicros) {
+      resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
+      parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
+    }
+  }
+
+  private boolean lacksRoom() {
+    return parts.stream().anyMatch(part -> !part.isDurable() && part.metFullDisk());
+  }
+
+  private void weigh() {
+    room = Room.WEIGHING;
+    Savings.find(path.reader(), feed.ledger(), request.writes(), claim.busy(), this::onWeighed);
+  }
+
+  /** A new key keeps the refusals that are still on their way from counting. */
+  private void beginAgain(RoomClaim next) {
+    parts.forEach(part -> part.unstage(upload != null));
+    endIntent();
+    leaveWindow(false, () -> {});
+    new Commit(path, writer, call, request, next).begin();
+  }
+
+  private Set<Integer> shardsWithRoom() {
+    IntPredicate hasRoom =
+        node ->
+            path.patience().isThere(node)
+                && parts.stream().noneMatch(one -> one.metFullDiskOn(node));
+    return parts.stream()
+        .filter(part -> part.couldBeDurableOn(hasRoom))
+        .map(Part::shard)
+        .collect(Collectors.toSet());
+  }
+
+  private void onWeighed(Savings.@Nullable Proof proof) {
+    room = Room.TAKES;
+    if (phase != Phase.STAGING || path.table().get(key) == null) {
+      return;
+    } else if (proof != null) {
+      end();
+      beginAgain(claim.proved(proof, request.reads(), shardsWithRoom()));
+    } else {
+      parts.stream().filter(Part::isRefused).findFirst().ifPresent(this::onRefused);
+    }
+  }
+
+  private void onRefused(Part part) {
+    if (room == Room.UNKNOWN && part.metFullDisk()) {
+      weigh();
+    } else if (room == Room.MAKES && part.metFullDisk() && claim.busy().pageCount() > 0) {
+      end();
+      beginAgain(RoomClaim.none(ObjectSet.EMPTY)); // It needs their bytes after all.
+    } else if (room != Room.WEIGHING) {
+      String why = part.metFullDisk() ? "is out of disk space" : "has too many writes waiting";
+      giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
+    }
+  }
+
+  /** One whose bytes have left goes on, since it holds their place in the queues. */
+  void onAbandoned() {
+    if (outage() instanceof Outage outage) {
+      giveUpForLackOfMajority("Shard " + outage.shard());
+    } else if (phase == Phase.QUEUED) {
+      if (upload == null) {
+        path.table().onGaveUpOnRoom(this, context.now());
+      }
+      giveUp(Reason.OVERLOADED, "The cluster cannot take writes as fast as they come");
+    }
+  }
+
+  @Nullable Outage outage() {
+    return upload == null ? null : upload.outage();
+  }
+
+  private void giveUpForLackOfMajority(String what) {
+    giveUp(Reason.UNAVAILABLE, what + " does not have a majority of its replicas");
+  }
+
+  /** A slow disk or link is no missing majority, and a refusal would only repeat the writes. */
+  private boolean isOnlySlow(long now) {
+    if (phase != Phase.STAGING) {
+      return false;
+    }
+    long patienceMicros =
+        areMajoritiesThere() ? path.patience().lifeMillis() * 1000 : GatewayLimits.STAGING_MICROS;
+    return upload != null
+        ? upload.hasMovedWithin(patienceMicros)
+        : now < stagingMicros + patienceMicros;
+  }
+
+  private boolean areMajoritiesThere() {
+    IntPredicate mayAnswer =
+        node -> path.patience().isThere(node) && (upload == null || !upload.leavesOut(node));
+    return parts.stream().allMatch(part -> part.isDurable() || part.couldBeDurableOn(mayAnswer));
+  }
+
+  void onLinkDown(int node) {
+    if (phase == Phase.STAGING || phase == Phase.STAGED) {
+      parts.forEach(part -> part.onLinkDown(node));
+      phase = parts.stream().allMatch(Part::isDurable) ? Phase.STAGED : Phase.STAGING;
+    } else if (node == askedNode) {
+      deadlineMicros = Long.MIN_VALUE;
+    }
+  }
+
+  void onStaged(int from, PartResult result) {
+    if (phase != Phase.STAGING) {
+      return;
+    }
+    boolean durable = true;
+    Part refused = null;
+    for (Part part : parts) {
+      if (part.shard() == result.shard()) {
+        part.onResult(from, result.status());
+      }
+      refused = refused == null && part.isRefused() ? part : refused;
+      durable &= part.isDurable();
+    }
+    if (refused != null) {
+      onRefused(refused);
+    } else if (durable) {
+      phase = Phase.STAGED;
+      if (upload != null) {
+        upload.onStaged();
+        expiryMillis = upload.expiryMillis();
+      }
+      deadlineMicros = Math.max(deadlineMicros, context.now() + GatewayLimits.STAGING_MICROS);
+      // The sequencer then has only the last few commits to check, and sees fewer that lose.
+      if (checkAgainstFeed() instanceof Reply.Conflict conflict) {
+        giveUp(conflict);
+      } else {
+        checkedThrough =
+            request.snapshot() < feed.changes().floor()
+                ? checkedThrough
+                : feed.ledger().commitNumber();
+        ask();
+      }
+    }
+  }
+
+  private void onResult(PeerMessage.Result result) {
+    if (result instanceof CommitResult commitResult) {
+      onCommitResult(commitResult);
+    } else if (result instanceof PeerMessage.Waiting wait) {
+      deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : wait.micros();
+      writer.releaseCredit(call); // The one that it waits for may need it.
+    } else if (phase == Phase.ASKED && parts.isEmpty()) {
+      path.route().onNoRoom();
+      path.route().onLeftLog(key, false);
+      phase = Phase.QUEUED;
+      askedNode = 0;
+      deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
+      stage();
+    }
+  }
+
+  private void onCommitResult(CommitResult commitResult) {
+    path.route().onLeftLog(key, commitResult.reply() instanceof Reply.Committed);
+    if (upload != null && commitResult.reply() instanceof Reply.Committed) {
+      upload.finish();
+    }
+    end();
+    context.time(
+        queuedAsHot ? Latency.HOT_DECISION : Latency.DECISION, context.now() - askedMicros);
+    path.table().awaitFeed(this);
+    log.whenApplied(
+        commitResult.index(),
+        () -> {
+          path.table().onFed(this);
+          if (commitResult.reply() instanceof Reply.Conflict conflict) {
+            onConflict(conflict);
+          } else {
+            conclude(commitResult.reply());
+          }
+        });
+  }
+
+  /** A blind write loses only to a deletion. After any other change it is weighed again. */
+  private void onConflict(Reply.Conflict conflict) {
+    List<Version> lostOn = claim.fatal(conflict.newer());
+    if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
+      path.busyObjects().add(claim.unreliable(conflict.newer()), context.now());
+      beginAgain(RoomClaim.none(path.busyObjects().at(context.now())));
+    } else {
+      conclude(new Reply.Conflict(lostOn));
+    }
+  }
+
+  private void ask() {
+    if (log.leader() == 0) {
+      return;
+    }
+    check(phase == Phase.STAGED, "a decision is asked for once (I7)");
+
+    phase = Phase.ASKED;
+    askedMicros = context.now();
+    if (!parts.isEmpty()) {
+      context.time(Latency.STAGING, askedMicros - arrivedMicros);
+    }
+    askedTerm = log.term();
+    askedNode = log.leader();
+    deadlineMicros =
+        context.now() + GatewayLimits.COMMIT_RESULT_MICROS + request.reads().pageCount();
+    long placements = 0;
+    for (Part part : parts) {
+      check(part.isDurable(), "staged writes are durable first (I1)");
+      placements += part.placementVersion();
+    }
+    Command.Commit commit =
+        new Command.Commit(
+            request.id(),
+            key,
+            (int) (weight >> 10),
+            ids(request, Write.Kind.PUT, Write.Kind.BLIND),
+            ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
+    context.send(
+        askedNode,
+        new PeerMessage.Decide(
+            key,
+            writer.name(),
+            commit,
+            Math.min(checkedThrough, claim.weighedAt()),
+            claim.validatedWith(request.reads()),
+            blind,
+            expiryMillis,
+            placements,
+            request.reservation(),
+            request.lockingClient(),
+            request.locks(),
+            request.message(),
+            parts.isEmpty() ? request.writes() : List.of(),
+            deferral()));
+  }
+
+  private PeerMessage.@Nullable Deferral deferral() {
+    boolean copiesWrites = request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
+    return request.defers()
+        ? new PeerMessage.Deferral(
+            request.deferredReads(),
+            copiesWrites ? request.writes() : List.of(),
+            request.hotReads())
+        : null;
+  }
+
+  private void resolve() {
+    end();
+    endIntent();
+    leaveWindow(false, () -> {}); // If its session ends, it never concludes.
+    context.count(Counter.COMMITS_RESOLVED);
+    writer.release(request.reservation());
+    // Even if the client has left, staged writes that were fenced would be in its retry's way.
+    long expiredMicros = context.now() + GatewayLimits.STAGE_LIFE_MILLIS * 1000;
+    writer.resolve(
+        request.id(),
+        () -> writer.isClosed() && (upload == null || context.now() > expiredMicros),
+        reply -> conclude(reply instanceof Refused ? new Reply.Unknown() : reply));
+  }
+
+  private void giveUp(Reason reason, String message) {
+    giveUp(new Refused(reason, message));
+  }
+
+  private void giveUp(Reply objection) {
+    end();
+    writer.release(request.reservation());
+    conclude(objection);
+  }
+
+  private void conclude(Reply reply) {
+    if (phase == Phase.ASKED) {
+      path.patience().onDecided(context.now() - askedMicros);
+    }
+    if (reply instanceof Reply.Committed(long number)) {
+      check(number <= feed.ledger().commitNumber(), "an answer follows its invalidations (I5)");
+
+      path.affinity().onCommitted(writer, request.writes(), queuedAsHot);
+      context.count(Counter.COMMITS);
+      context.count(Counter.COMMITS_UNSTAGED, parts.isEmpty() ? 1 : 0);
+      long micros = context.now() - arrivedMicros;
+      context.count(Counter.COMMIT_MICROS, micros);
+      context.time(Latency.COMMIT, micros);
+    } else if (!(reply instanceof Reply.Unknown) && phase != Phase.QUEUED) {
+      context.count(
+          Counter.STAGED_CONFLICTS, reply instanceof Reply.Conflict && !parts.isEmpty() ? 1 : 0);
+      parts.forEach(part -> part.unstage(upload != null));
+    }
+    Reply told =
+        reply instanceof Reply.Fenced
+            ? new Refused(Reason.UNAVAILABLE, "The sequencer did not decide in time")
+            : reply;
+    path.conflicts().onReply(told);
+    boolean wasSent = phase == Phase.STAGED || phase == Phase.ASKED;
+    leaveWindow(wasSent && !(told instanceof Refused), () -> writer.answer(call, told));
+    endIntent();
+  }
+
+  private void end() {
+    context.closeCall(key);
+    path.table().remove(this);
+    path.route().onLeftLog(key, false);
+
+    if (upload != null) {
+      upload.close();
+    }
+  }
+
+  private @Nullable Reply checkAgainstFeed() {
+    ObjectSet reads = Request.DeferredRead.removeAll(request.deferredReads(), request.reads());
+    List<Version> newer = feed.changes().conflicts(reads, blind, request.snapshot());
+    if (!newer.isEmpty()) {
+      return new Reply.Conflict(newer);
+    }
+    return request.snapshot() < feed.changes().floor()
+        ? new Refused(Reason.TOO_OLD, "The gateway cannot check that far back")
+        : null;
+  }
+
+  private static long[] ids(Request.Commit request, Write.Kind kind, Write.Kind otherKind) {
+    LongArrayList ids = new LongArrayList();
+    for (Write write : request.writes()) {
+      if (write.kind() == kind || write.kind() == otherKind) {
+        ids.add(write.id());
+      }
+    }
+    return ids.toLongArray();
+  }
+}
