@@ -11,9 +11,9 @@ import java.util.ArrayDeque;
  * starts its next attempt when an answer comes, and the answer moves its cache. So the excess waits
  * where it cannot go stale, and at the cost of no request.
  *
- * <p>While answers are held, each client is told its share of the window. If that goes on for many
- * clients, they are told to refuse what does not fit. Otherwise their backlogs would outlast the
- * overload.
+ * <p>While answers are held, each client is told its share of the window. If the window keeps
+ * applying while many clients wait, they are told to refuse what does not fit. Otherwise their
+ * backlogs would outlast the overload.
  */
 final class CommitWindow {
   /** A crowd has ended once no answer has been held for this long. */
@@ -22,14 +22,15 @@ final class CommitWindow {
   /** How long a client heeds the news of a crowd. It is reminded after half of that. */
   private static final int NEWS_MILLIS = 1000;
 
+  /** The most updates that a client runs at once while it refuses others. */
+  private static final int OVERLOAD_SHARE = 2;
+
   /** At each tick. An answer that brings no commit is soon forgotten. */
   private static final double FADE = 0.5;
 
   /** What the window keeps of one session. */
   static final class Share {
-    /** Its commits that are in flight, or whose answers are held. */
-    private int unanswered;
-
+    private final Occupancy.Share occupancy = new Occupancy.Share();
     private long remindMicros = Long.MIN_VALUE;
   }
 
@@ -40,17 +41,15 @@ final class CommitWindow {
 
   private final AgentContext context;
   private final WindowSize size;
+  private final Occupancy writers = new Occupancy();
   private final ArrayDeque<Held> held = new ArrayDeque<>();
-
-  /** The sessions with {@code unanswered > 0}. */
-  private int writers;
 
   /** About how many of the answers that were let go will soon bring a commit. */
   private double expected;
 
   private long heldMicros = Long.MIN_VALUE;
 
-  // When answers began to be held among many writers, and when they last were.
+  // When the window began to apply to many waiting writers, and when it last did.
   private long overloadSinceMicros;
   private long overloadMicros = Long.MIN_VALUE;
 
@@ -70,7 +69,7 @@ final class CommitWindow {
 
   /** A commit has arrived. It must {@link #leave} once. */
   Place enter(Writer writer) {
-    writers += writer.window.unanswered++ == 0 ? 1 : 0;
+    writers.onArrived(writer.window.occupancy);
     expected = Math.max(0, expected - 1);
     return new Place(writer, size.onArrived(), context.now());
   }
@@ -99,8 +98,10 @@ final class CommitWindow {
   void tick() {
     long now = context.now();
     expected *= FADE;
-    size.tick(now, isCrowded());
-    if (!held.isEmpty() && writers > context.tuning().leastAdmitted()) {
+    writers.tick(now);
+    boolean areMany = writers.waiting() > context.tuning().leastAdmitted();
+    size.tick(now, isHolding(), areMany && writers.isSaturated());
+    if (size.applies() && areMany && (writers.isSaturated() || !held.isEmpty())) {
       if (now > overloadMicros + (isRefusing() ? GatewayLimits.OVERLOAD_MICROS : CALM_MICROS)) {
         overloadSinceMicros = now;
       }
@@ -109,12 +110,15 @@ final class CommitWindow {
   }
 
   private void release(Writer writer, Runnable answer) {
-    if (isCrowded() && context.now() >= writer.window.remindMicros) {
+    boolean refuses = isRefusing() && context.now() < overloadMicros + CALM_MICROS;
+    if ((refuses || isHolding()) && context.now() >= writer.window.remindMicros) {
       writer.window.remindMicros = context.now() + NEWS_MILLIS * 1000 / 2;
-      boolean refuses = isRefusing() && context.now() < overloadMicros + CALM_MICROS;
-      writer.tell(new Reply.Crowded(NEWS_MILLIS, Math.ceilDiv(size.commits(), writers), refuses));
+      int share = Math.ceilDiv(size.commits(), writers.waiting());
+      writer.tell(
+          new Reply.Crowded(
+              NEWS_MILLIS, refuses ? Math.min(share, OVERLOAD_SHARE) : share, refuses));
     }
-    writers -= --writer.window.unanswered == 0 ? 1 : 0;
+    writers.onAnswered(writer.window.occupancy);
     expected++;
     answer.run();
   }
@@ -123,7 +127,7 @@ final class CommitWindow {
     return overloadMicros > overloadSinceMicros + GatewayLimits.OVERLOAD_MICROS;
   }
 
-  private boolean isCrowded() {
+  private boolean isHolding() {
     return size.applies() && context.now() < heldMicros + CALM_MICROS;
   }
 

@@ -27,6 +27,12 @@ final class WindowSize {
    */
   private static final double AIM = 0.6;
 
+  /**
+   * While the writers are {@linkplain Occupancy saturated}, a mean above this and twice the least
+   * is slow too.
+   */
+  private static final long QUEUEING_MICROS = 15_000;
+
   /** A sample of fewer commits says little. */
   private static final int FEW = 8;
 
@@ -35,7 +41,7 @@ final class WindowSize {
 
   private final int floor;
 
-  /** Of the last samples: commits a microsecond, and their mean time unless answers were held. */
+  /** Of the last samples: commits a microsecond, and their mean time unless the size applied. */
   private final double[] rates = new double[20];
 
   private final long[] times = new long[300];
@@ -43,6 +49,7 @@ final class WindowSize {
   private int timeCount;
 
   private long limitMicros = GatewayLimits.HEALTHY_COMMIT_MICROS;
+  private long queueingMicros = QUEUEING_MICROS;
   private int commits;
   private int slowSamples;
   private int vainSamples;
@@ -110,7 +117,7 @@ final class WindowSize {
     }
   }
 
-  void tick(long now, boolean holdsAnswers) {
+  void tick(long now, boolean holdsAnswers, boolean isSaturated) {
     if (now < sampleMicros + Math.max(SHORTEST_SAMPLE_MICROS, 2 * limitMicros)) {
       return;
     }
@@ -119,7 +126,8 @@ final class WindowSize {
     boolean lags =
         lagMicros.getMax() > GatewayLimits.OVERLOAD_LAG_MICROS
             && lagMicros.getAverage() > GatewayLimits.TARGET_LAG_MICROS;
-    slowSamples = isSlow || lags ? Math.min(slowSamples + 1, SLOW_SAMPLES) : 0;
+    boolean queues = isSaturated && hasEnough && totalMicros / ended > queueingMicros;
+    slowSamples = isSlow || lags || queues ? Math.min(slowSamples + 1, SLOW_SAMPLES) : 0;
     applies = slowSamples == SLOW_SAMPLES || holdsAnswers;
     if (!applies) {
       share = 1;
@@ -148,7 +156,7 @@ final class WindowSize {
         holdsAnswers && isSlow && rate < IN_VAIN * best && inFlight() <= commits
             ? vainSamples + 1
             : 0;
-    if (!holdsAnswers) {
+    if (!applies) {
       times[timeCount] = meanMicros;
       timeCount = (timeCount + 1) % times.length;
     } else if (vainSamples >= SLOW_SAMPLES) {
@@ -157,6 +165,7 @@ final class WindowSize {
     long least = Math.min(meanMicros, Arrays.stream(times).min().orElseThrow());
     limitMicros =
         Math.clamp(3 * least, GatewayLimits.HEALTHY_COMMIT_MICROS, GatewayLimits.STAGING_MICROS);
+    queueingMicros = Math.max(2 * least, QUEUEING_MICROS);
     commits = floor + (int) (best * limitMicros * AIM * share);
   }
 }

@@ -14,7 +14,7 @@ import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
-/** Writers that each send a commit as soon as their last is answered. */
+/** Writers that each send a commit once their last is answered and they have thought. */
 class CommitWindowTest {
   private record Flight(CommitWindow.Place place, long endMicros) {}
 
@@ -25,13 +25,31 @@ class CommitWindowTest {
       new PriorityQueue<>(Comparator.comparingLong(Flight::endMicros));
   private final List<Writer> answered = new ArrayList<>();
   private final List<Reply> news = new ArrayList<>();
+  private int thinkMillis;
 
   @Test
   void aClusterThatAnswersInTimeIsNeverHeldBackHoweverTheLoadJumps() {
+    thinkMillis = 40;
     addWriters(10);
     run(1000, _ -> 2_000);
     addWriters(3000);
-    assertThat(run(3000, _ -> 35_000)).isGreaterThan(3000 * 80);
+    assertThat(run(4000, _ -> 35_000)).isGreaterThan(3000 * 50);
+    assertThat(news).isEmpty();
+  }
+
+  @Test
+  void writersThatAllHaveBacklogsAreToldToRefuseEvenIfCommitsAreNotVerySlow() {
+    addWriters(160);
+    thinkMillis = 70;
+    run(1000, _ -> 6_000);
+    thinkMillis = 0;
+    run(3000, _ -> 25_000);
+    assertThat(news).isNotEmpty().allMatch(CommitWindowTest::refuses);
+
+    thinkMillis = 70;
+    run(500, _ -> 6_000);
+    news.clear();
+    run(1000, _ -> 6_000);
     assertThat(news).isEmpty();
   }
 
@@ -92,11 +110,17 @@ class CommitWindowTest {
   private int run(int millis, IntToLongFunction micros) {
     int ended = 0;
     for (int i = 0; i < millis; i++) {
+      List<Writer> thinking = new ArrayList<>();
       for (Writer writer : answered) {
+        if (random.nextInt(1 + thinkMillis) > 0) {
+          thinking.add(writer);
+          continue;
+        }
         long takes = (long) (micros.applyAsLong(flights.size()) * random.nextDouble(0.9, 1.1));
         flights.add(new Flight(window.enter(writer), host.now + takes));
       }
       answered.clear();
+      answered.addAll(thinking);
       host.now += 1000;
       for (; flights.peek() instanceof Flight first && first.endMicros <= host.now; ended++) {
         flights.remove();
