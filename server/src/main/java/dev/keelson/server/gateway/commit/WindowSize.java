@@ -36,7 +36,10 @@ final class WindowSize {
   /** A sample of fewer commits says little. */
   private static final int FEW = 8;
 
-  /** If the window cuts the rate to this share and commits stay slow, the delay is not a queue. */
+  /**
+   * If the window cuts the rate to this share and commits still take this share of the limit, the
+   * delay is not a queue.
+   */
   private static final double IN_VAIN = 0.7;
 
   private final int floor;
@@ -53,6 +56,7 @@ final class WindowSize {
   private int commits;
   private int slowSamples;
   private int vainSamples;
+  private double bestSinceApplied;
   private boolean applies;
 
   // When this sample began, its number, and the commits in flight that arrived in it and in the
@@ -136,7 +140,7 @@ final class WindowSize {
       share = Math.clamp(share * Math.clamp(Math.sqrt(factor), 0.4, 1.2), 0.05, 1);
     }
     if (hasEnough) {
-      resize((double) ended / (now - sampleMicros), totalMicros / ended, holdsAnswers, isSlow);
+      resize((double) ended / (now - sampleMicros), totalMicros / ended, holdsAnswers);
     }
     lagMicros = new LongSummaryStatistics();
     sample++;
@@ -148,19 +152,24 @@ final class WindowSize {
     totalMicros = 0;
   }
 
-  private void resize(double rate, long meanMicros, boolean holdsAnswers, boolean isSlow) {
+  private void resize(double rate, long meanMicros, boolean holdsAnswers) {
     rates[rateCount] = rate;
     rateCount = (rateCount + 1) % rates.length;
     double best = Arrays.stream(rates).max().orElseThrow();
-    vainSamples =
-        holdsAnswers && isSlow && rate < IN_VAIN * best && inFlight() <= commits
-            ? vainSamples + 1
-            : 0;
+    bestSinceApplied = applies ? Math.max(bestSinceApplied, best) : best;
+    boolean isInVain =
+        holdsAnswers
+            && inFlight() <= commits
+            && rate < IN_VAIN * bestSinceApplied
+            && meanMicros > IN_VAIN * limitMicros;
+    vainSamples = isInVain ? vainSamples + 1 : 0;
     if (!applies) {
       times[timeCount] = meanMicros;
       timeCount = (timeCount + 1) % times.length;
     } else if (vainSamples >= SLOW_SAMPLES) {
       Arrays.fill(times, meanMicros);
+      slowSamples = 0;
+      applies = false;
     }
     long least = Math.min(meanMicros, Arrays.stream(times).min().orElseThrow());
     limitMicros =

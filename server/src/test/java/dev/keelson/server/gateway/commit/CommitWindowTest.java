@@ -13,6 +13,8 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers that each send a commit once their last is answered and they have thought. */
 class CommitWindowTest {
@@ -87,13 +89,16 @@ class CommitWindowTest {
     assertThat(news).isNotEmpty().noneMatch(CommitWindowTest::refuses);
   }
 
-  @Test
-  void disksThatHaveBecomeSlowAreSoonNoLongerTakenForAQueue() {
+  @ParameterizedTest
+  @ValueSource(ints = {42, 50, 80, 150})
+  void disksThatHaveBecomeSlowAreSoonNoLongerTakenForAQueue(int millis) {
+    thinkMillis = 70;
     addWriters(1000);
-    run(1000, _ -> 30_000);
-    run(5000, _ -> 150_000);
-    assertThat(run(3000, _ -> 150_000)).isGreaterThan(19_000);
-    assertThat(news).noneMatch(CommitWindowTest::refuses);
+    run(1000, _ -> 10_000);
+    run(8000, _ -> millis * 1000L);
+    news.clear();
+    assertThat(run(3000, _ -> millis * 1000L)).isGreaterThan(2_900_000 / (thinkMillis + millis));
+    assertThat(news).isEmpty();
   }
 
   private static boolean refuses(Reply news) {
