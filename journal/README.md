@@ -585,4 +585,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Traffic that misses](realistic-traffic.md)
 - [A swarm, needed bytes, distant engineers and a large ship](swarm-and-distance.md)
 - [The collapse of the commit path, in the simulation](simulated-collapse.md)
+- [Even load: mixed placement, homes, and waiting before staging](even-load.md)
+- [The commit window](commit-window.md)
+- [Staged writes in batches, and what copies cost](staged-batches.md)
 - [The floor started by the clock](floor-start.md)

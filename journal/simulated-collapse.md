@@ -38,5 +38,5 @@ The draft carried 27,000 to 28,000 of 48,000. It differed in the product that it
 
 ## Left to do
 
-`SixServersTest` states the collapse as a known issue: 48,000 are not carried. The redesign turns that assertion round. An event costs the same whatever it does, and every agent has a thread,
+[Even load](even-load.md) and [the commit window](commit-window.md) have since ended the collapse, which `SixServersTest` now asserts. 48,000 are still not carried. An event costs the same whatever it does, and every agent has a thread,
 so work that moves off the leader's thread shows only as far as its events do.
