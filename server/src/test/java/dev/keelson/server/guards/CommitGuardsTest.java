@@ -28,6 +28,7 @@ import dev.keelson.server.wire.PeerMessage.Stage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import dev.keelson.server.wire.PeerMessage.Unstage;
+import dev.keelson.server.wire.Staged;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,29 @@ class CommitGuardsTest {
         3, 2, new StageResult(key, List.of(new PeerMessage.PartResult(key, 0, Status.NOT_READY))));
 
     assertNothingIsAsked();
+  }
+
+  @Test
+  void aBatchIsAnsweredOnceItIsDurableAndEachPartForItself() {
+    List<Write> writes = List.of(put(a, "never decided"));
+    cluster.node(3).logStalled = true;
+    cluster.deliver(
+        STRANGER,
+        3,
+        new Stage(
+            IDENTITY,
+            -8,
+            List.of(
+                new Staged(-1, 0, Long.MAX_VALUE, writes),
+                new Staged(-2, 99, Long.MAX_VALUE, writes)),
+            null));
+    assertThat(cluster.sent(StageResult.class, 3, STRANGER)).isEmpty();
+
+    cluster.node(3).logStalled = false;
+    cluster.runUntil(() -> !cluster.sent(StageResult.class, 3, STRANGER).isEmpty());
+    assertThat(cluster.sent(StageResult.class, 3, STRANGER).getFirst().parts())
+        .extracting(PeerMessage.PartResult::status)
+        .containsExactly(Status.OK, Status.NOT_READY);
   }
 
   @Test
