@@ -101,11 +101,9 @@ public sealed interface Request {
    * short of the present. Answered {@link Reply.Refreshed}.
    *
    * @param wanted as in a {@link Sync}
-   * @param startsUpdate whether a commit will follow, so that an overloaded gateway may hold it
-   *     back
    */
   @Tag(17)
-  record Refresh(List<Held> wanted, boolean startsUpdate) implements Request {}
+  record Refresh(List<Held> wanted) implements Request {}
 
   /** An object, and the number of the version whose value the client has, or 0. */
   record Held(long id, long number) {

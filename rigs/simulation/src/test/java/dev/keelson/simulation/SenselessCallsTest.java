@@ -129,9 +129,7 @@ class SenselessCallsTest {
                 client(), stamp(), longs(this::small), longs(this::number), small(), number());
         case 2 -> {
           List<Request.Held> wanted = some(() -> new Request.Held(id(), number()));
-          yield number() % 2 == 0
-              ? new Request.Sync(wanted, 0)
-              : new Request.Refresh(wanted, number() % 2 == 0);
+          yield number() % 2 == 0 ? new Request.Sync(wanted, 0) : new Request.Refresh(wanted);
         }
         case 3, 4, 5 -> new Request.Fetch(number(), some(this::query));
         case 6 -> new Request.Forget(longs(this::page));

@@ -75,7 +75,7 @@ class ReadGuardsTest {
     var feed = cluster.hold(Append.class, 1, 3);
     long number = writer.commit(put(a, "1"));
     long begun = reader.lastCall();
-    reader.ask(new Request.Refresh(List.of(), false));
+    reader.ask(new Request.Refresh(List.of()));
     var sync = reader.send(new Request.Sync(List.of(), begun));
     cluster.run(100);
     assertThat(sync).isNotDone();

@@ -279,7 +279,7 @@ public class Attempt extends OnlineView {
               && session.isOpen()
               && !cache.isVoid();
       if (!isAnswered) {
-        fetcher.refresh(cache, 0, false, deadline()); // It has its place in the order already.
+        fetcher.refresh(cache, 0, deadline()); // It has its place in the order already.
       }
     } else if (!confirm()) {
       return false;

@@ -358,7 +358,7 @@ final class Reserver {
         contested.toSet(),
         deadline);
     if (reservation == null) {
-      shared.fetcher.refresh(cache, 0, false, deadline);
+      shared.fetcher.refresh(cache, 0, deadline);
     }
   }
 

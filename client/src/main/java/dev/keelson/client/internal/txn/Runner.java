@@ -191,7 +191,7 @@ public final class Runner {
     long present = Attempt.NO_READ_INDEX;
     boolean askedFirst = asksFirst(updates);
     if (askedFirst) {
-      shared.fetcher.refresh(cache, cache.favourite(), true, deadline);
+      shared.fetcher.refresh(cache, cache.favourite(), deadline);
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, cache, permit);

@@ -810,7 +810,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
               && held.covers(id))) {
         return false;
       }
-      fetcher.refresh(cache, id, false, deadline());
+      fetcher.refresh(cache, id, deadline());
     } else if (reserver.reservation() instanceof Reservation held
         && held.deferredValues() instanceof DeferredValues values
         && values.number() >= snapshot()) {

@@ -86,10 +86,9 @@ public final class Fetcher {
    * Moves the cache as far as the gateway has come, which takes no quorum read and proves nothing.
    * It suits an update, which is validated anyway.
    */
-  public void refresh(Cache cache, long id, boolean startsUpdate, Deadline deadline) {
+  public void refresh(Cache cache, long id, Deadline deadline) {
     Caller.expect(
-        move(cache, oneOrNone(id), held -> new Request.Refresh(held, startsUpdate), deadline),
-        Reply.Refreshed.class);
+        move(cache, oneOrNone(id), Request.Refresh::new, deadline), Reply.Refreshed.class);
   }
 
   /**
