@@ -56,6 +56,8 @@ final class Seat {
     }
   }
 
+  static final String GLANCER = "glancer";
+
   private static final int MAX_WATCHES = 2;
 
   private record OpenWatch(Watch watch, Watching record) {}
@@ -91,6 +93,10 @@ final class Seat {
   /** The cache grows when a session is collected, which no seed could replay. So none is. */
   void keep(Work.Session session) {
     sessions.add(session);
+  }
+
+  boolean onlyGlances() {
+    return options.name().equals(GLANCER);
   }
 
   boolean keepsIndex() {
@@ -252,6 +258,8 @@ final class Seat {
         busyThreads++;
         if (keepsIndex) {
           writer.useIndex(workload.nextWay());
+        } else if (onlyGlances()) {
+          glance();
         } else if (workload.isRushing()) {
           rush(readsInRush);
         } else {
@@ -347,7 +355,9 @@ final class Seat {
   private void glance() {
     long[] ids = catalogue.some(12);
     getAll(ids);
-    for (int left = world.random().nextInt(3, 12); left > 0 && !workload.isResting(); left--) {
+    for (int left = world.random().nextInt(3, onlyGlances() ? 30 : 12);
+        left > 0 && !workload.isResting();
+        left--) {
       workstation.sleep(world.spread(20 * MILLIS, 400 * MILLIS));
       getAll();
     }

@@ -104,6 +104,9 @@ public final class Simulation {
     for (int i = 0; i < setup.workstations() + setup.indexKeepers(); i++) {
       workload.addSeat(i >= setup.workstations());
     }
+    if (world.chance(0.4)) {
+      workload.addGlancer();
+    }
     Nemesis nemesis = new Nemesis(cluster, workload, setup.replication());
     if (setup.rollsAllBack()) {
       loseHistory(nemesis);

@@ -125,6 +125,11 @@ final class Workload implements AutoCloseable {
     seats.add(start(options, keepsIndex));
   }
 
+  /** Starts an application that only glances at what others change, and so pulls its pages. */
+  void addGlancer() {
+    seats.add(start(options(Seat.GLANCER), false));
+  }
+
   /** Ends an application, abruptly or not, and starts it again. */
   void restart(Seat seat, boolean crash) {
     Runnable replace =
@@ -227,7 +232,7 @@ final class Workload implements AutoCloseable {
         && world.chance(distantShare)) {
       cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, 240 * MILLIS));
     }
-    seat.startThreads(world.random().nextInt(1, 4));
+    seat.startThreads(seat.onlyGlances() ? 1 : world.random().nextInt(1, 4));
     return seat;
   }
 
