@@ -278,6 +278,7 @@ final class Fetches {
       if (unanswered.isEmpty()) {
         finish();
       } else {
+        credit.expect(unanswered);
         credit.start(bytes + ReadCredits.likelyBytes(unanswered), this::read);
       }
     }
