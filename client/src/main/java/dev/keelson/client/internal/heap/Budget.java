@@ -24,7 +24,7 @@ public final class Budget {
   /** What views of earlier commits have read. The oldest goes. */
   public final Account history;
 
-  /** What open views have decoded of their own writes and of replaced versions. The oldest goes. */
+  /** What open views have decoded and the cache does not keep. The oldest goes. */
   public final Account viewValues;
 
   /** Where the cache file's pages lie. The file forgets the least recently used. */

@@ -208,10 +208,15 @@ public abstract class BaseView implements View {
       Page holder = page;
       if (decodedOn(holder, id, number, decoder) instanceof Object kept) {
         return (T) kept;
+      } else if (decodedApart(id, decoder) instanceof Object kept) {
+        return (T) kept;
       }
       T value = decoder.decode(at.copyOfValue());
-      if (mayKeep(value, reentries) && cache.decodedShare.onDecoded(holder, id, decodes)) {
-        session.keepDecoded(cache, id, number, decoder, value);
+      if (mayKeep(value, reentries)) {
+        if (cache.decodedShare.onDecoded(holder, id, decodes)) {
+          session.keepDecoded(cache, id, number, decoder, value);
+        }
+        keepIfRecurring(id, decoder, value);
       }
       return value;
     } else if (decodedApart(id, decoder) instanceof Object kept) {
@@ -243,12 +248,15 @@ public abstract class BaseView implements View {
     return holder.decoded(Ids.slot(id), number, decoder);
   }
 
-  /** What a view has kept of decoding the version at the cursor, which is no head, or null. */
+  /** What a view has kept of decoding the version at the cursor, or null. */
   @Nullable Object decodedApart(long id, Decoder<?> decoder) {
     return null;
   }
 
   <T> void keepApart(long id, Decoder<T> decoder, T value) {}
+
+  /** Keeps apart the value of a head that the view has had to decode several times. */
+  <T> void keepIfRecurring(long id, Decoder<T> decoder, T value) {}
 
   /** Whether the value is of a kind that can never be shared safely. */
   private static boolean isMutable(Object value) {

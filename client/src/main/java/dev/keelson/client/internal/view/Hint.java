@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.view;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
  * Objects that a view will read in about this order. They are fetched only as far as they will
  * still be cached when they are read, and further when the reading gets there. So a batch that is
  * larger than the cache does not evict itself.
+ *
+ * <p>Objects that join older pages can still go with those before they are read. A miss of one
+ * fetches again what the next reads lack, so that they do not each cost a round trip.
  */
 final class Hint {
   // Large values come in growing rounds, so that a wrong guess at their size costs little.
@@ -27,6 +31,12 @@ final class Hint {
 
   private static final double LEAST_SCALE = 1.0 / 8;
 
+  /** What is fetched again at once. A view holds on to that much, even if it is evicted. */
+  private static final long AGAIN_BYTES = HeldPages.MAX_BYTES / 2;
+
+  /** Once all is fetched, this many misses of other objects in a row end the hint. */
+  private static final int MAX_STRAY_MISSES = 16;
+
   private final Cache cache;
   private final long[] ids;
 
@@ -38,6 +48,11 @@ final class Hint {
 
   private int to;
   private PageMasks stretch = new PageMasks();
+
+  /** The reading is known to have come this far. */
+  private int reached;
+
+  private int strayMisses;
 
   /** The count of arrived bytes at which this run must stop. */
   private long stopAtBytes;
@@ -63,19 +78,39 @@ final class Hint {
     return run(0, fetch);
   }
 
-  /** Whether a miss of this object shows that the reading has caught up with the fetching. */
-  boolean continuesAt(long id) {
-    return stretch.contains(id);
-  }
-
-  /** Like {@link #start}, from such an object. */
-  boolean resume(long id, Consumer<PageMasks> fetch) {
-    for (int at = from; at < to; at++) {
-      if (ids[at] == id) {
-        return run(at, fetch);
-      }
+  /**
+   * Fetches on, if the reading has caught up with the fetching or has met an evicted object. Tells
+   * whether the hint is still of use.
+   */
+  boolean onMiss(long id, Consumer<PageMasks> fetch) {
+    int at = reached;
+    while (at < to && ids[at] != id) {
+      at++;
+    }
+    if (at == to) {
+      return from < ids.length || ++strayMisses < MAX_STRAY_MISSES;
+    }
+    strayMisses = 0;
+    reached = at + 1;
+    if (at >= from) {
+      run(at, fetch);
+    } else {
+      fetchAgain(at, fetch);
     }
     return true;
+  }
+
+  private void fetchAgain(int first, Consumer<PageMasks> fetch) {
+    PageMasks next = new PageMasks();
+    long objects = Math.max(1, (long) (AGAIN_BYTES / (scale * Limits.SMALL_OBJECT_BYTES)));
+    for (int at = first; at < Math.min(from, first + objects); at++) {
+      if (BaseView.isObject(ids[at])) {
+        next.add(ids[at]);
+      }
+    }
+    stopAtBytes = cache.arrivedBytes() + AGAIN_BYTES;
+    admitted = 0;
+    fetch.accept(next);
   }
 
   /** How many of these large values may come now. Their sizes are known only once they have. */

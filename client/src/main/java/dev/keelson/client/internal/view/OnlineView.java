@@ -181,6 +181,13 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     values.put(id, at, decoder, value);
   }
 
+  @Override
+  final <T> void keepIfRecurring(long id, Decoder<T> decoder, T value) {
+    if (values.recurs(id, at.length)) {
+      keepApart(id, decoder, value);
+    }
+  }
+
   /** Notes a read of an object that is current on this page, unless that needs it located. */
   protected boolean tryToNoteRead(long id, Page holder) {
     return false;
@@ -194,8 +201,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, the slow way. */
   public final void load(long id, Need need) {
-    if (unfinished instanceof Hint hint && hint.continuesAt(id)) {
-      unfinished = hint.resume(id, stretch -> prefetch(stretch, hint::admit)) ? hint : null;
+    if (unfinished instanceof Hint hint && !isKept(id, need)) {
+      unfinished = hint.onMiss(id, stretch -> prefetch(stretch, hint::admit)) ? hint : null;
     }
     if (isKept(id, need)) {
       countHit(id);

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * nothing, however the cache got there. A round whose values do not fit in one call of the listener
  * reports the oldest, and leaves the rest to the next.
  *
- * <p>Each round has a fresh thread. An idle watch therefore costs none, and whatever a listener
- * does to its thread, such as throwing or interrupting, ends with the round.
- *
  * <p>The methods that are not private need the client's lock.
  */
 final class Watcher {
@@ -57,6 +54,7 @@ final class Watcher {
   private final Fetcher fetcher;
   private final Refiller refiller;
   private final Reports reports;
+  private final WatchThreads threads;
   private final Consumer<List<Change>> listener;
 
   /** Made beforehand, so that a round can end while the heap is full. */
@@ -94,6 +92,7 @@ final class Watcher {
       Fetcher fetcher,
       Refiller refiller,
       Reports reports,
+      WatchThreads threads,
       ObjectSet objects,
       Consumer<List<Change>> listener,
       Cache cache,
@@ -102,6 +101,7 @@ final class Watcher {
     this.fetcher = fetcher;
     this.refiller = refiller;
     this.reports = reports;
+    this.threads = threads;
     this.objects = objects;
     this.listener = listener;
     this.cache = cache;
@@ -159,7 +159,7 @@ final class Watcher {
 
   private void startRound() {
     if (reserve()) {
-      session.platform.startPreemptible("keelson-watch", this::round);
+      threads.run(this::round);
     }
   }
 

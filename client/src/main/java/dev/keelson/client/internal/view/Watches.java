@@ -40,6 +40,7 @@ public final class Watches implements Session.Tenant {
   private final Fetcher fetcher;
   private final Refiller refiller;
   private final Reports reports;
+  private final WatchThreads threads;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
   private int watchedObjects;
@@ -52,13 +53,14 @@ public final class Watches implements Session.Tenant {
     this.session = session;
     this.fetcher = fetcher;
     this.refiller = refiller;
+    this.threads = new WatchThreads(session);
     this.reports = new Reports(session.cache().budget.reports);
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
     long since = fetcher.readIndex(cache, fetcher.newDeadline());
     Watcher watcher =
-        new Watcher(session, fetcher, refiller, reports, objects, listener, cache, since);
+        new Watcher(session, fetcher, refiller, reports, threads, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {
@@ -101,6 +103,7 @@ public final class Watches implements Session.Tenant {
 
   @Override
   public void onTick() {
+    threads.onTick();
     toldSinceTick = false;
     tellGateway();
   }
