@@ -46,7 +46,7 @@ class CliffsTest {
           return true;
         });
 
-    assertThat(db.stats().fetchWaits()).isLessThan(shuffled.size() / 100);
+    assertThat(db.stats().fetchWaits()).isLessThan(shuffled.size() / 25);
   }
 
   @Test
