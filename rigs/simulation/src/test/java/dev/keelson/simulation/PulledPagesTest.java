@@ -20,6 +20,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages that change faster than a workstation reads them are pulled, and cost it nothing else. */
 final class PulledPagesTest {
@@ -79,6 +81,20 @@ final class PulledPagesTest {
     assertThat(read()).containsExactly(round);
     assertThat(stats().retries()).isOne();
     assertThat(trips).hasSize(1);
+  }
+
+  /** Its client comes to ask before the body, or at the first of the objects once they are hot. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void aReadThatIsAlwaysStaleTakesOneRoundTrip(int pauseMillis) {
+    read();
+    Set<Long> trips = momentsOfRequests();
+    for (int i = 0; i < 30; i++) {
+      scene.world.run(pauseMillis * World.MILLIS);
+      writer.call(this::changeAll);
+      assertThat(read()).containsExactly(round);
+    }
+    assertThat(trips).hasSize(30);
   }
 
   @Test

@@ -69,7 +69,10 @@ public class Attempt extends OnlineView {
   /** When that number came. */
   private long presentNanos = beganNanos;
 
-  /** Whether it is a {@code read} that has pulled a page, or whose first run was stale. */
+  /** Where the cache stood when a {@code read} was called. */
+  private long cachedThrough = Long.MAX_VALUE;
+
+  /** Whether it has pulled a page or a hot object, or is the second run of a stale one. */
   private boolean metStaleCopies;
 
   /** A read index that was asked for after this call will do. */
@@ -189,7 +192,8 @@ public class Attempt extends OnlineView {
   }
 
   /** Lets a read-only attempt take its place at any moment from now on, and not only at its end. */
-  final void settleForPresentAtStart() {
+  final void settleForPresentAtStart(long cachedThrough) {
+    this.cachedThrough = cachedThrough;
     afterCall = session.lastCallId();
   }
 
@@ -273,6 +277,7 @@ public class Attempt extends OnlineView {
    */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
+      metStaleCopies |= newestSeen() > cachedThrough;
       boolean isAnswered =
           metStaleCopies
               && endedNanos() - presentNanos <= RECENT_INDEX_NANOS

@@ -267,6 +267,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return held;
   }
 
+  protected final long newestSeen() {
+    return newestSeen;
+  }
+
   private void noteSeen(Page holder) {
     newestSeen = Math.max(newestSeen, holder.newest());
   }
