@@ -106,6 +106,10 @@ class ErrorsTest extends ScriptedTest {
     Callable<Boolean> sweep =
         () -> {
           Runnable inOwnRead = () -> db.read(view -> view.get(any(ids, next), NUMBER));
+          // The JVM never recovers a lambda that it first links with no stack left.
+          for (int read = 0; read < 300; read++) {
+            inOwnRead.run();
+          }
           for (int round = 0; round < 5; round++) {
             inOwnRead.run();
             atEveryDepth(inOwnRead);
