@@ -273,7 +273,7 @@ final class Backfill {
     if (!hasPins(shard, pins)) {
       return wants;
     }
-    long reach = Math.max(pins.horizon(), newestHole(wants, State.GONE));
+    long reach = Math.max(fetchesBackTo(pins), newestHole(wants, State.GONE));
     long cramped = newestHole(wants, State.NO_ROOM);
     long[] missing =
         Arrays.stream(pins.all())
@@ -346,14 +346,23 @@ final class Backfill {
         || held.archives.stream().anyMatch(archive -> archive.isOutdatedBy(pins));
   }
 
-  private static List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {
+  private List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {
     List<Want> holes = new ArrayList<>(0);
     for (long number = newest;
-        ranges.atOrBelow(number) instanceof Ranges.Range range && range.from() > pins.horizon();
+        ranges.atOrBelow(number) instanceof Ranges.Range range
+            && range.from() > fetchesBackTo(pins);
         number = range.from() - 1) {
       holes.add(new Hole(shard, range.from()));
     }
     return holes;
+  }
+
+  /**
+   * A node without a share of the disk has the horizon raised within seconds, and fetches only for
+   * pins.
+   */
+  private long fetchesBackTo(Pins pins) {
+    return context.host().history().budget().shareBytes() == 0 ? Long.MAX_VALUE : pins.horizon();
   }
 
   /** Those that have waited longest first, so that one which keeps failing holds up no other. */

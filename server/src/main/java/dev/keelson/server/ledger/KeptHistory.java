@@ -31,6 +31,7 @@ public final class KeptHistory {
       List<Held> ended,
       List<Entry> baselines,
       long lastSerial) {
+    public static final Image NONE = new Image(false, 0, 0, List.of(), List.of(), List.of(), 0);
     public static final Image NEW = new Image(true, 0, 0, List.of(), List.of(), List.of(), 0);
   }
 

@@ -98,7 +98,7 @@ public final class Ledger {
           Times.Image.NONE,
           List.of(),
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
-          KeptHistory.Image.NEW);
+          identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW);
     }
   }
 
