@@ -6,6 +6,7 @@ import dev.keelson.client.internal.AdminClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -44,10 +45,17 @@ public final class ConnectionOptions {
   }
 
   public ClientOptions clientOptions() {
+    return clientOptionsFor(List.of());
+  }
+
+  /** With these nodes before any that the options name. */
+  ClientOptions clientOptionsFor(List<String> first) {
+    String[] nodes =
+        Stream.concat(first.stream(), addresses == null ? Stream.of() : addresses.stream())
+            .distinct()
+            .toArray(String[]::new);
     ClientOptions options =
-        addresses == null || addresses.isEmpty()
-            ? runningLocalCluster().clientOptions()
-            : ClientOptions.of(addresses.toArray(String[]::new));
+        nodes.length == 0 ? runningLocalCluster().clientOptions() : ClientOptions.of(nodes);
     return (credentials == null ? options : options.withCredentials(credentials))
         .withTimeout(timeout)
         .withRehearsal(rehearsal);

@@ -26,9 +26,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "credentials",
-    description = "Issue and revoke the identities of workstations and people.",
-    subcommands = {CredentialsCommand.Issue.class, CredentialsCommand.Revoke.class})
+    description = "Issue, renew and revoke the identities of workstations and people.",
+    subcommands = {
+      CredentialsCommand.Issue.class,
+      RenewCommand.class,
+      RenewCommand.Authority.class,
+      CredentialsCommand.Revoke.class
+    })
 final class CredentialsCommand {
+  static final int USUAL_DAYS = 1825;
+
   private CredentialsCommand() {}
 
   /** Revokes a name, and notes that in the given folder and in the admin's, if they take notes. */
@@ -79,7 +86,7 @@ final class CredentialsCommand {
     @Nullable Path target;
 
     @Option(names = "--days", description = "How long they are valid. Default: ${DEFAULT-VALUE}.")
-    int days = 1825;
+    int days = USUAL_DAYS;
 
     @Override
     public Integer call() throws IOException {

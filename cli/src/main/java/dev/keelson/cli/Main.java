@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       DrainNodeCommand.class,
       MaintenanceCommand.class,
       ReplaceNodeCommand.class,
+      MoveNodesCommand.class,
       UpgradeCommand.class,
       VouchCommand.class,
       ResolveCommand.class,

@@ -38,16 +38,21 @@ record Site(String address, String zone) {
   }
 
   /**
-   * The settings of a node here. One that is known by a host name listens on every interface, since
-   * a machine often resolves its own name to loopback.
+   * A node that is known by a host name listens on every interface, since a machine often resolves
+   * its own name to loopback.
    */
-  NodeConfig config(int node, Path data, long database) {
+  String listen() {
     InetSocketAddress parsed = Addresses.parse(address);
     String host = Addresses.canonicalHost(parsed.getHostString());
     boolean exact = IPAddress.isValid(host) || host.equals("localhost");
+    return exact ? address : "0.0.0.0:" + parsed.getPort();
+  }
+
+  /** The settings of a node here. */
+  NodeConfig config(int node, Path data, long database) {
     return new NodeConfig(
         node,
-        exact ? address : "0.0.0.0:" + parsed.getPort(),
+        listen(),
         address,
         data,
         null,

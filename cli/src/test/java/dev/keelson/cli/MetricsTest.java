@@ -77,7 +77,7 @@ class MetricsTest {
         .singleElement()
         .asString()
         .startsWith("Warning: The certificate of Ann O'Hara expires on 2")
-        .contains("`keelson credentials issue --name 'Ann O'\\''Hara' --role reader --out ");
+        .contains("`keelson credentials renew FOLDER`");
   }
 
   @Test
@@ -93,7 +93,7 @@ class MetricsTest {
             expiry
                 .warning(now.plus(CertificateAuthority.LIFE).minus(Duration.ofDays(29)))
                 .orElseThrow())
-        .contains("node 1 expires on", "keelson replace-node 1 ");
+        .contains("node 1 expires on", "keelson credentials renew node-1/");
   }
 
   private static Path issue(String name, int days) throws IOException {

@@ -2,6 +2,7 @@ package dev.keelson.protocol;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -49,6 +50,9 @@ public final class Credentials {
    * first line may name their authority, since another's credentials may be copied over these.
    */
   public static final String REVOKED_FILE = "revoked-nodes";
+
+  /** A renewal keeps this many low bits of the serial number of an authority's certificate. */
+  public static final int AUTHORITY_ID_BITS = 127;
 
   private static final String AUTHORITY = "authority ";
 
@@ -133,7 +137,12 @@ public final class Credentials {
   }
 
   private static String headingOf(X509Certificate authority) {
-    return AUTHORITY + authority.getSerialNumber().toString(16);
+    return AUTHORITY + idOf(authority);
+  }
+
+  /** What names an authority in files, through all renewals of its certificate. */
+  public static String idOf(X509Certificate authority) {
+    return authority.getSerialNumber().mod(BigInteger.TWO.pow(AUTHORITY_ID_BITS)).toString(16);
   }
 
   /** What {@link #REVOKED_FILE} holds beside these credentials if those nodes are revoked. */

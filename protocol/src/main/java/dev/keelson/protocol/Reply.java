@@ -118,6 +118,15 @@ public sealed interface Reply {
   @Tag(119)
   record Sessions(SessionList own, List<String> nodes) implements Reply {}
 
+  /**
+   * Who answers at an address.
+   *
+   * @param database 0 while it has joined none
+   * @param run a random number of this process, which tells it from one on a copy of its folder
+   */
+  @Tag(116)
+  record Identity(int node, long database, long run) implements Reply {}
+
   @Tag(13)
   record Status(NodeStatus status) implements Reply {}
 

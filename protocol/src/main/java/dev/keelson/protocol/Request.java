@@ -587,6 +587,26 @@ public sealed interface Request {
     @Tag(32)
     record AddNode(int node, String address, String zone) implements Change {}
 
+    /** Answered {@link Reply.Identity}. */
+    @Tag(116)
+    record Identify() implements Local {}
+
+    /** Where a node is to be called. */
+    record Address(int node, String address) {}
+
+    /**
+     * Has this node call the others at these addresses, so that nodes which have all moved can form
+     * the quorum for a {@link MoveNodes}. It forgets them when it restarts.
+     *
+     * @param run it is refused by any other process than that of this {@link Reply.Identity}
+     */
+    @Tag(115)
+    record Introduce(long run, List<Address> nodes) implements Local {}
+
+    /** Gives members new addresses, all at once, so that they may swap. */
+    @Tag(118)
+    record MoveNodes(List<Address> nodes) implements Change {}
+
     /** Moves everything off a node, alive or dead, and then drops it from the cluster. */
     @Tag(33)
     record DrainNode(int node) implements Change {}

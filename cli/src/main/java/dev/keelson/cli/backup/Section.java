@@ -75,7 +75,7 @@ public sealed interface Section {
     static String authorityOf(@Nullable Path credentials) throws IOException {
       return credentials == null
           ? "none"
-          : Credentials.load(credentials).authorities().getFirst().getSerialNumber().toString(16);
+          : Credentials.idOf(Credentials.load(credentials).authorities().getFirst());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.cli.deploy;
 
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.server.node.net.Addresses;
 import java.io.ByteArrayOutputStream;
@@ -8,6 +9,7 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -40,6 +43,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -49,6 +53,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's own certificate authority. Whoever can read its folder can become anyone. */
 public final class CertificateAuthority {
@@ -80,6 +85,10 @@ public final class CertificateAuthority {
 
     /** Writes the form that browsers import. */
     public void writePkcs12(Path file, String password) throws IOException {
+      PrivateFiles.write(file, toPkcs12(password));
+    }
+
+    private byte[] toPkcs12(String password) throws IOException {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       try {
         KeyStore store = KeyStore.getInstance("PKCS12");
@@ -88,9 +97,9 @@ public final class CertificateAuthority {
             "keelson", key, password.toCharArray(), new Certificate[] {certificate, authority});
         store.store(bytes, password.toCharArray());
       } catch (GeneralSecurityException e) {
-        throw new IOException("Cannot make " + file + ": " + e.getMessage(), e);
+        throw new IOException("Cannot make the file for browsers: " + e.getMessage(), e);
       }
-      PrivateFiles.write(file, bytes.toByteArray());
+      return bytes.toByteArray();
     }
   }
 
@@ -108,7 +117,7 @@ public final class CertificateAuthority {
     X500Name name =
         new X500Name("CN=Keelson authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
     X509v3CertificateBuilder draft =
-        draft(name, name, keys.getPublic(), LIFE)
+        draft(name, name, keys.getPublic(), newSerial(), LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     CertificateAuthority authority =
@@ -120,20 +129,112 @@ public final class CertificateAuthority {
 
   /** Reads the folder that {@link #create} wrote. */
   public static CertificateAuthority read(Path folder) throws IOException {
-    try (InputStream certificate = Files.newInputStream(folder.resolve("ca.pem"));
-        Reader key = Files.newBufferedReader(folder.resolve("ca-key.pem"))) {
+    try (Reader key = Files.newBufferedReader(folder.resolve("ca-key.pem"))) {
       if (!(new PEMParser(key).readObject() instanceof PrivateKeyInfo keyInfo)) {
         throw new IOException(folder.resolve("ca-key.pem") + " holds no private key");
       }
       return new CertificateAuthority(
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509").generateCertificate(certificate),
+          readCertificate(folder.resolve("ca.pem")),
           new JcaPEMKeyConverter()
               .setAlgorithmMapping(keyInfo.getPrivateKeyAlgorithm().getAlgorithm(), "EC")
               .getPrivateKey(keyInfo));
-    } catch (GeneralSecurityException e) {
-      throw new IOException(folder.resolve("ca.pem") + " holds no certificate", e);
     }
+  }
+
+  /** The first certificate in a file. */
+  public static X509Certificate readCertificate(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(file + " holds no certificate", e);
+    }
+  }
+
+  /**
+   * The same name and key under a new certificate. So whoever has either certificate trusts all
+   * that was issued under both.
+   */
+  CertificateAuthority renewed(Duration life) throws IOException {
+    BigInteger serial =
+        BigInteger.valueOf(RANDOM.nextInt(1, Integer.MAX_VALUE))
+            .shiftLeft(Credentials.AUTHORITY_ID_BITS)
+            .or(new BigInteger(Credentials.idOf(certificate), 16));
+    return new CertificateAuthority(signAgain(certificate, serial, life, null), key);
+  }
+
+  void replaceCertificateIn(Path folder) throws IOException {
+    replace(folder.resolve("ca.pem"), certificate);
+  }
+
+  /**
+   * Gives a credentials folder a new certificate for the same name, role and key, and this
+   * authority's own. The key need not be there.
+   *
+   * @param host for a node, in place of the one that its certificate has
+   */
+  public X509Certificate renew(Path folder, Duration life, @Nullable String host)
+      throws IOException {
+    Path file = folder.resolve("cert.pem");
+    X509Certificate old = readCertificate(file);
+    if (!hasSigned(old) || old.getBasicConstraints() >= 0) {
+      throw new IllegalArgumentException(
+          file + " was not issued by this cluster's authority. Give its --folder.");
+    }
+    X509Certificate renewed = signAgain(old, newSerial(), life, host);
+    Path browser = folder.resolve("browser.p12");
+    Path password = folder.resolve("browser.password");
+    if (Files.exists(browser) && Files.exists(password)) {
+      var issued = new Issued(certificate, renewed, Credentials.load(folder).key());
+      PrivateFiles.replace(browser, issued.toPkcs12(Files.readString(password).strip()));
+    }
+    if (Files.exists(folder.resolve("ca.pem"))) {
+      replaceCertificateIn(folder);
+    }
+    replace(file, renewed);
+    return renewed;
+  }
+
+  private static void replace(Path file, X509Certificate certificate) throws IOException {
+    PrivateFiles.replace(file, pem(certificate).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private X509Certificate signAgain(
+      X509Certificate old, BigInteger serial, Duration life, @Nullable String host)
+      throws IOException {
+    X509v3CertificateBuilder draft =
+        draft(nameOf(certificate), nameOf(old), old.getPublicKey(), serial, life);
+    try {
+      var holder = new JcaX509CertificateHolder(old);
+      for (var kind :
+          List.of(
+              Extension.basicConstraints,
+              Extension.keyUsage,
+              Extension.extendedKeyUsage,
+              Extension.subjectAlternativeName)) {
+        if (host != null && kind.equals(Extension.subjectAlternativeName)) {
+          draft.addExtension(kind, false, namesOf(host));
+        } else if (holder.getExtension(kind) instanceof Extension kept) {
+          draft.addExtension(kept);
+        }
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
+    return sign(draft, old.getPublicKey(), certificate.getPublicKey(), key);
+  }
+
+  private static X500Name nameOf(X509Certificate holder) {
+    return X500Name.getInstance(holder.getSubjectX500Principal().getEncoded());
+  }
+
+  private static GeneralNames namesOf(String host) {
+    String named = Addresses.canonicalHost(host);
+    int kind = IPAddress.isValid(named) ? GeneralName.iPAddress : GeneralName.dNSName;
+    return new GeneralNames(new GeneralName(kind, named));
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(Credentials.AUTHORITY_ID_BITS, RANDOM);
   }
 
   void writeTo(Path folder) throws IOException {
@@ -181,8 +282,6 @@ public final class CertificateAuthority {
   /** Certifies a node. Only browsers and metrics scrapers check the host. */
   public Issued issueNode(int node, String host) throws IOException {
     KeyPair keys = newKeys();
-    String named = Addresses.canonicalHost(host);
-    int kind = IPAddress.isValid(named) ? GeneralName.iPAddress : GeneralName.dNSName;
     X509v3CertificateBuilder draft =
         draftLeaf(
                 nodeName(node),
@@ -191,10 +290,7 @@ public final class CertificateAuthority {
                 LIFE,
                 KeyPurposeId.id_kp_serverAuth,
                 KeyPurposeId.id_kp_clientAuth)
-            .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(kind, named)));
+            .addExtension(Extension.subjectAlternativeName, false, namesOf(host));
     return finish(draft, keys);
   }
 
@@ -207,8 +303,7 @@ public final class CertificateAuthority {
             .addRDN(BCStyle.OU, unit)
             .addRDN(BCStyle.CN, new DERUTF8String(name))
             .build();
-    X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-    return draft(issuer, subject, keys.getPublic(), life)
+    return draft(nameOf(certificate), subject, keys.getPublic(), newSerial(), life)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
@@ -222,15 +317,10 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Name issuer, X500Name subject, PublicKey key, Duration life) {
+      X500Name issuer, X500Name subject, PublicKey key, BigInteger serial, Duration life) {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, RANDOM),
-        Date.from(now.minus(CLOCK_SKEW)),
-        Date.from(now.plus(life)),
-        subject,
-        key);
+        issuer, serial, Date.from(now.minus(CLOCK_SKEW)), Date.from(now.plus(life)), subject, key);
   }
 
   private static X509Certificate sign(

@@ -6,6 +6,7 @@ import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -244,6 +245,21 @@ public record ClusterFolder(Path path) {
     }
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
     PrivateFiles.syncFolderOf(Files.move(folder, nodeFolder(config.node())));
+  }
+
+  /** Changes the addresses in a node's settings, and leaves its other lines as they are. */
+  public void readdress(int node, String listen, String advertise) throws IOException {
+    String rest =
+        Files.readString(configFile(node))
+            .replaceAll("(?m)^\\h*[\"']?(listen|advertise)[\"']?\\h*=.*\\R?", "");
+    String addresses = "listen = '%s'\nadvertise = '%s'\n".formatted(listen, advertise);
+    PrivateFiles.replace(configFile(node), (addresses + rest).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Gives the authority a new certificate, and returns the file that holds it. */
+  public Path renewAuthority(Duration life) throws IOException {
+    authority().renewed(life).replaceCertificateIn(authorityFolder());
+    return authorityFolder().resolve("ca.pem");
   }
 
   /** Gives the ticket to its first node. */

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.AclEntry;
 import java.nio.file.attribute.AclEntryFlag;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.AclEntryPermission;
 import java.nio.file.attribute.AclEntryType;
 import java.nio.file.attribute.AclFileAttributeView;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
@@ -119,6 +121,24 @@ public final class PrivateFiles {
     newFile(file).close();
     Files.write(file, bytes, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     syncFolderOf(file);
+  }
+
+  /** Replaces a file in one step. It keeps its owner and modes, since a service may read it. */
+  public static void replace(Path file, byte[] bytes) throws IOException {
+    Path target = file.toRealPath();
+    Path next = target.resolveSibling("." + UUID.randomUUID());
+    try {
+      write(next, bytes);
+      if (hasModes(target)) {
+        PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
+        Files.setAttribute(next, "posix:group", old.group());
+        Files.setOwner(next, old.owner());
+        Files.setPosixFilePermissions(next, old.permissions());
+      }
+      syncFolderOf(Files.move(next, target, StandardCopyOption.ATOMIC_MOVE));
+    } finally {
+      Files.deleteIfExists(next);
+    }
   }
 
   /** Adds lines to a file, which it creates if need be. A torn last line does not swallow them. */

@@ -251,6 +251,20 @@ public final class AdminClient implements Admin {
     return Caller.expect(ask(address, new Request.Admin.DescribeOwn(), onNode), Reply.OwnLog.class);
   }
 
+  /** Who answers at an address. It needs no quorum. */
+  public Reply.Identity identify(String address) {
+    return Caller.expect(ask(address, new Request.Admin.Identify()), Reply.Identity.class);
+  }
+
+  /** See {@link Request.Admin.Introduce}. It needs no quorum. */
+  public void introduce(String address, long run, List<Request.Admin.Address> nodes) {
+    Caller.expect(ask(address, new Request.Admin.Introduce(run, nodes)), Reply.Done.class);
+  }
+
+  public void moveNodes(List<Request.Admin.Address> nodes) {
+    change(new Request.Admin.MoveNodes(nodes));
+  }
+
   /** Stops one node for good, as in {@link Request.Admin.Retire}. It needs no quorum. */
   public void retire(String address, long database, long successor, long throughCommit) {
     Caller.expect(

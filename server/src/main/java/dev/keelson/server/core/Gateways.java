@@ -242,6 +242,9 @@ final class Gateways implements LedgerView.Listener {
                             ticket, feed.ledger().commitNumber(), quorumRead.lagMicros())));
         case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
         case ToCore.AskSessions(long call) -> answer(call, listSessions());
+        case ToCore.Identify(long call) -> answer(call, localAdmin.identify());
+        case ToCore.Introduce(long call, String admin, Request.Admin.Introduce request) ->
+            answer(call, localAdmin.introduce(admin, request));
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
         case ToCore.Retire(long call, String admin, Request.Admin.Retire request) -> {

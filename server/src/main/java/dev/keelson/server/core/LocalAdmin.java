@@ -18,14 +18,19 @@ final class LocalAdmin {
   private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
+  private final AddressBook addresses;
+
+  /** Names this process, once somebody has asked. */
+  private long run;
 
   /** The database that this node has retired for, if it has. */
   private OptionalLong successor = OptionalLong.empty();
 
-  LocalAdmin(CoreContext context, Raft raft, Feed feed) {
+  LocalAdmin(CoreContext context, Raft raft, Feed feed, AddressBook addresses) {
     this.context = context;
     this.raft = raft;
     this.feed = feed;
+    this.addresses = addresses;
   }
 
   /**
@@ -66,6 +71,21 @@ final class LocalAdmin {
       return refusal("cannot write that it is retired. Its log says why");
     }
     successor = OptionalLong.of(request.successor());
+    return Reply.DONE;
+  }
+
+  Reply identify() {
+    run = run == 0 ? context.randomId() : run;
+    return new Reply.Identity(context.node(), ledgerOfWholeLog().identity(), run);
+  }
+
+  Reply introduce(String admin, Request.Admin.Introduce request) {
+    if (ledgerOfWholeLog().isRevoked(admin)) {
+      return Ledger.refusalOfRevoked(admin);
+    } else if (run == 0 || request.run() != run) {
+      return refusal("has restarted meanwhile. Run the command again");
+    }
+    addresses.introduce(request.nodes(), feed.ledger().topology());
     return Reply.DONE;
   }
 

@@ -125,7 +125,8 @@ public final class NodeCore implements NodeLogic {
             context, feed, reader, recovered.objects(), shardsImage, history, staged, records);
     rescue = shards::rescue;
     rescueRecord = shards::rescue;
-    localAdmin = new LocalAdmin(context, raft, feed);
+    AddressBook addresses = new AddressBook(context);
+    localAdmin = new LocalAdmin(context, raft, feed, addresses);
     proposals = new Proposals(context, raft, feed, routing);
     gateways =
         new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
@@ -162,12 +163,12 @@ public final class NodeCore implements NodeLogic {
 
           @Override
           public void onRearranged() {
-            locate(feed.ledger().topology());
+            addresses.follow(feed.ledger().topology());
           }
         });
-    locate(feed.ledger().topology());
+    addresses.follow(feed.ledger().topology());
     // An election may need a node that only the log's unapplied end has the address of.
-    raft.unapplied().flatMap(Feed::topologiesIn).forEach(this::locate);
+    raft.unapplied().flatMap(Feed::topologiesIn).forEach(addresses::follow);
     digests = new LedgerDigests(context, raft, feed);
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
@@ -463,14 +464,6 @@ public final class NodeCore implements NodeLogic {
       onMessage(context.node(), message);
     }
     return any;
-  }
-
-  private void locate(Topology topology) {
-    for (Topology.Node node : topology.nodes()) {
-      if (node.id() != context.node()) {
-        context.host().locate(node.id(), node.address());
-      }
-    }
   }
 
   private void announceChanges() {

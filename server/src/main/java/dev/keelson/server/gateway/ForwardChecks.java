@@ -10,6 +10,7 @@ import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.server.ledger.ClientOutcomes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns away a request that is malformed or past a limit, before it travels to the sequencer. */
@@ -77,6 +78,10 @@ final class ForwardChecks {
           invalid("A baseline needs a name of up to " + Limits.NAME_CHARS + " characters");
       case Request.DropBaseline drop when isLong(drop.name()) ->
           invalid("No baseline has so long a name");
+      case Admin.MoveNodes(List<Admin.Address> nodes)
+          when nodes.stream()
+              .anyMatch(node -> node.address().isEmpty() || isLong(node.address())) ->
+          invalid("Each node needs an address");
       case Admin.Revoke(String name) when isLong(name) ->
           limit("A name may have " + Limits.NAME_CHARS + " characters at most");
       case Admin.Provision(int shard, long nextPage)

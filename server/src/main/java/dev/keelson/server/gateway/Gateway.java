@@ -342,6 +342,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
               reply -> sessions.answer(session, call, reply));
       case Admin.DescribeOwn _ ->
           core.ask(ToCore.DescribeOwn::new, reply -> sessions.answer(session, call, reply));
+      case Admin.Identify _ ->
+          core.ask(ToCore.Identify::new, reply -> sessions.answer(session, call, reply));
+      case Admin.Introduce introduce ->
+          core.ask(
+              asked -> new ToCore.Introduce(asked, session.name, introduce),
+              reply -> sessions.answer(session, call, reply));
       case Admin.Retire retire ->
           core.ask(
               asked -> new ToCore.Retire(asked, session.name, retire),

@@ -31,6 +31,12 @@ public sealed interface ToCore {
   record DescribeOwn(long call) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
+  record Identify(long call) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record Introduce(long call, String admin, Request.Admin.Introduce request) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
   record Retire(long call, String admin, Request.Admin.Retire request) implements ToCore {}
 
   /**

@@ -34,7 +34,10 @@ public interface Host {
     return this::send;
   }
 
-  /** Says where a node is. Without that, the host calls back the address in the node's hello. */
+  /**
+   * Says where a node is, which may be this one. Without that, the host calls back the address in
+   * the node's hello.
+   */
   void locate(int node, String address);
 
   /**

@@ -129,8 +129,19 @@ final class RealHost implements Host, Closeable {
       network.refuseIfCopy(database, addressIn(status));
     }
     refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
+    warnIfMoved(addressIn(status));
     network.listen(this::serveWeb);
     certificates.ifPresent(CertificateWatch::start);
+  }
+
+  private void warnIfMoved(String known) {
+    if (!Addresses.canonical(known).equals(Addresses.canonical(advertised))) {
+      LoggerFactory.getLogger(RealHost.class)
+          .warn(
+              "`advertise` is {}, but the last checkpoint has this node at {}. If it has moved, run `keelson move-nodes` unless you have",
+              advertised,
+              known);
+    }
   }
 
   /** With no other voter to ignore it, a copy would serve whenever its original did not answer. */
@@ -138,7 +149,7 @@ final class RealHost implements Host, Closeable {
     if (!Addresses.canonical(known).equals(Addresses.canonical(advertised))) {
       throw new UnusableFolderException(
           ("its database has it at %s and not at %s, so this may be a copy."
-                  + " If it is the only one, and has moved, set `advertise` to the former")
+                  + " If it is the only one, and has moved, set `advertise` to the former, start it, and run `keelson move-nodes`")
               .formatted(known, advertised));
     }
   }

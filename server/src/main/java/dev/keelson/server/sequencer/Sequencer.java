@@ -416,6 +416,7 @@ final class Sequencer {
       case Admin.Allocate(int pages) -> placer.allocate(new Request.Allocate(0, pages));
       case Admin.AddNode add -> placer.addNode(add);
       case Admin.SetMaintenance(int node, long millis) -> placer.setMaintenance(node, millis);
+      case Admin.MoveNodes move -> placer.moveNodes(move.nodes());
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin);

@@ -34,7 +34,7 @@ class CertificateWatchTest {
         .singleElement()
         .asString()
         .contains("node 2 expires on " + end.atZone(ZoneOffset.UTC).toLocalDate())
-        .contains("`keelson replace-node 2 HOST:PORT`");
+        .contains("`keelson credentials renew node-2/credentials`");
     assertThat(watch.gauges())
         .containsExactly(
             new Measure("certificate_expiry_seconds", 30 * 86_400),
@@ -53,7 +53,7 @@ class CertificateWatchTest {
     assertThat(warningsAt(end.plus(Duration.ofDays(2)), watch))
         .singleElement()
         .asString()
-        .contains("the cluster's authority expires on", "`keelson init`");
+        .contains("the cluster's authority expires on", "`keelson credentials renew-authority`");
     assertThat(watch.gauges().getFirst().value()).isGreaterThan(90 * 86_400);
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import dev.keelson.client.internal.platform.RevokedNodes.Accusation;
+import dev.keelson.protocol.Credentials;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
@@ -33,7 +34,7 @@ final class RevokedNodesFile {
 
   RevokedNodesFile(Path folder, X509Certificate authority) {
     this.folder = folder;
-    this.authority = authority.getSerialNumber().toString(16);
+    this.authority = Credentials.idOf(authority);
     this.entry = Pattern.compile(this.authority + ": (node-\\d+) names (node-\\d+)\\.");
   }
 

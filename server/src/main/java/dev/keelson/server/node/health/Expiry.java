@@ -30,12 +30,7 @@ public record Expiry(String whose, Instant end, String remedy) {
     Instant end = endOf(credentials.certificate());
     return subject.isNode()
         ? ofNode(subject.name().replaceFirst("^node-", ""), end)
-        : new Expiry(
-            subject.name(),
-            end,
-            ("Renew it with `keelson credentials issue --name %s --role %s --out NEW_FOLDER`,"
-                    + " and copy the new files over the old.")
-                .formatted(shellWord(subject.name()), shellWord(subject.role())));
+        : new Expiry(subject.name(), end, "Renew it with `keelson credentials renew FOLDER`.");
   }
 
   /** Of the authority that signed the holder's certificate, since others may be trusted too. */
@@ -50,8 +45,7 @@ public record Expiry(String whose, Instant end, String remedy) {
     return new Expiry(
         "the cluster's authority",
         end,
-        "It cannot be renewed in place: `keelson backup`, make a cluster with a new authority with"
-            + " `keelson init`, `keelson restore --promote` into it, and issue all credentials again.");
+        "Renew it with `keelson credentials renew-authority`, and hand out the new ca.pem.");
   }
 
   /** Of the certificates of the nodes that have just answered, by their metrics. */
@@ -84,15 +78,10 @@ public record Expiry(String whose, Instant end, String remedy) {
     return new Expiry(
         "node " + node,
         end,
-        "Renew it with `keelson replace-node %s HOST:PORT`, at a new address or port."
-            .formatted(node));
+        "Renew it with `keelson credentials renew node-%s/credentials`.".formatted(node));
   }
 
   private static Instant endOf(X509Certificate certificate) {
     return certificate.getNotAfter().toInstant();
-  }
-
-  private static String shellWord(String text) {
-    return text.matches("[\\w.@-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 }

@@ -316,7 +316,9 @@ public record Health(
     String who = "Node %d at %s".formatted(id, member.address());
     NodeStatus own = null;
     switch (answer) {
-      case Answer.None none -> problems.add(sentence(who + " does not answer: " + none.reason()));
+      case Answer.None none ->
+          problems.add(
+              sentence(who + " does not answer: " + none.reason()) + elsewhere(id, view, answers));
       case Answer.Given(_, NodeStatus other) when other.node() != id ->
           problems.add(who + " is missing: node " + other.node() + " answers there.");
       case Answer.Given(_, NodeStatus other)
@@ -374,6 +376,18 @@ public record Health(
         slow.map(NodeStatus.Slow::reason).orElse(""),
         measures,
         latencies);
+  }
+
+  private static String elsewhere(int node, NodeStatus view, List<Answer> answers) {
+    for (Answer answer : answers) {
+      if (answer instanceof Answer.Given(String address, NodeStatus status)
+          && status.node() == node
+          && status.identity() == view.identity()) {
+        return " It answers at %s. If that is its new `advertise`, run `keelson move-nodes` with the new addresses."
+            .formatted(address);
+      }
+    }
+    return "";
   }
 
   private static long measure(NodeStatus status, String name) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Finds out whether this process is the node that it takes itself for, or runs on a copy of that
@@ -22,10 +23,10 @@ final class Namesakes {
 
   private final Acceptor acceptor;
   private final Hello.Namesake own;
-  private final String address;
+  private final Supplier<String> address;
   private final CompletableFuture<UnusableFolderException> refusal = new CompletableFuture<>();
 
-  Namesakes(Acceptor acceptor, Hello.Namesake own, String address) {
+  Namesakes(Acceptor acceptor, Hello.Namesake own, Supplier<String> address) {
     this.acceptor = acceptor;
     this.own = own;
     this.address = address;
@@ -58,7 +59,7 @@ final class Namesakes {
 
   private CompletableFuture<Boolean> call(int failures) {
     return acceptor
-        .callNamesake(own, address, failures)
+        .callNamesake(own, address.get(), failures)
         .thenApply(answer -> answer.filter(this::judge).isPresent());
   }
 
@@ -71,7 +72,7 @@ final class Namesakes {
           new UnusableFolderException(
               ("node %d of this database is already running at %s, so this is a copy of it."
                       + " Stop this one, or use `keelson add-node` to make another node")
-                  .formatted(own.node(), address)));
+                  .formatted(own.node(), address.get())));
     }
     return true;
   }

@@ -41,12 +41,17 @@ public final class Network implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Complaints complaints;
+  private final int node;
   private final Acceptor acceptor;
   private final List<Clients> gateways = new ArrayList<>();
   private final ConnectionLimit limit;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final List<Peers> peers = new ArrayList<>();
   private final Resends resends = new Resends();
+
+  /** Where the cluster knows this node. */
+  private volatile String ownAddress = "";
+
   private Sample sample = new Sample(System.nanoTime(), 0, 0);
 
   /** The logic is asked for only by events, so it need not exist yet. */
@@ -54,6 +59,7 @@ public final class Network implements AutoCloseable {
     this.scheduler = scheduler;
     complaints = new Complaints(settings.node());
     limit = new ConnectionLimit(heapBytes, complaints);
+    node = settings.node();
     acceptor = new Acceptor(settings, complaints, limit);
     for (AgentRunner runner : scheduler.peerRunners()) {
       PeerInbox inbox = new PeerInbox(runner, scheduler::runner, logic);
@@ -99,12 +105,13 @@ public final class Network implements AutoCloseable {
    * @param address where the cluster knows the node
    */
   public void refuseIfCopy(long database, String address) throws IOException {
-    new Namesakes(acceptor, acceptor.belongTo(database), address).checkAtStart();
+    new Namesakes(acceptor, acceptor.belongTo(database), () -> address).checkAtStart();
   }
 
   /** Like {@link #refuseIfCopy}, but goes on asking in the background once the port is open. */
   public void haltIfCopy(long database, String address, Consumer<Throwable> halt) {
-    new Namesakes(acceptor, acceptor.belongTo(database), address).watch(halt);
+    ownAddress = address;
+    new Namesakes(acceptor, acceptor.belongTo(database), () -> ownAddress).watch(halt);
   }
 
   /** An agent's way to the other nodes. It must be asked for before the agent runs. */
@@ -120,7 +127,11 @@ public final class Network implements AutoCloseable {
   }
 
   public void locate(int peer, String address) {
-    Peers.of(peer, peers).locate(peer, address);
+    if (peer == node) {
+      ownAddress = address;
+    } else {
+      Peers.of(peer, peers).locate(peer, address);
+    }
   }
 
   /** See {@link Resends}. */

@@ -1,0 +1,101 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.LoopbackPorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class RenewalTest {
+  @TempDir Path scratch;
+
+  private ClusterFolder init(String name, String address) {
+    ClusterFolder cluster = new ClusterFolder(scratch.resolve(name));
+    keelson("init", "--folder", cluster.path(), address).succeeds();
+    return cluster;
+  }
+
+  @Test
+  void oldAndRenewedCredentialsWorkTogetherOnARunningNode() throws Exception {
+    String address = LoopbackPorts.reserve();
+    ClusterFolder cluster = init("cluster", address);
+    List<Object> folder = List.of("--folder", cluster.path());
+    Path node = cluster.nodeFolder(1).resolve("credentials");
+    Path ann = scratch.resolve("ann");
+    cluster.noteRevoked(List.of("node-9"));
+    keelson("credentials", "issue", folder, "--name=ann", "--role=reader", "--days=1", "--out", ann)
+        .succeeds();
+    Credentials before = Credentials.load(ann);
+    ClientOptions options = ClientOptions.of(address);
+    FoundingTicket.redeem(cluster.configFile(1), cluster.config(1), Instant.now());
+
+    try (Node _ = Node.start(cluster.config(1))) {
+      keelson("credentials", "renew-authority", folder).succeeds();
+      keelson("credentials", "renew", folder, ann).succeeds();
+      Database.connect(options.withCredentials(ann)).close();
+
+      keelson("credentials", "renew", folder, node, "--host", "db9.example").succeeds();
+      Database.connect(options.withCredentials(cluster.admin())).close();
+      try (var socket =
+          new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(address).getPort())) {
+        var shown = (X509Certificate) before.secure(socket).getSession().getPeerCertificates()[0];
+        assertThat(shown.getSubjectAlternativeNames()).containsExactly(List.of(2, "db9.example"));
+      }
+    }
+
+    Credentials after = Credentials.load(ann);
+    assertThat(after.authorities()).isNotEqualTo(before.authorities());
+    assertThat(after.revokedNames()).containsExactly("node-9");
+    assertThat(Credentials.subjectOf(after.certificate()))
+        .isEqualTo(new Credentials.Subject("ann", "reader"));
+    assertThat(
+            Credentials.invalidity(after.certificate(), Instant.now().plus(Duration.ofDays(1800))))
+        .isEmpty();
+    char[] password = Files.readString(ann.resolve("browser.password")).strip().toCharArray();
+    assertThat(
+            KeyStore.getInstance(ann.resolve("browser.p12").toFile(), password)
+                .getCertificate("keelson"))
+        .isEqualTo(after.certificate());
+  }
+
+  @Test
+  void anExpiredCertificateIsRenewedWithoutItsKeyUnlessItIsForeignOrRevoked() throws IOException {
+    ClusterFolder cluster = init("cluster", "db1:7400");
+    Path bob =
+        cluster
+            .issue("bob", CertificateAuthority.Role.WRITER, Duration.ZERO)
+            .writeTo(scratch.resolve("bob"));
+    Path key = Files.move(bob.resolve("key.pem"), scratch.resolve("key.pem"));
+
+    keelson("credentials", "renew", "--folder", init("other", "db2:7400").path(), bob)
+        .failsWith("was not issued by");
+    keelson("credentials", "renew", "--folder", cluster.path(), bob).succeeds();
+    Files.move(key, bob.resolve("key.pem"));
+    assertThat(Credentials.invalidity(Credentials.load(bob).certificate(), Instant.now()))
+        .isEmpty();
+
+    cluster.noteRevoked(List.of("bob"));
+    keelson("credentials", "renew", "--folder", cluster.path(), bob).failsWith("revoked");
+  }
+}
