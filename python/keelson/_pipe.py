@@ -14,6 +14,7 @@ from ._errors import BridgeError, error_in
 
 Message = dict[str, Any]
 
+_SHORT_LINE_BYTES = 16 << 10
 _ID = re.compile(rb'\{"id":(\d+)')
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
 
@@ -58,8 +59,10 @@ class Pipe:
             except OSError:
                 pass  # The bridge has ended, and the reader fails all that wait.
             except BaseException:
-                self._why_closed = "A call was interrupted while it was being sent. Connect again."
-                self._process.kill()
+                # A short line is in the buffer whole or not at all, and goes with the next.
+                if len(line) > _SHORT_LINE_BYTES:
+                    self._why_closed = "A large call was interrupted halfway. Connect again."
+                    self._process.kill()
                 raise
         return answer
 

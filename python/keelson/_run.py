@@ -25,12 +25,16 @@ class Run:
         self._turn = threading.Lock()
         self._ending: BaseException | None = None
 
+    def can_abort(self) -> bool:
+        return self._ending is None or isinstance(self._ending, _Rerun)
+
     def call(self, op: str, /, **arguments: object) -> Message:
         with self._turn:
             if self._ending:
                 raise self._ending
-            pending = self._exchange.send(op, arguments)
+            # An answer that nobody reads might have said to run again.
             self._ending = RuntimeError("A call of this transaction was interrupted.")
+            pending = self._exchange.send(op, arguments)
             answer: Message = json.loads(pending.result())
             error = error_in(answer) if "error" in answer else None
             if "run" in answer:
@@ -55,18 +59,17 @@ class Exchange:
         self._id = pipe.new_id()
         self._is_committing = False
         self.has_ended = False
-        self._last = pipe.send(kind, {"id": self._id})
 
     def send(self, op: str, arguments: Message) -> Future[bytes]:
         self._is_committing = False
-        self._last = self._pipe.send(op, {"tx": self._id, **arguments})
+        answer = self._pipe.send(op, {"tx": self._id, **arguments})
         self._is_committing = op == "commit" and self._kind == "update"
-        return self._last
+        return answer
 
     def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
         """Returns the result of the run that committed, and the commit's number."""
         try:
-            answer = json.loads(self._last.result())
+            answer = json.loads(self._pipe.send(self._kind, {"id": self._id}).result())
             if "error" in answer:
                 self.has_ended = True
                 raise error_in(answer)
@@ -79,19 +82,15 @@ class Exchange:
             raise
         finally:
             if not self.has_ended:
-                threading.Thread(target=self._cancel, daemon=True).start()
+                with contextlib.suppress(BridgeError):
+                    self.send("cancel", {})
 
     def _run_once(self, body: Callable[[Run], T]) -> tuple[T, int]:
         run = Run(self)
         try:
             result = body(run)
-        except Exception as error:
-            if not self.has_ended and not isinstance(error, BridgeError):
+        except Exception:
+            if run.can_abort():
                 run.call("abort")  # If the error came of stale data, the body runs again.
             raise
         return result, run.call("commit")["commit"]
-
-    def _cancel(self) -> None:
-        with contextlib.suppress(BridgeError):
-            self._last.result()
-            self.send("cancel", {})

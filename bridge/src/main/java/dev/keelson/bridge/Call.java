@@ -24,6 +24,9 @@ record Call(long id, String op, JsonNode arguments) {
           """
               .split(" "));
 
+  /** Cancels a transaction for a program that has gone. It is not answered. */
+  static final Call ABANDON = new Call(0, "cancel", Json.object());
+
   static Call of(JsonNode message) {
     Call unnamed = new Call(0, "", message);
     for (var argument : message.properties()) {

@@ -95,7 +95,9 @@ final class Pipe {
   }
 
   void send(Call call, ObjectNode answer) {
-    send(call.id(), answer);
+    if (!call.equals(Call.ABANDON)) {
+      send(call.id(), answer);
+    }
   }
 
   private void send(long id, ObjectNode answer) {

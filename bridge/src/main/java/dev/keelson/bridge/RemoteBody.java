@@ -32,6 +32,7 @@ final class RemoteBody {
   private Call current;
 
   private int runs;
+  private boolean hasEnded;
 
   /** Whether the program has had its answer, and may make the next call. */
   private final AtomicBoolean isProgramsTurn = new AtomicBoolean();
@@ -48,16 +49,19 @@ final class RemoteBody {
   }
 
   /**
-   * Takes a call only after the last was answered. One that was sent sooner might belong to a run
-   * that has been thrown away, and a commit among those would commit a part of the next run.
+   * Takes a call other than a cancellation only after the last was answered. One that was sent
+   * sooner might belong to a run that has been thrown away, and a commit among those would commit a
+   * part of the next run.
    */
-  boolean offer(Call call) {
-    return isProgramsTurn.getAndSet(false) && calls.add(call);
+  synchronized boolean offer(Call call) {
+    return !hasEnded
+        && (isProgramsTurn.getAndSet(false) || call.op().equals(CANCEL))
+        && calls.add(call);
   }
 
   /** Ends the transaction of a program that has gone. A commit that it had asked for goes on. */
   void abandon() {
-    calls.add(new Call(0, CANCEL, Json.object()));
+    calls.add(Call.ABANDON);
   }
 
   void run(Keelson db) {
@@ -71,6 +75,10 @@ final class RemoteBody {
     }
     onEnd.run();
     pipe.send(current, answer.put("ended", true));
+    synchronized (this) {
+      hasEnded = true;
+    }
+    calls.forEach(late -> pipe.send(late, Errors.answer(notOpen())));
   }
 
   private long read(Keelson db) {

@@ -150,6 +150,14 @@ class BridgeTest {
   }
 
   @Test
+  void aCancellationNeedNotWaitForTheLastAnswer() throws IOException {
+    connect();
+    assertThat(exchange("{'id':1,'op':'update'}\n{'id':2,'op':'cancel','tx':1}").has("run"))
+        .isTrue();
+    assertThat(answers.readLine()).isEqualTo("{\"id\":2,\"ended\":true}");
+  }
+
+  @Test
   void theManualsConversationTakesPlace() throws IOException {
     String page = Files.readString(Path.of("../docs/develop/bridge.md"));
     List<String> lines = page.lines().filter(line -> line.matches("[<>] \\{.*")).toList();
