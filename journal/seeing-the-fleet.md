@@ -20,9 +20,10 @@ The price of the last is a second reader of CBOR and of the roots, in `stored.js
 Four Python programs that each held one counter for 10 ms, on three nodes with TLS, showed a commit time of 2.4 ms beside a wait of 38 ms for reservations, and 57% of their time in that wait.
 They also showed one rerun for every update, with no conflict at any node. That was not traced.
 
+With 3,001 real sessions on three nodes with TLS, all on four busy cores, `Admin.sessions()` took 32 to 79 ms, and the page's JSON 0.57 s for 658 kB the first time. The reported rates added up to 768 transactions a second, where about 750 were made.
+
 ## Left to do
 
 - A call counts only once it is answered, so a workstation in one long wait looks idle until it ends.
 - A workstation that edits in a session shows only its calls and saves.
 - The page shows an index as its nodes, and cannot look up a key.
-- 3,000 workstations were tried only as a made-up answer to the page.

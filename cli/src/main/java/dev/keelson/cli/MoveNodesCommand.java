@@ -87,7 +87,8 @@ final class MoveNodesCommand extends Subcommand {
     Map<Integer, String> byNode = new TreeMap<>();
     found.forEach(
         (address, node) -> {
-          if (byNode.put(node.node(), address) instanceof String other) {
+          String other = byNode.put(node.node(), address);
+          if (other != null) {
             throw new CommandException(
                 "Node %d answers at both %s and %s. Nothing was changed."
                     .formatted(node.node(), other, address));
@@ -118,7 +119,8 @@ final class MoveNodesCommand extends Subcommand {
     for (var answer :
         StatusPoll.askAll(
             known.stream(), address -> Map.entry(address, identify(nodes, address)))) {
-      if (!(answer.getValue().orElse(null) instanceof Identity there)
+      Identity there = answer.getValue().orElse(null);
+      if (there == null
           || moved.values().stream().noneMatch(node -> node.database() == there.database())) {
         continue;
       }

@@ -213,8 +213,8 @@ public final class CertificateAuthority {
               Extension.subjectAlternativeName)) {
         if (host != null && kind.equals(Extension.subjectAlternativeName)) {
           draft.addExtension(kind, false, namesOf(host));
-        } else if (holder.getExtension(kind) instanceof Extension kept) {
-          draft.addExtension(kept);
+        } else if (holder.getExtension(kind) != null) {
+          draft.addExtension(holder.getExtension(kind));
         }
       }
     } catch (GeneralSecurityException e) {
