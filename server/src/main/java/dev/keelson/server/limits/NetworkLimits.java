@@ -11,6 +11,9 @@ public final class NetworkLimits {
    */
   public static final int PEER_SILENCE_SECONDS = 2;
 
+  /** The same for a connection with a node on which this one sends nothing. */
+  public static final int SPARE_SILENCE_SECONDS = 120;
+
   /** The same for a client. Its session's lease is shorter, so this only frees the socket. */
   public static final int CLIENT_SILENCE_SECONDS = 30;
 

@@ -37,6 +37,12 @@ public final class Scheduler {
   private static final double STARVED_BELOW = 0.6;
   private static final double GATHER_BELOW = 0.9;
 
+  /**
+   * The same for all but gateways. They left a core that was full without clients, so it needs
+   * slack.
+   */
+  private static final double GATHER_REST_BELOW = 0.6;
+
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
   private static final int CORES_PER_PEER_RUNNER = 4;
@@ -214,12 +220,14 @@ public final class Scheduler {
     List<Seat> apart = seats.stream().filter(this::isApart).toList();
     apart.forEach(seat -> seat.own.sample(micros));
     Seat idlest =
-        apart.stream().min(Comparator.comparingDouble(seat -> seat.own.load)).orElse(null);
+        apart.stream()
+            .filter(seat -> threading == Threading.RESTLESS || fits(seat))
+            .min(Comparator.comparingDouble(seat -> seat.own.load))
+            .orElse(null);
     boolean full = main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros;
     sampledBusyMicros = main.loop.busyMicros;
     fullSamples = full && main.load > STARVED_BELOW ? fullSamples + 1 : 0;
-    roomySamples =
-        idlest != null && main.load + idlest.own.load < GATHER_BELOW ? roomySamples + 1 : 0;
+    roomySamples = idlest != null ? roomySamples + 1 : 0;
     boolean spread =
         switch (threading) {
           case ADAPTIVE -> fullSamples >= SAMPLES_TO_SPREAD;
@@ -242,6 +250,11 @@ public final class Scheduler {
       idlest.own.loop.execute(() -> {});
       onMoved();
     }
+  }
+
+  private boolean fits(Seat seat) {
+    return main.load + seat.own.load
+        < (seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW);
   }
 
   private void spread(Seat seat) {

@@ -34,7 +34,7 @@ final class PeerConnection extends Connection {
     this.run = run;
     this.codec = codec;
     Transport.sendInBursts(channel);
-    Transport.breakAfterSilence(channel, NetworkLimits.PEER_SILENCE_SECONDS);
+    Transport.breakAfterSilence(channel, NetworkLimits.SPARE_SILENCE_SECONDS);
   }
 
   /** A message that the other node is too old for is lost, as any may be, but not silently. */

@@ -80,6 +80,8 @@ final class PeerLane {
         accepted != null && (accepted.receivedBytes() > 0 || node < self) ? accepted : link;
     dialed = link;
     route = chosen;
+    // Not the other too: one lost probe would break an idle connection, and so both.
+    Transport.breakAfterSilence(chosen.channel, NetworkLimits.PEER_SILENCE_SECONDS);
     chosen.sendNewest(waiting);
     endAttempt();
     chosen.flush(); // The other node may be about to choose.

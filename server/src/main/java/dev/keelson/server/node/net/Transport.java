@@ -23,6 +23,7 @@ import jdk.net.ExtendedSocketOptions;
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  private static final int MAX_PROBE_SECONDS = 15;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -60,7 +61,7 @@ public final class Transport {
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
-    int probeSeconds = seconds / 3 + 1;
+    int probeSeconds = Math.min(seconds / 3 + 1, MAX_PROBE_SECONDS);
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {
       channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
