@@ -31,29 +31,25 @@ class ElectionTest {
     assertThat(group.text(3)).isEqualTo("ab");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3, 6, 9, 12, 20})
-  void survivorsWhoAllSeeTheLeaderDieNeedOneTerm(int delayMillis) {
+  @Test
+  void ofTwoOverlappingPreVotesOnlyOneLeadsToAnElection() {
     group = RaftGroup.of(5);
     group.nominate(ANY);
-    group.delayMillis = delayMillis;
-    for (int round = 0; round < 20; round++) {
-      int dead = group.raft(1).leader();
-      int witness = dead % 5 + 1;
-      long before = group.raft(dead).term();
-      group.node(dead).crash();
-      group.run(delayMillis);
-      group.nodes().stream()
-          .filter(ScriptedNode::isUp)
-          .forEach(node -> node.logic().onLinkDown(dead));
+    var lagging = group.hold(envelope -> envelope.from() == 1 && envelope.to() != 3);
+    group.propose(1, "a");
+    group.node(1).crash();
+    lagging.discard();
+    group.delayMillis = 20;
+    group.forgetSent();
 
-      group.runUntil(
-          () -> group.raft(witness).leader() != 0 && group.raft(witness).leader() != dead);
+    group.node(2).logic().onLinkDown(1);
+    group.node(3).logic().onLinkDown(1);
+    group.run(10);
+    group.node(4).logic().onLinkDown(1);
+    group.node(5).logic().onLinkDown(1);
+    group.runUntil(() -> group.raft(5).leader() > 1);
 
-      assertThat(group.raft(witness).term()).isEqualTo(before + 1);
-      group.node(dead).start();
-      group.run(1000 + round);
-    }
+    assertThat(group.sent(AskVote.class, ANY, 5)).filteredOn(ask -> !ask.preVote()).hasSize(1);
   }
 
   @Test
