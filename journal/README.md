@@ -28,6 +28,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [One flow control](flow-control.md). Credits, given before bytes move, in place of nine throttles.
 - [Admission: why overload fed itself, and the two limits that stop it](admission.md). Two limits on admission keep overload from feeding itself.
 - [Agents and threads](agents.md). A node's parts are agents that exchange messages, so they can run on several threads.
+- [A leader that only orders](a-leader-that-only-orders.md). The sequencer and the nodes' sockets leave the core, and two nodes share a connection.
+- [Three delays in recovery](quick-fail-over.md). Split votes, cold code, and nodes that queued behind workstations.
 - [Slow machines](slow-machines.md). Nodes find the slow among them, and move work away from those.
 
 ### Cache and client

@@ -1,0 +1,41 @@
+# Three delays in recovery
+
+Figures are from five or three local nodes on four shared cores of an AMD EPYC virtual machine.
+
+## Elections that took two terms
+
+Every follower sees the leader's connections close at once. Voters grant any number of pre-votes, so two that overlap are both won, and four survivors can then split two to two.
+An older rule settled that between candidates with equal logs, but under load their logs differ.
+
+| option | verdict |
+|---|---|
+| Stand in the order of the nodes' numbers | The first may have the shortest log, and each turn costs its delay |
+| One pre-vote for each voter | It moves the split into the pre-vote |
+| **A node that grants a pre-vote drops its own, and waits 100 ms** | Kept. It does so once between leaders, or a candidate that cannot win would hold off all others |
+
+Our first test passed without the change, because its logs were equal. `ElectionTest` now has unequal ones. Ten real kills under a light load took one term each even before, so the gain is shown only in the script.
+
+## Cold code
+
+A node ran the leader's code for the first time while every transaction waited. `WarmUp` now has three logs in memory elect a leader and decide some thousands of commits, 2 s after a node's process starts. That takes about half a second of one core.
+
+| ms from the kill until all updates go on | the successor has never led | it has |
+|---|---|---|
+| before | 252, 147, 108, 154 | 70, 57, 71, 60, 67, 57 |
+| after | 105, 68, 78 | 84, 71, 73, 64, 66 |
+
+Warming it up is cheap only because the sequencer [no longer needs a node around it](a-leader-that-only-orders.md).
+
+## Nodes behind a herd
+
+Nodes' TLS handshakes queued on the same threads as those of thousands of workstations. A node now asks for a server name of its own. The accepting thread reads that from the first message, keeps nodes, and passes all others to further threads.
+A second port would have done the same, but every firewall and settings file would have had to change.
+
+With 3,000 lock holders, all three nodes were killed and started again on two cores, which the clients shared. One run each. The later build also has the client's new dialling.
+
+| | locks lost | all work again after |
+|---|---|---|
+| before | 2,096 | 27.5 s |
+| after | 71 | 22.7 s |
+
+So locks are still lost there. Connecting the 3,000 in the first place took 21 s on those cores, which is three leases.
