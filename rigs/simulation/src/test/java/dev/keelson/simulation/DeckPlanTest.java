@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ final class DeckPlanTest {
   private final List<Supplier<Done>> distantChanges = new ArrayList<>();
   private final List<Supplier<Done>> copies = new ArrayList<>();
   private final List<Supplier<Done>> others = new ArrayList<>();
+  private long[] stamps = {};
 
   @Test
   void shortReadersNeitherReserveNorLose() {
@@ -64,6 +66,33 @@ final class DeckPlanTest {
     assertThat(percentile(copies, 99)).isLessThan(50 * MILLIS);
     assertThat(percentile(others, 95)).isLessThan(8 * roundTrip);
     assertSerial();
+  }
+
+  /** Each change also copies the plan's count to one of many stamps, none of which is hot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evenADiscardedRunSeesEachChangeWhole(boolean planFirst) {
+    User user = scene.connectAnywhere();
+    stamps =
+        user.call(
+            db ->
+                db.update(
+                    tx -> LongStream.range(0, 128).map(_ -> tx.create(new byte[4])).toArray()));
+    List<Integer> differences = new ArrayList<>();
+    Consumer<Transaction> body =
+        tx -> {
+          int newest =
+              LongStream.of(stamps)
+                  .mapToInt(id -> ByteBuffer.wrap(tx.get(id)).getInt())
+                  .max()
+                  .orElseThrow();
+          differences.add(count(tx) - newest);
+          tx.create(new byte[1]);
+        };
+    offer(3, 20, () -> others.add(start(user, planFirst, body)));
+
+    assertThat(others.stream().map(Supplier::get)).anyMatch(done -> done.attempts > 1);
+    assertThat(differences).containsOnly(0);
   }
 
   @Test
@@ -156,8 +185,18 @@ final class DeckPlanTest {
   }
 
   private Supplier<Done> change(User user) {
+    int turn = changes.size();
     return start(
-        user, true, tx -> tx.put(plan, ByteBuffer.allocate(4).putInt(count(tx) + 1).array()));
+        user,
+        true,
+        tx -> {
+          int next = count(tx) + 1;
+          byte[] value = ByteBuffer.allocate(4).putInt(next).array();
+          tx.put(plan, value);
+          if (stamps.length > 0) {
+            tx.put(stamps[turn % stamps.length], value);
+          }
+        });
   }
 
   private Supplier<Done> start(User user, boolean readsPlan, Consumer<Transaction> body) {
