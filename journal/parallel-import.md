@@ -39,5 +39,6 @@ Export kept every id and every reference as a long, and searched the one list fo
 
 ## Left to do
 
-- Nothing above 5 million objects has been run. The join's further passes are tested only with small tables.
+- A million objects a second has not been shown. One try on 32 cores, with 6 million objects into six nodes and then the backup benchmark, was cut off after 130 s and left no figures.
+- The largest run was 12 million objects with scattered references, on a heap of 300 MB. It was killed and resumed. The join's further passes are tested only with small tables.
 - Sets are sorted on one thread, with 8 bytes of heap for each member. Export is one thread.

@@ -8,6 +8,7 @@ It takes four moves, since each also waits for checkpoints and for history.
 Sending whole tables was not built. They hold other shards too, stand at another commit than the replica, and would need a second way to join the feed.
 
 With all three nodes on four cores of a machine at a load of 70, an empty node took 1.2 GB in 7.3 s, and as much history by 10.0 s. That is no gain in time. Its main thread spent 2.8 s of CPU on those 2.4 GB.
+The rate on free cores, and what a rebuild does to the waits of a load, have not been measured.
 
 ## Maintenance
 
@@ -21,6 +22,8 @@ The leader moves those shards first, and the replica opens as one that had been 
 Checkpoints list the copies as abandoned, which needs no new format, and so a restart drops them. Their history is fetched again.
 
 A node that was frozen first got one other shard in full, since it reported before it had applied the log. Balancing now waits until a node reports only replicas that are placed on it.
+
+By reading, a stale copy that lacked nothing could count while the last checkpoint still listed it as abandoned. It now waits for a checkpoint. Its test also passed before, so it does not prove that guard.
 
 Ordinary seeds of the simulation reused 4 stale copies in 700 runs. With a dead time of 2 s and half of all outages at 7 s, 150 seeds reused 116, and all passed.
 

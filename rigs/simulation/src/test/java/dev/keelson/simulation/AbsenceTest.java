@@ -93,6 +93,24 @@ class AbsenceTest {
     }
   }
 
+  @Test
+  void aStaleCopyThatLacksNothingCountsOnlyOnceACheckpointClaimsIt() {
+    for (int client = 0; client < 8; client++) {
+      scene.connect(scene.leader()).create(10);
+    }
+    scene.world.run(3 * SECONDS);
+    away.crash();
+    scene.world.run(300 * SECONDS);
+    scene.await("rebuild", () -> shardsOn(away).isEmpty() && isStill());
+    away.start();
+    scene.await("balance", () -> shardsOn(away).size() == 6);
+
+    away.crash();
+    away.start();
+    scene.await("readiness", () -> away.status().waiting().isEmpty());
+    assertThat(away.measure("versions_copied")).isZero();
+  }
+
   private Reply ask(Admin change) {
     List<Reply> replies = new ArrayList<>();
     Probe.ask(scene.cluster.addWorkstation(), scene.leader(), change, replies::add);

@@ -388,6 +388,11 @@ final class Replica {
     }
   }
 
+  /** For a stale copy, which the last checkpoint lists as abandoned (I9). */
+  void saveBeforeCounting() {
+    borrowed = true;
+  }
+
   /** Moves towards READY. The node must have seen the present since it started. */
   void catchUp() {
     isCurrent = true;
