@@ -86,7 +86,7 @@ public sealed interface Event {
   record Covered(String way, boolean hot) implements Event {}
 
   /** A transaction met this many pages whose changes were no longer pushed to its client. */
-  @Tag(60)
+  @Tag(41)
   record Pulled(long pages) implements Event {}
 
   /** The run read the database as this commit left it. */
