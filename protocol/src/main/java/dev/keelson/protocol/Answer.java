@@ -20,7 +20,11 @@ public record Answer(long id, @Nullable Changes changes, Reply reply) {
    * @param epoch names the history in which {@code through} lies
    * @param hot those of the objects that others changed, or that a conflict names, which are hot
    */
-  public record Changes(long epoch, long through, List<Version> versions, List<Hot> hot) {
+  public record Changes(long epoch, long through, VersionList versions, List<Hot> hot) {
+    public Changes(long epoch, long through, List<Version> versions, List<Hot> hot) {
+      this(epoch, through, VersionList.of(versions), hot);
+    }
+
     public Changes(long epoch, long through, List<Version> versions) {
       this(epoch, through, versions, List.of());
     }

@@ -97,8 +97,8 @@ final class Codecs {
           of("longs", "Longs", long[].class),
           ObjectSet.class,
           of("objects", "Objects", ObjectSet.class),
-          PageVersions.class,
-          of("versions", "Versions", PageVersions.class));
+          VersionList.class,
+          of("versions", "Versions", VersionList.class));
 
   private final FormatVersion version;
   private FormatVersion changedIn = FormatVersion.V0_1;
@@ -334,12 +334,12 @@ final class Codecs {
     return ObjectSet.read(in);
   }
 
-  static void writeVersions(PageVersions versions, Output out) {
+  static void writeVersions(VersionList versions, Output out) {
     versions.write(out);
   }
 
-  static PageVersions readVersions(Input in) {
-    return PageVersions.read(in);
+  static VersionList readVersions(Input in) {
+    return VersionList.read(in);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.

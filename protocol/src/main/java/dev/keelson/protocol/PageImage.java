@@ -12,8 +12,8 @@ import java.util.List;
  * @param later without values, the newest version of each of those objects that changed after the
  *     snapshot and up to the answer's {@code through}
  */
-public record PageImage(long page, PageVersions versions, boolean tracked, List<Version> later) {
+public record PageImage(long page, VersionList versions, boolean tracked, List<Version> later) {
   public PageImage(long page, List<Version> versions, boolean tracked, List<Version> later) {
-    this(page, PageVersions.of(versions), tracked, later);
+    this(page, VersionList.of(versions), tracked, later);
   }
 }

@@ -48,7 +48,7 @@ final class Fetches {
   private final Sessions sessions;
   private final Values values;
   private final ShardReader reader;
-  private final PageCompressor compressor = new PageCompressor();
+  private final VersionCompressor compressor = new VersionCompressor();
   private final SharedPages sharedPages;
   private final ReadCredits credits;
   private final Trends trends = new Trends();

@@ -41,6 +41,7 @@ final class Sessions implements Backlogs.Listener {
   private final Set<Session> watchers = new LinkedHashSet<>();
   private final Interest interest;
   private final Backlogs backlogs;
+  private final VersionCompressor compressor = new VersionCompressor();
   private final List<Session> watchesDue = new ArrayList<>();
   private final List<Session> overflowing = new ArrayList<>();
   private final Period forgettingMisses = new Period(MISSES_MICROS);
@@ -214,7 +215,7 @@ final class Sessions implements Backlogs.Listener {
     } else if (reply instanceof Reply.MustReserve(ObjectSet held)) {
       held.forEach(id -> addIfHot(id, hot));
     }
-    List<Version> versions = backlogs.take(session, withValues, wanted, hot);
+    List<Version> versions = compressor.compress(backlogs.take(session, withValues, wanted, hot));
     return new Answer.Changes(feed.ledger().epoch(), feed.ledger().commitNumber(), versions, hot);
   }
 

@@ -2,8 +2,8 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
-import dev.keelson.protocol.PageVersions;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.VersionList;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.LedgerView;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -29,7 +29,7 @@ final class SharedPages {
   private static final int LOCAL_READS_TO_KEEP = 4;
 
   /** All versions of a page, in slot order. */
-  private record Copy(long snapshot, PageVersions versions, long bytes) {}
+  private record Copy(long snapshot, VersionList versions, long bytes) {}
 
   /**
    * What to read from a shard for a client's query.
@@ -41,7 +41,7 @@ final class SharedPages {
   private final LedgerView feed;
   private final int node;
   private final long capacityBytes;
-  private final PageCompressor compressor;
+  private final VersionCompressor compressor;
   private final Long2ObjectLinkedOpenHashMap<Copy> leastRecentFirst =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -52,7 +52,7 @@ final class SharedPages {
 
   private long bytes;
 
-  SharedPages(LedgerView feed, int node, long capacityBytes, PageCompressor compressor) {
+  SharedPages(LedgerView feed, int node, long capacityBytes, VersionCompressor compressor) {
     this.node = node;
     this.feed = feed;
     this.capacityBytes = capacityBytes;
@@ -117,8 +117,8 @@ final class SharedPages {
     return select(hasAllValues ? keep(read.asked.page(), snapshot, whole) : whole, read.asked);
   }
 
-  private PageVersions keep(long page, long snapshot, List<Version> whole) {
-    PageVersions versions = compressor.compress(whole);
+  private VersionList keep(long page, long snapshot, List<Version> whole) {
+    VersionList versions = compressor.compress(whole);
     long size = (long) OVERHEAD_BYTES + versions.compressedBytes();
     for (Version version : whole) {
       size += OVERHEAD_BYTES + version.bytes().length;

@@ -6,25 +6,25 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.PageImage;
-import dev.keelson.protocol.PageVersions;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.VersionList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PageCompressorTest {
+class VersionCompressorTest {
   private static final Codec<PageImage> CODEC = Codec.of(PageImage.class);
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final PageCompressor compressor = new PageCompressor();
+  private final VersionCompressor compressor = new VersionCompressor();
 
   @Test
   void aClientExpandsWhatTheLibraryCompressed() {
     int compressed = 0;
     for (int round = 0; round < 300; round++) {
       List<Version> page = page(random.nextInt(1, 65), 1 << random.nextInt(14), 0.7);
-      PageVersions sent = new PageCompressor().compress(page);
+      VersionList sent = new VersionCompressor().compress(page);
       compressed += sent.compressedBytes() > 0 ? 1 : 0;
       assertThat(encode(CODEC.decode(encode(sent)).versions())).isEqualTo(encode(page));
     }

@@ -1,8 +1,8 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Output;
-import dev.keelson.protocol.PageVersions;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.VersionList;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import java.util.Arrays;
 import java.util.List;
@@ -10,8 +10,11 @@ import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses the pages that a gateway sends. While they do not shrink, it tries only a sample. */
-final class PageCompressor {
+/**
+ * Compresses the pages, or the changes, that a gateway sends. While they do not shrink, it tries
+ * only a sample.
+ */
+final class VersionCompressor {
   private static final LZ4Compressor LZ4 = LZ4Factory.fastestInstance().fastCompressor();
 
   /** Less than this shares a packet or two anyway. */
@@ -25,24 +28,24 @@ final class PageCompressor {
   private final Output buffer = new Output();
   private byte[] block = {};
 
-  /** How many pages are passed over after the next failure, and how many more after the last. */
+  /** How many lists are passed over after the next failure, and how many more after the last. */
   private int backoff;
 
   private int toSkip;
 
   /** What has been through here once is not tried again. */
-  PageVersions compress(List<Version> versions) {
-    if (versions instanceof PageVersions same) {
+  VersionList compress(List<Version> versions) {
+    if (versions instanceof VersionList same) {
       return same;
     }
     long bytes = ReadResult.valueBytes(versions);
-    if (bytes < LEAST_BYTES || bytes > PageVersions.MAX_EXPANDED_BYTES) {
-      return PageVersions.of(versions);
+    if (bytes < LEAST_BYTES || bytes > VersionList.MAX_EXPANDED_BYTES) {
+      return VersionList.of(versions);
     } else if (toSkip > 0) {
       toSkip--;
-      return PageVersions.of(versions);
+      return VersionList.of(versions);
     }
-    return PageVersions.compress(versions, this::tryToShrink, buffer);
+    return VersionList.compress(versions, this::tryToShrink, buffer);
   }
 
   private byte @Nullable [] tryToShrink(byte[] bytes, int length) {

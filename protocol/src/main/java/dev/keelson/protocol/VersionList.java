@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * of clients. On the wire it is a zero and the list, or the list's length in bytes and an LZ4
  * block.
  */
-public final class PageVersions extends AbstractList<Version> implements RandomAccess {
+public final class VersionList extends AbstractList<Version> implements RandomAccess {
   /** The most that one may expand to. It covers any page of small objects. */
   public static final int MAX_EXPANDED_BYTES = 1 << 20;
 
@@ -28,25 +28,24 @@ public final class PageVersions extends AbstractList<Version> implements RandomA
   private final byte @Nullable [] block;
   private final int expandedBytes;
 
-  private PageVersions(List<Version> versions, byte @Nullable [] block, int expandedBytes) {
+  private VersionList(List<Version> versions, byte @Nullable [] block, int expandedBytes) {
     this.versions = versions;
     this.block = block;
     this.expandedBytes = expandedBytes;
   }
 
   /** These versions, compressed only if they already are. */
-  public static PageVersions of(List<Version> versions) {
-    return versions instanceof PageVersions same ? same : new PageVersions(versions, null, 0);
+  public static VersionList of(List<Version> versions) {
+    return versions instanceof VersionList same ? same : new VersionList(versions, null, 0);
   }
 
   /** These versions, compressed if that pays. The buffer is cleared and used meanwhile. */
-  public static PageVersions compress(
-      List<Version> versions, Compressor compressor, Output buffer) {
+  public static VersionList compress(List<Version> versions, Compressor compressor, Output buffer) {
     buffer.clear();
     PLAIN.write(new Plain(versions), buffer);
     int size = buffer.size();
     byte[] block = size > MAX_EXPANDED_BYTES ? null : compressor.compress(buffer.array(), size);
-    return new PageVersions(versions, block, size);
+    return new VersionList(versions, block, size);
   }
 
   /** The size of the compressed form, or 0 if it has none. */
@@ -74,7 +73,7 @@ public final class PageVersions extends AbstractList<Version> implements RandomA
     }
   }
 
-  static PageVersions read(Input in) {
+  static VersionList read(Input in) {
     int length = in.readBelow(MAX_EXPANDED_BYTES + 1);
     Input plain = length == 0 ? in : new Input(Lz4Block.expand(in.readBytes(), length), 0, length);
     return of(PLAIN.read(plain).versions());
