@@ -85,6 +85,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Where old versions live](versions.md). Old versions began as generations on the heap.
 - [History on disk](history.md). Old versions move to disk after a few seconds.
 - [History that survives disks, moves and clocks](history-that-survives.md). The history follows its shard to a new disk or node.
+- [One horizon, pins in the ledger, and baselines](one-horizon.md). The leader says what every replica keeps.
+- [History files: directories, differences and a shared table](history-files.md). Few reads for an old version, and one write fewer for each value.
 
 ### Full disks
 
