@@ -14,6 +14,8 @@ module keelson.client {
       keelson.objects;
   exports dev.keelson.client.internal.session to
       keelson.objects;
+  exports dev.keelson.client.internal.table to
+      keelson.objects;
   exports dev.keelson.client.internal.txn to
       keelson.objects;
   // For the codecs of their records.

@@ -59,6 +59,7 @@ import picocli.CommandLine.ScopeType;
       ImportCommand.class,
       DiscardImportCommand.class,
       ExportCommand.class,
+      CheckCommand.class,
       SalvageCommand.class,
     },
     footer =

@@ -79,9 +79,10 @@ class ArchitectureTest {
     "ahead, platform cache session",
     "view, platform cache session ahead",
     "index, index",
-    "txn, platform cache session view index",
+    "table, cache index",
+    "txn, platform cache session view index table",
     "work, platform cache cachefile session view txn",
-    "editing, platform cache session view index txn work",
+    "editing, platform cache session view index table txn work",
   })
   void clientPackagesAreLayered(String part, String below) {
     String prefix = "client.internal.";

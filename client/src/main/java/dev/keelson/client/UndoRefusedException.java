@@ -33,7 +33,15 @@ public final class UndoRefusedException extends KeelsonException {
     this.roots = List.copyOf(roots);
   }
 
-  /** The objects that have changed since the commit. */
+  /** For another reason than a later change, such as a {@link ConstraintException}. */
+  public UndoRefusedException(long commit, String reason, List<Long> objects) {
+    super("Commit " + commit + " cannot be undone. " + reason + ".");
+    this.entries = List.of();
+    this.objects = List.copyOf(objects);
+    this.roots = List.of();
+  }
+
+  /** The objects that have changed since the commit, or are otherwise in the way. */
   public List<Long> objects() {
     return objects;
   }

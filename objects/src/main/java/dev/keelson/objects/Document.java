@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.client.internal.table.Membership;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
@@ -130,12 +131,23 @@ public record Document(String type, ObjectNode fields) {
     out.put(START_WITH_LISTS_AND_SETS);
     out.descend();
     out.text(type);
-    out.node(fields, ids);
+    out.node(withMarkFirst(), ids);
     byte[] written = out.toArray();
     if (!hasListOrSet) {
       written[MAGIC.length] = earlierVersion(survey(written));
     }
     return written;
+  }
+
+  /** A member of a table is known by its first field, wherever a tool has put that. */
+  private ObjectNode withMarkFirst() {
+    JsonNode mark = fields.path(Membership.FIELD);
+    if (!mark.isArray() || mark.size() > 1 || (mark.size() == 1 && !isReference(mark.path(0)))) {
+      return fields;
+    }
+    ObjectNode ordered = fields.objectNode().putNull(Membership.FIELD);
+    ordered.setAll(fields);
+    return ordered.set(Membership.FIELD, list().addAll((ArrayNode) mark));
   }
 
   /** All that comes before the fields of an object of this type. */

@@ -35,6 +35,11 @@ final class EntryStream<E> implements Spliterator<E> {
       Function<Entry, E> element) {
     Entries.Scan scan =
         view.withStructures(source, all -> all.entries(index).scan(range, ascending));
+    return of(view, source, scan, element);
+  }
+
+  static <E> Stream<E> of(
+      ObjectView view, Handle source, Entries.Scan scan, Function<Entry, E> element) {
     return StreamSupport.stream(new EntryStream<>(view, source, scan, element), false);
   }
 

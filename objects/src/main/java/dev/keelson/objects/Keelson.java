@@ -10,6 +10,10 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.editing.Culprits;
+import dev.keelson.client.internal.table.Copier;
+import dev.keelson.client.internal.table.CopyJournal;
+import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.IndexBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -21,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +234,59 @@ public final class Keelson implements AutoCloseable {
 
   private static <T> Change<T> typed(Ref<T> ref, Watch.Change change) {
     return new Change<>(ref, change.version(), change.value());
+  }
+
+  /**
+   * Follows a query, such as a range or a box of a {@link Table}. The listener is given the whole
+   * answer before this returns. On a thread of the watch it then learns how the answer changes,
+   * coalesced and in commit order, also across reconnections.
+   */
+  public <T> Watch follow(
+      Function<ObjectView, Stream<Ref<T>>> query, Consumer<Matches<T>> listener) {
+    return new QueryWatch<>(database, query, listener).start();
+  }
+
+  /**
+   * Adds an index to a table of any size while others use it, unless it has that. It returns once
+   * queries can use the index. If it is cut short, call it again.
+   *
+   * @throws dev.keelson.client.ConstraintException if the members break it. It is then not added
+   */
+  public <T> void addIndex(Table<T> table, TableIndex<T> index) {
+    IndexBuilder.add(database, table.id(), index.spec);
+  }
+
+  /** Drops an index, and tells whether the table had it. If it is cut short, call it again. */
+  public <T> boolean dropIndex(Table<T> table, TableIndex<T> index) {
+    return Dropper.dropIndex(database, table.id(), index.spec);
+  }
+
+  /**
+   * Deletes a table with its indexes.
+   *
+   * @throws IllegalStateException if it has members
+   */
+  public void dropTable(Table<?> table) {
+    Dropper.dropTable(database, table.id());
+  }
+
+  /**
+   * Copies an object and all that it leads to, as of one commit, and gives the copy a name that is
+   * free. It may be of any size. Nothing leads to the copy until it is complete. If it is cut
+   * short, call {@link #discardCopy}.
+   */
+  public <H extends Handle> H copy(H original, Root<H> name, Shared shared) {
+    return name.handle(Copier.copy(database, original.id(), name.name(), shared.stored));
+  }
+
+  /** The names that copies were to get which are still running, or were cut short. */
+  public List<String> unfinishedCopies() {
+    return database.read(CopyJournal::names);
+  }
+
+  /** Stops an unfinished copy, deletes what it has stored, and tells whether there was one. */
+  public boolean discardCopy(String name) {
+    return Copier.discard(database, name);
   }
 
   /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */

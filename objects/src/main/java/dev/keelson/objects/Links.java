@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.client.internal.table.Membership;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -13,7 +14,7 @@ final class Links {
   static long[] in(byte[] stored, Set<String> fields) {
     LongStream.Builder ids = LongStream.builder();
     try {
-      if (Document.isDocument(stored)) {
+      if (Document.isDocument(stored) && !Membership.isInternal(stored)) {
         collect(Document.decode(stored).fields(), fields, fields.isEmpty(), ids);
       }
     } catch (WrongTypeException e) {

@@ -112,6 +112,9 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   void beforeReading(Ref<?> ref) {}
 
+  /** The caller holds the guard's lock. */
+  void beforeQuery() {}
+
   private <T> @Nullable T decoded(Ref<T> ref) {
     beforeReading(ref);
     try {

@@ -36,6 +36,12 @@ public final class Root<H extends Handle> {
     return new Root<>(name, id -> new RefSet<>(members, id));
   }
 
+  /** The name of a table. */
+  public static <T> Root<Table<T>> ofTable(String name, Class<T> memberType) {
+    ObjectCodec<T> members = ObjectCodec.of(memberType);
+    return new Root<>(name, id -> new Table<>(members, id));
+  }
+
   /** The name of a sum. */
   public static Root<Sum> ofSum(String name) {
     return new Root<>(name, Sum::new);

@@ -148,8 +148,8 @@ final class Block {
         ImportJournal.checkMayCopy(typed.document());
         Template.write(lastLine, typed.document(), references::add, templates);
         Name name = name(typed.id());
-        boolean isSet = SetSorter.isRoot(name.index, typed.document());
-        define(name, isSet ? Graph.Kind.SET : Graph.Kind.ORDINARY, offset, reference);
+
+        define(name, Graph.kindOf(name.index, typed.document()), offset, reference);
       }
       case Line.Plain plain -> {
         LineReader.checkSize(lastLine, plain.bytes().length);

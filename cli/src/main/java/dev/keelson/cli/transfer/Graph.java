@@ -3,6 +3,12 @@ package dev.keelson.cli.transfer;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableForms;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -28,6 +34,8 @@ record Graph(
     ORDINARY,
     /** The top node of a {@code RefSet}. */
     SET,
+    /** The definition of a table, or a member of one. */
+    OF_A_TABLE,
     DELETED
   }
 
@@ -48,6 +56,32 @@ record Graph(
             | ((long) row.references() << COUNT_BITS)
             | ((long) row.kind().ordinal() << (2 * COUNT_BITS))
             | (beginsPage ? BEGINS_PAGE : 0));
+  }
+
+  /** Refuses the parts of a table that an export leaves out. */
+  static Kind kindOf(long object, Document document) {
+    String type = document.type();
+    if (type.equals(Membership.NODE)
+        || type.equals(Membership.USERS)
+        || (type.equals(Membership.DEFINITION) && !isAsExported(document))) {
+      throw new IllegalArgumentException(
+          "this "
+              + type
+              + " is not as an export writes it. An import builds a table's indexes itself");
+    } else if (type.equals(Membership.DEFINITION) || document.fields().has(Membership.FIELD)) {
+      return Kind.OF_A_TABLE;
+    }
+    return SetSorter.isRoot(object, document) ? Kind.SET : Kind.ORDINARY;
+  }
+
+  private static boolean isAsExported(Document definition) {
+    try {
+      TableDefinition table =
+          TableForms.installed().definitions().decode(definition.encode(_ -> 1));
+      return table.equals(table.detached()) && table.ready().contains(IndexSpec.MEMBERS);
+    } catch (WrongTypeException e) {
+      return false;
+    }
   }
 
   long size() {

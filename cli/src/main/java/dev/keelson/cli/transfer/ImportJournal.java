@@ -8,6 +8,8 @@ import dev.keelson.cli.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
 import java.time.Instant;
@@ -370,11 +372,16 @@ public final class ImportJournal {
 
   /** Does nothing once another removal or a restore has come between. */
   private int delete(Entry list, long[] ids) {
+    if (database.<Boolean>read(
+        view -> view.root(Upkeep.ROOT).isPresent() && view.version(list.id) == list.version)) {
+      Dropper.detachAmong(database, ids);
+    }
     return database.update(
         tx -> {
           if (tx.version(list.id) != list.version) {
             return 0;
           }
+          Upkeep.bypass(tx);
           tx.prefetch(ids);
           long[] live = LongStream.of(ids).filter(id -> tx.read(id, new byte[0]) >= 0).toArray();
           LongStream.of(live).forEach(tx::delete);

@@ -2,6 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Stores a graph in many transactions at a time. All its pages are allocated first, so every id is
@@ -101,6 +103,14 @@ final class Loader {
       batches.drain();
     }
     sortSets();
+    IndexBuilder.complete(
+        connections.getFirst(),
+        LongStream.range(0, graph.size())
+            .map(layout::objectAt)
+            .filter(object -> graph.kind(object) == Graph.Kind.OF_A_TABLE)
+            .peek(_ -> reporter.report(() -> "Building the indexes of tables"))
+            .map(this::idOf)
+            .iterator());
   }
 
   /** The id that an object of the graph has been given. */

@@ -2,6 +2,8 @@ package dev.keelson.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,9 +30,11 @@ final class Reachable {
       next += batch.length;
       read(
           batch,
-          (_, bytes) -> {
+          (id, bytes) -> {
             Document document = SelectedObjects.documentIn(bytes);
-            if (document != null) {
+            if (Membership.isDefinition(bytes)) {
+              TableReader.of(snapshot).forEachMember(id, this::add);
+            } else if (document != null) {
               addTargets(document.fields());
             }
             reporter.report(() -> "Found %,d objects".formatted(queue.size()));

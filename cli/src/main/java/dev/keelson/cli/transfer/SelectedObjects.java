@@ -3,6 +3,10 @@ package dev.keelson.cli.transfer;
 import dev.keelson.cli.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.table.CopyJournal;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableForms;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
@@ -44,6 +48,16 @@ final class SelectedObjects {
           roots.remove(journal.root());
         }
       }
+      roots.remove(Upkeep.ROOT);
+      CopyJournal.all(snapshot)
+          .forEach(
+              (name, journal) -> {
+                roots.remove(name);
+                unfinished.add(journal.id());
+                if (journal.state() != CopyJournal.State.COMPLETE) {
+                  journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
+                }
+              });
       candidates =
           visitor ->
               snapshot.scan(
@@ -78,9 +92,17 @@ final class SelectedObjects {
     visited = 0;
     candidates.accept(
         (id, bytes) -> {
+          boolean isDefinition = Membership.isDefinition(bytes);
+          if (Membership.isInternal(bytes) && !isDefinition) {
+            return; // An import builds the indexes of tables anew.
+          }
           if (hasWantedType(bytes)) {
             try {
-              visitor.visit(id, bytes);
+              visitor.visit(
+                  id,
+                  isDefinition
+                      ? TableForms.installed().definitions().decode(bytes).detached().encode()
+                      : bytes);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -100,6 +122,11 @@ final class SelectedObjects {
                       ? ""
                       : " The types include " + String.join(", ", otherTypes) + "."));
     }
+  }
+
+  /** Visits the objects as they are stored, whatever their type. */
+  void forEachStored(Snapshot.Visitor visitor) {
+    candidates.accept(visitor);
   }
 
   /** How many objects the last pass visited. */

@@ -337,6 +337,7 @@ public final class AdminClient implements Admin {
         history,
         tx -> {
           tx.prefetch(ids);
+          tx.bypassUpkeep();
           batch.forEach(entry -> tx.createAt(entry.id(), entry.value()));
           return true;
         });

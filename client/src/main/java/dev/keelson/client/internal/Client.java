@@ -30,6 +30,8 @@ import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.table.Copier;
+import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Bodies;
 import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Locks;
@@ -48,6 +50,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Write;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,7 +61,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The client library, put together. */
-public final class Client implements Database {
+public final class Client implements Database, Copier.Loader, Attempt.Watching {
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
   private static final long CLOSE_PATIENCE_NANOS = 1_000_000_000;
 
@@ -354,7 +357,18 @@ public final class Client implements Database {
     return only instanceof Cache kept ? kept : session.cache();
   }
 
-  /** Takes a run of unused pages for a bulk load of so many bytes, and returns the first. */
+  @Override
+  public Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged) {
+    bodies.checkOutside("follow");
+    return watches.watch(ended.cache, objects, ended.snapshot(), changes -> onChanged.run());
+  }
+
+  @Override
+  public void load(Transaction tx, List<Write> writes) {
+    ((Tx) tx).load(writes);
+  }
+
+  @Override
   public long allocate(int pages, long bytes) {
     return new Caller(session, timeoutNanos)
         .call(cache(), new Request.Allocate(0, pages, bytes), Reply.Allocated.class)

@@ -32,6 +32,7 @@ public final class Simulation {
       long seed, long digest, long micros, Map<String, Long> counts, @Nullable Throwable failure) {}
 
   private static final int SEEDS_A_LASTING_WORK = 32;
+  private static final int SEEDS_A_TABLE_WORK = 64;
   private static final int LARGE_BALLAST_BYTES = 2 << 20;
   private static final int SMALL_BALLAST_BYTES = 512 << 10;
   private static final int BALLAST_OBJECT_BYTES = 8 << 10;
@@ -64,6 +65,8 @@ public final class Simulation {
       simulation.run();
       if (seed % SEEDS_A_LASTING_WORK == 0) {
         LastingWork.run(seed, narrator).forEach(world.trace()::count);
+      } else if (seed % SEEDS_A_TABLE_WORK == 1) {
+        TableWork.run(seed, narrator).forEach(world.trace()::count);
       }
     } catch (RuntimeException | AssertionError e) {
       failure = e;

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
+import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Reads again, through one attempt, all that a log's edits read, and lists what has changed.
@@ -114,7 +116,7 @@ final class ClashFinder {
     edit.added.keySet().forEach(sum -> checkStands(edit, sum, stale));
     edit.indexes.forEach(
         (index, use) -> {
-          if (checkStands(edit, index.root(), stale)) {
+          if (use.canClash() && checkStands(edit, index.root(), stale)) {
             checkEntries(edit, index, use);
           }
         });
@@ -143,7 +145,16 @@ final class ClashFinder {
                 changed.put(key, id);
               }
             });
-    use.scanned().forEach(read -> compare(read, tree.scan(read.range(), true), changed));
+    for (EntryRead read : use.scanned()) {
+      compare(
+          read,
+          tree.scan(read.range(), true),
+          (key, id) -> {
+            if (Grid.matters(read.range(), key)) {
+              changed.put(key, id);
+            }
+          });
+    }
     use.unseen().forEach((key, sight) -> changed.put(key, sight.id()));
     changed.keySet().removeIf(key -> log.isResolved(edit, index, key));
     changed.forEach(
@@ -166,18 +177,18 @@ final class ClashFinder {
         });
   }
 
-  private static void compare(EntryRead read, TreeScan present, Map<Object, Long> changed) {
+  private static void compare(EntryRead read, TreeScan present, ObjLongConsumer<Object> changed) {
     Node then = read.found();
     Entry entry = present.next();
     for (int i = 0; i < then.size() || entry != null; ) {
       int order =
           entry == null ? -1 : i == then.size() ? 1 : Node.compare(then.key(i), entry.key());
       if (order > 0) {
-        changed.put(Objects.requireNonNull(entry).key(), Entry.NONE);
+        changed.accept(Objects.requireNonNull(entry).key(), Entry.NONE);
       } else {
         long id = then.id(i);
         if (id != EntryRead.UNKNOWN && (order < 0 || id != Objects.requireNonNull(entry).id())) {
-          changed.put(then.key(i), id);
+          changed.accept(then.key(i), id);
         }
         i++;
       }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
@@ -7,8 +8,11 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -20,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * What an editing session shows: the database with the unsaved edits laid over it. It notes the
  * versions and the entries that it shows.
  */
-final class Display extends OverlayView implements Structures.Holder, Structures {
+final class Display extends OverlayView
+    implements Structures.Holder, Structures, TableReader.Holder {
   /** Where a display notes what it shows. */
   interface Notes {
     void onObject(long id, long version);
@@ -79,6 +84,18 @@ final class Display extends OverlayView implements Structures.Holder, Structures
   @Override
   public Structures structures() {
     return this;
+  }
+
+  /** No edit writes a table's entries, so those that are shown need no notes. */
+  @Override
+  public TableReader tables() {
+    View unnoted = new OverlayView(committed, overlay);
+    return new TableReader(
+        unnoted,
+        unnoted,
+        index -> new Tree(unnoted, index),
+        id -> overlay.find(id) != null,
+        List.of(edits.log().objects.members));
   }
 
   @Override

@@ -1,14 +1,18 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.txn.Draft;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An index in an edit's body. It records what is read and changed, and writes no node. */
@@ -16,6 +20,7 @@ final class DraftEntries extends MergedEntries {
   private static final int ENTRIES_A_REPORT = 4096;
 
   final IndexUse use = new IndexUse();
+  final List<StripedScan> stripedScans = new ArrayList<>();
 
   private final Draft draft;
   private final EditLog.Prefix earlier;
@@ -80,6 +85,21 @@ final class DraftEntries extends MergedEntries {
           }
           record(key, id, leaf.id());
         });
+  }
+
+  @Override
+  public Entries.Scan scanWith(List<Entries> others, KeyRange range, boolean ascending) {
+    stripedScans.add(
+        new StripedScan(
+            Stream.concat(Stream.of(this), others.stream().map(DraftEntries.class::cast)).toList(),
+            range,
+            ascending));
+    return stripedScans.getLast();
+  }
+
+  /** Notes the leaf in which the save's upkeep will change a key, for the size of the save. */
+  void expectChange(Object key) {
+    use.leaves().computeIfAbsent(committed.leafFor(key).id(), committed::storedBytes);
   }
 
   /** It finds the leaf all the same, for the size of the save and for a display that is offline. */

@@ -1,14 +1,20 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.Draft;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session's part in one run of an edit's body. */
@@ -34,13 +40,11 @@ final class DraftHost implements Draft.Host, Structures {
   /** What the body, which has ended, did with each index. */
   Map<IndexId, IndexUse> uses() {
     Map<IndexId, IndexUse> uses = new LinkedHashMap<>();
+    indexes.values().forEach(entries -> entries.stripedScans.forEach(StripedScan::report));
     for (DraftEntries entries : indexes.values()) {
       entries.endScans();
       IndexUse use = entries.use;
-      if (!(use.looked().isEmpty()
-          && use.scanned().isEmpty()
-          && use.changed().isEmpty()
-          && use.unseen().isEmpty())) {
+      if (use.canClash() || !use.leaves().isEmpty()) {
         uses.put(entries.index, use);
       }
     }
@@ -55,6 +59,37 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public Structures structures() {
     return this;
+  }
+
+  @Override
+  public TableReader tables() {
+    return tables(draft, this::entries);
+  }
+
+  private TableReader tables(View members, Function<IndexId, Entries> trees) {
+    return new TableReader(
+        members,
+        draft.nodeView(),
+        trees,
+        id -> unsaved(id) != null || draft.hasWritten(id),
+        Stream.concat(Stream.of(earlier.log().objects.members), draft.memberWrites().stream())
+            .toList());
+  }
+
+  /**
+   * Refuses an edit that breaks a constraint already. The save checks again, so the edit does not
+   * rest on the committed entries that this reads.
+   */
+  void checkTables() {
+    draft
+        .upkeep()
+        .ifPresent(
+            upkeep -> {
+              View nodes = draft.nodeView();
+              upkeep
+                  .tryOut(tables(nodes, index -> new Tree(nodes, index)))
+                  .forEach((index, keys) -> keys.forEach(entries(index)::expectChange));
+            });
   }
 
   @Override

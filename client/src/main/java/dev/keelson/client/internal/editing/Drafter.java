@@ -108,7 +108,7 @@ final class Drafter {
         var unseen = new UnseenEntries(state.shownEntries, accepted, past);
         DraftHost host = new DraftHost(state, log, present, ids, unseen);
         try (Draft draft = host.draft) {
-          draft.run(body);
+          draft.run(body.andThen(unused -> host.checkTables()));
           if (!ids.isFaithful()) {
             return null;
           }

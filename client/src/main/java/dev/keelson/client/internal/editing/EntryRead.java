@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.table.TableKey;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +25,12 @@ record EntryRead(KeyRange range, Node found) {
   }
 
   static long heapBytesOf(Object key) {
-    return key instanceof String text ? 48 + 2L * text.length() : 48;
+    return 48
+        + switch (key) {
+          case String text -> 2L * text.length();
+          case TableKey entry -> entry.bytes().length;
+          default -> 0L;
+        };
   }
 
   /** The same for a part of the range. */

@@ -42,6 +42,11 @@ record IndexUse(
         : looked.getOrDefault(key, EntryRead.UNKNOWN);
   }
 
+  /** False if it only notes the leaves that the upkeep of a table will change. */
+  boolean canClash() {
+    return !(looked.isEmpty() && scanned.isEmpty() && changed.isEmpty() && unseen.isEmpty());
+  }
+
   /** Whether it read one of these keys, or a range that has one. */
   boolean hasReadAnyOf(NavigableMap<Object, Long> keys) {
     return looked.keySet().stream().anyMatch(keys::containsKey)

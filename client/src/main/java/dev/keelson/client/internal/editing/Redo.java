@@ -6,6 +6,8 @@ import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ final class Redo {
   private final PageMasks rewritten = new PageMasks();
   private final PageMasks addedTo = new PageMasks();
   private final Changes changed = new Changes();
+  private boolean changesMembers;
 
   Redo(SessionState state, Drafter drafter, List<Clash> listed) {
     this.state = state;
@@ -61,6 +64,11 @@ final class Redo {
 
   private void onRedone(RecordedEdit edit) {
     edit.objects.writes().forEach(write -> rewritten.add(write.id()));
+    changesMembers |=
+        edit.objects.writes().stream()
+            .anyMatch(
+                write ->
+                    write.kind() == Write.Kind.DELETE || Membership.markOf(write.value()) != null);
     edit.added.keySet().forEach(addedTo::add);
     edit.indexes.forEach((index, use) -> changed.of(index).putAll(use.changed()));
   }
@@ -76,6 +84,10 @@ final class Redo {
             .anyMatch(
                 use ->
                     rewritten.contains(use.getKey().root())
+                        || (changesMembers
+                            && use.getKey().type().equals(Membership.NODE)
+                            && use.getValue().canClash()
+                            && edit.body != null)
                         || use.getValue().hasReadAnyOf(changed.of(use.getKey())));
   }
 

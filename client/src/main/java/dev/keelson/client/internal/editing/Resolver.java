@@ -14,6 +14,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
@@ -183,6 +184,10 @@ final class Resolver {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
     long target = merged == null ? Entry.NONE : checkedTarget(merged);
+    if (target != leaf.target && index.type().equals(Membership.NODE)) {
+      throw new IllegalArgumentException(
+          "An entry of a table follows from its member. Keep the colleague's, and change the member.");
+    }
     IndexUse use = new IndexUse();
     use.looked().put(key, leaf.target);
     if (unsaved != null || target != leaf.target) {

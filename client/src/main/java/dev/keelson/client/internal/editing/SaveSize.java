@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.TreeWriter;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
@@ -26,6 +27,10 @@ final class SaveSize {
   private static final int KEY_BYTES = 40;
 
   private static final int SUM_BYTES = 40;
+
+  // What a member is taken to add to its table's indexes, beside the leaves that it changes.
+  private static final int KEYS_A_MEMBER = 4;
+  private static final int INDEX_BYTES_A_MEMBER = 512;
 
   private final PageMasks reads = new PageMasks();
 
@@ -60,6 +65,10 @@ final class SaveSize {
     for (Write write : edit.objects.writes()) {
       UnsavedObjects.State replaced = objects.latest(write.id());
       totalWrites += replaced == null ? 1 : 0;
+      if (replaced == null && Membership.tableOf(write.value()) != 0) {
+        totalKeys += KEYS_A_MEMBER;
+        totalBytes += INDEX_BYTES_A_MEMBER;
+      }
       totalBytes += write.value().length - (replaced == null ? 0 : replaced.value().length);
     }
     PageMasks newParts = new PageMasks();

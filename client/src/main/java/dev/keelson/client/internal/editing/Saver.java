@@ -147,6 +147,7 @@ final class Saver {
         tx.forEachReference(state.references, id -> Drafter.checkNotGone(state.abandoned, id));
       }
     }
+    tx.finish(new Changes());
     state.keeper.completeSave(tx);
     tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
     SaveAttempt save =

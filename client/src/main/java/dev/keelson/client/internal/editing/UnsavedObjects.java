@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.table.MemberWrites;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.OverlayView;
@@ -28,6 +29,8 @@ final class UnsavedObjects {
       boolean restsOnDisplay,
       @Nullable State previous)
       implements Draft.Unsaved {}
+
+  final MemberWrites members = new MemberWrites();
 
   private final Map<Long, State> latest = new ConcurrentHashMap<>();
   private boolean hasCreated;
@@ -72,6 +75,7 @@ final class UnsavedObjects {
     List<Write> writes = edit.objects.writes();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
+      members.add(write.id(), write.value());
       State previous = latest.get(write.id());
       Write.Kind kind = write.kind();
       long replaces = edit.replaced[i];

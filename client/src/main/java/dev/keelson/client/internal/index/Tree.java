@@ -4,12 +4,13 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -79,27 +80,49 @@ public final class Tree implements Entries {
 
   /** Brings the leaves of these ascending keys into the cache, in a round trip for each level. */
   public void prefetchLeaves(Collection<Object> keys) {
-    if (keys.size() < 2) {
-      return;
+    if (keys.size() > 1) {
+      descend(view, keys.stream().map(key -> new Descent(this, key, root())).toList());
     }
-    List<Object> sorted = List.copyOf(keys);
-    long[] places = new long[sorted.size()];
-    Arrays.fill(places, root());
-    for (int height = load(root()).height(); height > 0; height--) {
-      List<Long> level = new ArrayList<>();
-      long parent = 0;
-      Node branch = Node.EMPTY;
-      for (int i = 0; i < places.length; i++) {
-        if (places[i] != parent) {
-          parent = places[i];
-          branch = load(parent);
-        }
-        places[i] = branch.id(branch.childFor(sorted.get(i)));
-        if (i == 0 || places[i] != places[i - 1]) {
-          level.add(places[i]);
+  }
+
+  /** The same for many trees at once. */
+  public static void prefetchLeaves(View view, Map<IndexId, ? extends Collection<Object>> keys) {
+    List<Descent> all = new ArrayList<>();
+    keys.forEach(
+        (index, ascending) -> {
+          Tree tree = new Tree(view, index);
+          ascending.forEach(key -> all.add(new Descent(tree, key, index.root())));
+        });
+    if (all.size() > 1) {
+      view.prefetch(keys.keySet().stream().mapToLong(IndexId::root).toArray());
+      descend(view, all);
+    }
+  }
+
+  /** How far the search for a key has come. */
+  private record Descent(Tree tree, Object key, long node) {}
+
+  private static void descend(View view, List<Descent> level) {
+    List<Descent> below = new ArrayList<>();
+    Set<Long> children = new LinkedHashSet<>();
+    long parent = 0;
+    Node node = Node.EMPTY;
+    for (Descent at : level) {
+      if (at.node != parent) {
+        parent = at.node;
+        node = at.tree.load(parent);
+      }
+      if (!node.isLeaf()) {
+        long child = node.id(node.childFor(at.key));
+        children.add(child);
+        if (node.height() > 1) {
+          below.add(new Descent(at.tree, at.key, child));
         }
       }
-      prefetch(level.stream().mapToLong(id -> id).toArray());
+    }
+    if (!children.isEmpty()) {
+      view.prefetch(children.stream().mapToLong(id -> id).toArray());
+      descend(view, below);
     }
   }
 

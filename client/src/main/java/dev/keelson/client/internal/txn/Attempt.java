@@ -3,6 +3,7 @@ package dev.keelson.client.internal.txn;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.Watch;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * pause cannot make it miss one (I5, I6).
  */
 public class Attempt extends OnlineView {
+  /** A connection that can watch objects from the snapshot of an attempt that has ended. */
+  public interface Watching {
+    Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
+  }
+
   /** In place of a read index's number, while none has been sent since the caller's call began. */
   static final long NO_READ_INDEX = Long.MAX_VALUE;
 
@@ -218,6 +224,11 @@ public class Attempt extends OnlineView {
     if (cached.pageCount() > 0) {
       prefetch(cached);
     }
+  }
+
+  /** What it has read so far. The caller is its only user. */
+  public final ObjectSet readSoFar() {
+    return reads.toSet();
   }
 
   /** The first of the hot objects read, or 0. */

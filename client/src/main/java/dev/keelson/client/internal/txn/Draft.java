@@ -7,13 +7,18 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -46,6 +51,8 @@ public final class Draft extends Tx {
     @Nullable Unsaved unsaved(long id);
 
     Structures structures();
+
+    TableReader tables();
 
     /** The id that a new object is to have again, or 0 for a new one. */
     long formerId(byte[] value);
@@ -142,6 +149,32 @@ public final class Draft extends Tx {
   @Override
   public Structures structures() {
     return host.structures();
+  }
+
+  @Override
+  public TableReader tables() {
+    return host.tables();
+  }
+
+  /** The upkeep that the body's writes would need now. Empty if none does, or it is offline. */
+  public Optional<Upkeep> upkeep() {
+    TableWrites written = tableWrites;
+    if (written == null || cached != null) {
+      return Optional.empty();
+    }
+    // Looking beneath a blind write would make it a read.
+    written.concerned.removeIf(
+        id -> Objects.requireNonNull(writes.get(id)).kind() == Write.Kind.BLIND);
+    return written.concerned.isEmpty()
+        ? Optional.empty()
+        : Optional.of(written.upkeep(this, nodeView(), false));
+  }
+
+  @Override
+  byte @Nullable [] replacedValue(long id) {
+    return host.unsaved(id) instanceof Unsaved unsaved
+        ? new OverlayView(this, unused -> unsaved.state()).get(id)
+        : super.replacedValue(id);
   }
 
   @Override

@@ -16,6 +16,11 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.MemberWrites;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -26,13 +31,16 @@ import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
-public sealed class Tx extends Attempt implements OpenTransaction, Structures.Holder permits Draft {
+public sealed class Tx extends Attempt
+    implements OpenTransaction, Structures.Holder, TableReader.Holder, Upkeep.Bypass permits Draft {
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
@@ -42,6 +50,13 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     FRESH,
     /** The grant of its reservation. */
     RESERVED
+  }
+
+  /** What a write knows of the value that it replaces. */
+  private enum Replaced {
+    ORDINARY,
+    OF_A_TABLE,
+    UNSEEN
   }
 
   final WriteSet writes = new WriteSet();
@@ -56,6 +71,11 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
   private @Nullable Placement placement;
   private @Nullable RootNames rootNames;
   private @Nullable Additions additions;
+  @Nullable TableWrites tableWrites;
+
+  /** Whether the upkeep of tables has been done, or is not wanted. */
+  private boolean bypassesUpkeep;
+
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
 
@@ -268,7 +288,9 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     change(
         () -> {
           readExisting(id);
+          Replaced replaced = replacedAtCursor(false);
           writes.put(id, Write.Kind.PUT, value);
+          noteWrite(id, replaced, value);
         });
   }
 
@@ -284,8 +306,10 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
           if (earlier == null) {
             remember(id);
           }
+          Replaced replaced = replacedAtCursor(earlier == null);
           writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
           overwritten.add(id);
+          noteWrite(id, replaced, value);
         });
   }
 
@@ -294,7 +318,9 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     change(
         () -> {
           readExisting(id);
+          Replaced replaced = replacedAtCursor(false);
           writes.put(id, Write.Kind.DELETE, NO_VALUE);
+          noteWrite(id, replaced, NO_VALUE);
         });
   }
 
@@ -314,6 +340,10 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
 
   @Override
   public void removeRoot(String name) {
+    if (name.equals(Upkeep.ROOT) && !bypassesUpkeep) {
+      throw new IllegalArgumentException(
+          "The root " + name + " marks a database that has tables, and stays");
+    }
     changeRoot(name, null);
   }
 
@@ -345,16 +375,19 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
           if (!isObject(id)) {
             throw new NoSuchObjectException(id + " is not an object's id");
           } else if (!Arrays.equals(get(id), value)) {
+            Replaced replaced = replacedAtCursor(false);
             writes.putShared(
                 id,
                 value == null ? Write.Kind.DELETE : Write.Kind.PUT,
                 value == null ? NO_VALUE : value);
+            noteWrite(id, replaced, value == null ? NO_VALUE : value);
           }
         });
   }
 
   /** Writes a restore's objects, which need not exist. Only those to be deleted are read. */
   public void load(List<Write> loaded) {
+    bypassUpkeep();
     prefetch(
         loaded.stream()
             .filter(write -> write.kind() == Write.Kind.DELETE)
@@ -379,7 +412,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     try {
       checkOpen();
       endBy(fetcher.newDeadline());
-      if (additions != null) {
+      if (additions != null || tableWrites != null) {
         try {
           if (hasAdditions()) {
             return commitWith(takeAdditions());
@@ -408,7 +441,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
               tx -> {
                 boolean isCurrent = effects.repeatIn(tx);
                 if (isCurrent) {
-                  added.applyIn(tx);
+                  tx.finish(added);
                 }
                 return isCurrent;
               });
@@ -433,8 +466,82 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     }
   }
 
+  /** Whether anything waits for {@link #finish}. */
   boolean hasAdditions() {
-    return additions != null && additions.areWaiting();
+    return (additions != null && additions.areWaiting())
+        || (tableWrites != null && tableWrites.needUpkeep(this));
+  }
+
+  /** Makes the changes that are no part of the body: additions, and the upkeep of tables. */
+  public void finish(Changes added) {
+    added.applyIn(this);
+    keepTables(false);
+  }
+
+  /** No member may be written after this. */
+  void keepTables(boolean isUndo) {
+    TableWrites written = tableWrites;
+    bypassUpkeep();
+    if (written != null && written.needUpkeep(this)) {
+      written.upkeep(this, this, isUndo).applyIn(this);
+    }
+  }
+
+  @Override
+  public void bypassUpkeep() {
+    bypassesUpkeep = true;
+    tableWrites = null;
+  }
+
+  @Override
+  public TableReader tables() {
+    return new TableReader(
+        this, this, index -> new Tree(this, index), this::hasWritten, memberWrites());
+  }
+
+  public final boolean hasWritten(long id) {
+    return changing(() -> writes.ids().contains(id));
+  }
+
+  public final List<MemberWrites> memberWrites() {
+    return changing(() -> tableWrites == null ? List.of() : List.of(tableWrites.members));
+  }
+
+  /** Reads the value beneath this transaction's own write. */
+  byte @Nullable [] replacedValue(long id) {
+    return changing(
+            () -> {
+              if (deferred == null) {
+                super.locate(id, Need.VALUE);
+              } else {
+                locateBeside(deferred, id, Need.VALUE);
+              }
+              return Optional.ofNullable(at.exists() ? at.copyOfValue() : null);
+            })
+        .orElse(null);
+  }
+
+  /** A typed object that is not read may have joined a table by the time of the commit. */
+  private Replaced replacedAtCursor(boolean isBlind) {
+    if (at.length == Cursor.WITHHELD) {
+      return Replaced.UNSEEN;
+    } else if (!Membership.isTyped(at.bytes, at.offset, at.offset + at.length)) {
+      return Replaced.ORDINARY;
+    } else if (Membership.concernsTables(at.bytes, at.offset, at.offset + at.length)) {
+      return Replaced.OF_A_TABLE;
+    }
+    return isBlind ? Replaced.UNSEEN : Replaced.ORDINARY;
+  }
+
+  /** Every write of an object comes here, whichever layer or tool makes it. */
+  private void noteWrite(long id, Replaced replaced, byte[] value) {
+    boolean isConcerned =
+        replaced == Replaced.OF_A_TABLE || Membership.concernsTables(value, 0, value.length);
+    if (!bypassesUpkeep && (isConcerned || replaced == Replaced.UNSEEN)) {
+      tableWrites = tableWrites == null ? new TableWrites() : tableWrites;
+      (isConcerned ? tableWrites.concerned : tableWrites.unseen).add(id);
+      tableWrites.members.add(id, Objects.requireNonNull(writes.get(id)).value());
+    }
   }
 
   /** The additions to sums and sets that have not been made yet. They are then the caller's. */
@@ -447,7 +554,16 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
     if (write.kind() == Write.Kind.BLIND) {
       overwrite(write.id(), write.value());
     } else {
-      writes.putShared(write.id(), write.kind(), write.value());
+      change(
+          () -> {
+            Replaced replaced = Replaced.ORDINARY;
+            if (!creates && isObject(write.id())) {
+              inspect(write.id());
+              replaced = replacedAtCursor(false);
+            }
+            writes.putShared(write.id(), write.kind(), write.value());
+            noteWrite(write.id(), replaced, write.value());
+          });
     }
     if (creates) {
       created.add(write.id());
@@ -891,6 +1007,7 @@ public sealed class Tx extends Attempt implements OpenTransaction, Structures.Ho
   private long add(long id, byte[] value) {
     writes.put(id, Write.Kind.PUT, value);
     created.add(id);
+    noteWrite(id, Replaced.ORDINARY, value);
     return id;
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.ConstraintException;
 import dev.keelson.client.History;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.IndexNodes;
@@ -10,6 +11,8 @@ import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredStructures;
 import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import java.security.MessageDigest;
@@ -65,7 +68,15 @@ public final class Undo implements Function<Tx, Boolean> {
     wasUndo = message.startsWith(MESSAGE);
     List<History.Change> nodes = new ArrayList<>();
     for (History.Change change : changes) {
-      if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
+      if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
+        // The upkeep derives the entries anew. A table that the commit created stays, and is empty.
+        if (Membership.isDefinition(change.before())) {
+          throw new UndoRefusedException(
+              commit,
+              "It changes which indexes a table has. Use addIndex or dropIndex",
+              List.of(change.id()));
+        }
+      } else if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
         nodes.add(change);
       } else {
         (isSum(change.before()) && isSum(change.after()) ? sums : objects).add(change);
@@ -88,7 +99,11 @@ public final class Undo implements Function<Tx, Boolean> {
    */
   public static byte @Nullable [] fingerprint(long id, byte @Nullable [] value) {
     try {
-      return value == null || !BaseView.isObject(id) || IndexNodes.isNode(value) || isSum(value)
+      return value == null
+              || !BaseView.isObject(id)
+              || IndexNodes.isNode(value)
+              || isSum(value)
+              || Membership.isInternal(value)
           ? value
           : MessageDigest.getInstance("SHA-256").digest(value);
     } catch (NoSuchAlgorithmException e) {
@@ -124,6 +139,13 @@ public final class Undo implements Function<Tx, Boolean> {
     sums.forEach(sum -> revertSum(tx, sum, revertsMore));
     if (!changedObjects.isEmpty() || !changedRoots.isEmpty() || !changedEntries.isEmpty()) {
       throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
+    }
+    try {
+      tx.keepTables(true);
+    } catch (ConstraintException e) {
+      var refusal = new UndoRefusedException(commit, String.valueOf(e.getMessage()), e.members());
+      refusal.initCause(e);
+      throw refusal;
     }
     tx.setMessage(MESSAGE + commit);
     return true;
@@ -206,6 +228,7 @@ public final class Undo implements Function<Tx, Boolean> {
   private void revertRoots(Tx tx, Map<String, Long> before, Map<String, Long> after) {
     Set<String> names = new TreeSet<>(before.keySet());
     names.addAll(after.keySet());
+    names.remove(Upkeep.ROOT);
     names.removeIf(name -> Objects.equals(before.get(name), after.get(name)));
     for (String name : names) {
       OptionalLong now = tx.root(name);

@@ -19,7 +19,7 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
   public T apply(Tx tx) {
     Kept<T> earlier = kept;
     if (earlier != null && earlier.effects.repeatIn(tx)) {
-      earlier.effects.additions().applyIn(tx);
+      tx.finish(earlier.effects.additions());
       return earlier.value;
     }
     kept = null;
@@ -30,7 +30,7 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
       if (isWorthKeeping(tx)) {
         kept = new Kept<T>(value, BodyEffects.of(tx, additions));
       }
-      additions.applyIn(tx);
+      tx.finish(additions);
     }
     return value;
   }

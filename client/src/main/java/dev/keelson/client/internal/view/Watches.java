@@ -58,7 +58,12 @@ public final class Watches implements Session.Tenant {
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
-    long since = fetcher.readIndex(cache, fetcher.newDeadline());
+    return watch(cache, objects, fetcher.readIndex(cache, fetcher.newDeadline()), listener);
+  }
+
+  /** Tells of the changes after this commit. */
+  public Watch watch(
+      Cache cache, ObjectSet objects, long since, Consumer<List<Watch.Change>> listener) {
     Watcher watcher =
         new Watcher(session, fetcher, refiller, reports, threads, objects, listener, cache, since);
     session.runInOrder(() -> add(watcher));

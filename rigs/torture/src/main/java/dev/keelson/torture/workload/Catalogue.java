@@ -5,12 +5,14 @@ import static dev.keelson.torture.workload.Expectations.require;
 import dev.keelson.client.Database;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Sum;
+import dev.keelson.objects.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot, @Nullable Tally tally) {
   /** How many entries the index has, and the object that each of them has to itself. */
-  record Tally(Sum entries, RefSet<Count> members) {}
+  record Tally(Sum entries, RefSet<Count> members, Table<Count> counts, Table<Label> labels) {}
+
+  /** Stands for an entry again, in a table. */
+  record Label(String key, Ref<Count> member) {}
+
+  private static final KeyIndex<Label, String> BY_KEY =
+      KeyIndex.of(Label.class, "key", String.class).unique();
+  private static final KeyIndex<Label, Ref<Count>> BY_MEMBER =
+      KeyIndex.ofRef(Label.class, "member", Count.class).restrict();
 
   /** How many entries the index has. */
   record Count(int entries) {}
@@ -57,7 +67,11 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot, @Nul
                           tallyRoot,
                           () ->
                               tx.createApart(
-                                  new Tally(tx.createSum(), tx.createSet(Count.class)))));
+                                  new Tally(
+                                      tx.createSum(),
+                                      tx.createSet(Count.class),
+                                      tx.createTable(Count.class),
+                                      tx.createTable(Label.class, BY_KEY, BY_MEMBER)))));
               return List.of(
                   find(tx, dataset + "/hot-catalogue", true, null),
                   find(tx, dataset + "/catalogue", false, null),
@@ -99,9 +113,11 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot, @Nul
       Ref<Count> member = index.remove(tx, key).orElseThrow();
       tally.members.remove(tx, member);
       tx.delete(member);
+      tx.delete(tally.labels.find(tx, BY_KEY, key).orElseThrow());
     }
     for (String key : to.stream().filter(key -> !from.contains(key)).toList()) {
-      Ref<Count> member = tx.create(new Count(1));
+      Ref<Count> member = tally.counts.create(tx, new Count(1));
+      tally.labels.create(tx, new Label(key, member));
       index.put(tx, key, member);
       tally.members.add(tx, member);
     }
@@ -119,6 +135,13 @@ record Catalogue(Index<String, Count> index, Ref<Count> count, boolean hot, @Nul
               .collect(Collectors.toSet())
               .equals(index.entries(view).map(Map.Entry::getValue).collect(Collectors.toSet())),
           tally.members + " has other members than " + index);
+      require(
+          view.getAll(tally.labels.range(view, BY_KEY, null, null).toList()).stream()
+                  .map(label -> Map.entry(label.key, label.member))
+                  .toList()
+                  .equals(index.entries(view).toList())
+              && tally.labels.range(view, BY_MEMBER, null, null).count() == entries,
+          tally.labels + " has other entries than " + index);
     }
     long counted = tally == null ? view.get(count).entries : tally.entries.get(view);
     require(entries == counted, index + " has " + entries + " entries, and counts " + counted);

@@ -1,0 +1,104 @@
+package dev.keelson.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.DanglingReferenceException;
+import dev.keelson.client.internal.table.TableCheck;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.objects.Table;
+import dev.keelson.testkit.TestDatabase;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An import gives new ids, and builds the indexes of tables for those. */
+class TableTransferTest {
+  record Valve(String tag) {}
+
+  record Pipe(String tag, Ref<Valve> valve) {}
+
+  static final KeyIndex<Pipe, String> TAG = KeyIndex.of(Pipe.class, "tag", String.class).unique();
+  static final KeyIndex<Pipe, Ref<Valve>> VALVE =
+      KeyIndex.ofRef(Pipe.class, "valve", Valve.class).restrict();
+  static final Root<Table<Pipe>> FIRST = Root.ofTable("first", Pipe.class);
+
+  @AutoClose final TestDatabase source = TestDatabase.start();
+  @AutoClose final TestDatabase target = TestDatabase.start();
+  @AutoClose final Keelson from = Keelson.of(source.connect());
+  @AutoClose final Keelson to = Keelson.of(target.connect());
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void createTwoShipsWithOneCatalogue() {
+    from.write(
+        tx -> {
+          Table<Valve> catalogue = tx.createTable(Valve.class);
+          List<Ref<Valve>> valves =
+              IntStream.range(0, 4)
+                  .mapToObj(n -> catalogue.create(tx, new Valve("V" + n)))
+                  .toList();
+          for (String ship : List.of("first", "second")) {
+            Table<Pipe> pipes =
+                tx.root(
+                    Root.ofTable(ship, Pipe.class), () -> tx.createTable(Pipe.class, TAG, VALVE));
+            IntStream.range(0, 400)
+                .forEach(n -> pipes.create(tx, new Pipe(ship + n, valves.get(n % 4))));
+          }
+        });
+  }
+
+  @Test
+  void whereUsedIsRightAfterAnImport() throws IOException {
+    load(export(Selection.ALL));
+    Table<Pipe> pipes = to.read(view -> view.root(FIRST));
+    Ref<Valve> valve =
+        to.read(view -> view.get(pipes.find(view, TAG, "first7").orElseThrow()).valve);
+    assertThat(to.<Long>read(view -> pipes.where(view, VALVE, valve).count())).isEqualTo(100);
+    assertThatThrownBy(() -> to.write(tx -> tx.delete(valve)))
+        .isInstanceOf(DanglingReferenceException.class);
+    assertThat(check(to)).isEqualTo(check(from)).isEqualTo(new TableCheck.Totals(3, 804, 2404, 0));
+  }
+
+  @Test
+  void oneShipIsExportedWithItsCatalogueAndWithoutTheOther() throws IOException {
+    load(export(new Selection("first", null, null)));
+    assertThat(check(to)).isEqualTo(new TableCheck.Totals(2, 404, 1204, 0));
+  }
+
+  @Test
+  void aFileThatBreaksAConstraintLeavesNothing() throws IOException {
+    String edited = export(Selection.ALL).replace("\"second399\"", "\"second1\"");
+    assertThatThrownBy(() -> load(edited))
+        .hasMessageContainingAll("\"second1\"", "Nothing was imported");
+    ByteArrayOutputStream left = new ByteArrayOutputStream();
+    assertThat(Exporter.run(to.raw(), left, scratch, Reporter.SILENT).objects()).isZero();
+    assertThat(check(to)).isEqualTo(new TableCheck.Totals(0, 0, 0, 0));
+  }
+
+  private String export(Selection selection) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    Exporter.run(from.raw(), selection, file, scratch, Reporter.SILENT);
+    return file.toString(StandardCharsets.UTF_8);
+  }
+
+  private void load(String file) throws IOException {
+    new Importer(to.raw(), false, Reporter.SILENT)
+        .run(new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)), scratch);
+  }
+
+  private TableCheck.Totals check(Keelson db) throws IOException {
+    return Verifier.run(db.raw(), scratch, Reporter.SILENT, _ -> {});
+  }
+}

@@ -1,0 +1,178 @@
+package dev.keelson.client.internal.table;
+
+import dev.keelson.client.ConstraintException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.TableDefinition.State;
+import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Verifies the indexes and declared references of one snapshot.
+ *
+ * <p>For each index it adds up digests of the entries that the members give, and takes away those
+ * of the stored entries. So both are read once and in order. Only an index that differs is
+ * searched.
+ */
+public final class TableCheck {
+  /** What was checked. */
+  public record Totals(long tables, long members, long entries, long faults) {}
+
+  private final View view;
+  private final Consumer<Snapshot.Visitor> objects;
+  private final Consumer<String> told;
+  private final TableReader reader;
+  private final Constraints constraints;
+  private final Map<Long, List<StoredIndex>> tables = new TreeMap<>();
+
+  /** By the id of an index. */
+  private final Map<Long, Long> balances = new HashMap<>();
+
+  private long members;
+  private long entries;
+  private long faults;
+
+  private TableCheck(View view, Consumer<Snapshot.Visitor> objects, Consumer<String> told) {
+    this.view = view;
+    this.objects = objects;
+    this.told = told;
+    reader = TableReader.of(view);
+    constraints = new Constraints(reader);
+  }
+
+  /**
+   * Checks all tables, and tells of each fault.
+   *
+   * @param objects visits all objects of the view, each time that it is called
+   */
+  public static Totals run(View view, Consumer<Snapshot.Visitor> objects, Consumer<String> told) {
+    return new TableCheck(view, objects, told).run();
+  }
+
+  private Totals run() {
+    objects.accept(
+        (id, value) -> {
+          members += Membership.tableOf(value) == 0 ? 0 : 1;
+          noting(
+              () -> {
+                if (Membership.isDefinition(value)) {
+                  indexesOf(id);
+                }
+                forEachKey(
+                    id,
+                    value,
+                    (index, key) -> balances.merge(index.id(), digest(key, id), Long::sum));
+              });
+        });
+    tables.forEach(
+        (table, indexes) -> indexes.forEach(index -> noting(() -> checkEntries(table, index))));
+    balances.values().removeIf(balance -> balance == 0);
+    if (!balances.isEmpty()) {
+      objects.accept(
+          (id, value) ->
+              noting(
+                  () ->
+                      forEachKey(
+                          id,
+                          value,
+                          (index, key) -> {
+                            if (balances.containsKey(index.id())
+                                && reader.trees().apply(index.treeFor(key)).get(key) != id) {
+                              fault(
+                                  "The %s of Table#%d lacks \"%s\" for object %d"
+                                      .formatted(index.spec(), Membership.tableOf(value), key, id));
+                            }
+                          })));
+    }
+    return new Totals(tables.size(), members, entries, faults);
+  }
+
+  private void forEachKey(long id, byte[] value, BiConsumer<StoredIndex, TableKey> each) {
+    long table = Membership.tableOf(value);
+    if (table != 0) {
+      TableForms.Fields fields = TableForms.installed().fieldsOf(value);
+      indexesOf(table)
+          .forEach(
+              index -> index.spec().keysOf(id, fields).forEach(key -> each.accept(index, key)));
+    }
+  }
+
+  private List<StoredIndex> indexesOf(long table) {
+    return tables.computeIfAbsent(
+        table,
+        unused ->
+            TableDefinition.read(view, table).indexes().stream()
+                .filter(index -> index.state() == State.READY)
+                .toList());
+  }
+
+  private void checkEntries(long table, StoredIndex index) {
+    Entries.Scan all = reader.range(table, index, KeyRange.ALL, true);
+    long balance = balances.getOrDefault(index.id(), 0L);
+    TableKey previous = null;
+    while (all.next() instanceof Entry entry) {
+      TableKey key = (TableKey) entry.key();
+      entries++;
+      balance -= digest(key, entry.id());
+      if (previous != null && previous.compareTo(key) >= 0) {
+        fault("The %s of Table#%d is out of order at \"%s\"".formatted(index.spec(), table, key));
+      } else if (previous != null && previous.values().equals(key.values())) {
+        noting(() -> constraints.checkUnique(table, index, key, entry.id()));
+      } else if (index.spec().restricts() && key.target() != 0) {
+        noting(
+            () -> {
+              if (!constraints
+                  .tablesUsing(constraints.checkTarget(key.target(), entry.id()))
+                  .contains(table)) {
+                fault(
+                    "The table of object %d does not know that Table#%d uses it"
+                        .formatted(key.target(), table));
+              }
+            });
+      }
+      previous = key;
+    }
+    balances.put(index.id(), balance);
+    if (balance != 0) {
+      Entries.Scan again = reader.range(table, index, KeyRange.ALL, true);
+      while (again.next() instanceof Entry entry) {
+        if (!reader.stands(table, index, entry)) {
+          fault(
+              "The %s of Table#%d has \"%s\" for object %d, which has no such key"
+                  .formatted(index.spec(), table, entry.key(), entry.id()));
+        }
+      }
+    }
+  }
+
+  private static long digest(TableKey key, long member) {
+    long hash = member;
+    for (byte next : key.bytes()) {
+      hash = (hash + next + 1) * 0xD6E8FEB86659FD93L;
+      hash ^= hash >>> Integer.SIZE;
+    }
+    return hash;
+  }
+
+  private void noting(Runnable check) {
+    try {
+      check.run();
+    } catch (ConstraintException | NoSuchObjectException | IllegalArgumentException e) {
+      fault(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void fault(String description) {
+    faults++;
+    told.accept(description);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keelson.client.internal.table;
+
+import dev.keelson.client.Decoder;
+import dev.keelson.client.internal.index.StoredForms;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/** What tables need to know of the typed layer's stored forms. */
+public interface TableForms extends StoredForms {
+  /** A member's stored fields. */
+  interface Fields {
+    /** The values under a path, with collections flattened and nulls left out. */
+    List<Object> at(String path);
+  }
+
+  static TableForms installed() {
+    return (TableForms) StoredForms.installed();
+  }
+
+  Fields fieldsOf(byte[] member);
+
+  Decoder<TableDefinition> definitions();
+
+  byte[] encode(TableDefinition definition);
+
+  /** See {@link TableDefinition#users}. */
+  Decoder<List<Long>> users();
+
+  byte[] encodeUsers(List<Long> tables);
+
+  /** The ids that a value refers to. Plain bytes refer to none. */
+  long[] references(byte[] value);
+
+  /** A value with the id in each reference replaced. */
+  byte[] relink(byte[] value, LongUnaryOperator ids);
+}

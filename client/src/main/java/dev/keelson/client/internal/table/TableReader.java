@@ -1,0 +1,147 @@
+package dev.keelson.client.internal.table;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.index.UnionScan;
+import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Queries tables as one view sees them. Indexes change only at a commit, so the members that the
+ * view has written are laid over the committed entries.
+ *
+ * @param members gives the members' values
+ * @param internals gives definitions and nodes. What an edit reads through it cannot clash
+ * @param trees gives the committed entries
+ * @param isWritten whether an object may differ from what those say
+ */
+public record TableReader(
+    View members,
+    View internals,
+    Function<IndexId, Entries> trees,
+    LongPredicate isWritten,
+    List<MemberWrites> writes) {
+  /** A view that has uncommitted writes. */
+  public interface Holder {
+    TableReader tables();
+  }
+
+  public static TableReader of(View view) {
+    return view instanceof Holder holder
+        ? holder.tables()
+        : ofStored(view, new StoredStructures(view));
+  }
+
+  static TableReader ofStored(View view, StoredStructures stored) {
+    return new TableReader(view, view, stored::entries, id -> false, List.of());
+  }
+
+  /** Tells of each member of a table. */
+  public void forEachMember(long table, LongConsumer told) {
+    Entries.Scan all = startingWith(table, IndexSpec.MEMBERS, TableKey.EMPTY);
+    for (Entry entry = all.next(); entry != null; entry = all.next()) {
+      told.accept(entry.id());
+    }
+  }
+
+  /** The entries whose first values are these. */
+  public Entries.Scan startingWith(long table, IndexSpec spec, TableKey values) {
+    return values.equals(TableKey.EMPTY)
+        ? range(table, spec, KeyRange.ALL, true)
+        : startingWith(table, ready(table, spec), values);
+  }
+
+  Entries.Scan startingWith(long table, StoredIndex index, TableKey values) {
+    return scan(table, index, List.of(index.treeFor(values)), values.extensions(), true);
+  }
+
+  public Entries.Scan range(long table, IndexSpec spec, KeyRange range, boolean ascending) {
+    return range(table, ready(table, spec), range, ascending);
+  }
+
+  Entries.Scan range(long table, StoredIndex index, KeyRange range, boolean ascending) {
+    List<IndexId> stripes = index.trees();
+    if (stripes.size() > 1) {
+      KeyRange all = TableKey.EMPTY.extensions();
+      Object start =
+          Objects.requireNonNullElse(
+              (ascending ? range.from() : range.to()).key(),
+              Objects.requireNonNull((ascending ? all.from() : all.to()).key()));
+      Map<IndexId, List<Object>> starts = new LinkedHashMap<>();
+      stripes.forEach(tree -> starts.put(tree, List.of(start)));
+      Tree.prefetchLeaves(internals, starts);
+    }
+    return scan(table, index, stripes, range, ascending);
+  }
+
+  /** The entries whose boxes meet this {@linkplain Grid#box one}. */
+  public Entries.Scan meeting(long table, IndexSpec spec, double[] box) {
+    StoredIndex index = ready(table, spec);
+    List<IndexId> stripes = index.trees();
+    return Grid.search(box, range -> scan(table, index, stripes, range, true));
+  }
+
+  private StoredIndex ready(long table, IndexSpec spec) {
+    TableDefinition definition = TableDefinition.read(internals, table);
+    for (StoredIndex index : definition.indexes()) {
+      if (index.state() == TableDefinition.State.READY && index.spec().serves(spec)) {
+        return index;
+      }
+    }
+    throw new NoSuchObjectException(
+        "Table#%d has no %s%s. Call addIndex."
+            .formatted(table, spec, definition.index(spec).isPresent() ? " that is complete" : ""));
+  }
+
+  private Entries.Scan scan(
+      long table, StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
+    List<Entries.Scan> sources = new ArrayList<>();
+    sources.add(
+        stripes.size() == 1
+            ? trees.apply(stripes.getFirst()).scan(range, ascending)
+            : trees
+                .apply(stripes.getFirst())
+                .scanWith(stripes.stream().skip(1).map(trees).toList(), range, ascending));
+    for (MemberWrites written : writes) {
+      NavigableMap<Object, Long> candidates = written.candidates(table, index);
+      if (!candidates.isEmpty()) {
+        sources.add(UnionScan.of(candidates, range, ascending));
+      }
+    }
+    Entries.Scan all = sources.size() == 1 ? sources.getFirst() : new UnionScan(sources, ascending);
+    return () -> {
+      Entry entry = all.next();
+      while (entry != null
+          && isWritten.test(entry.id())
+          && Grid.matters(range, entry.key())
+          && !stands(table, index, entry)) {
+        entry = all.next();
+      }
+      return entry;
+    };
+  }
+
+  /** Whether the member's value gives this entry. */
+  boolean stands(long table, StoredIndex index, Entry entry) {
+    return members.get(entry.id()) instanceof byte[] value
+        && Membership.tableOf(value) == table
+        && index
+            .spec()
+            .enteredKeysOf(entry.id(), TableForms.installed().fieldsOf(value))
+            .contains((TableKey) entry.key());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.TableKey;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index of a {@link Table} by the values of one field or several. A collection gives an entry
+ * for each element, and a member whose first field is empty has none.
+ *
+ * @param <T> the type of the members
+ * @param <K> the type of a key
+ */
+public final class KeyIndex<T, K> extends TableIndex<T> {
+  private final List<Scalar> scalars;
+  private final Function<Object, List<@Nullable Object>> parts;
+
+  private KeyIndex(
+      IndexSpec spec, List<Scalar> scalars, Function<Object, List<@Nullable Object>> parts) {
+    super(spec);
+    this.scalars = scalars;
+    this.parts = parts;
+  }
+
+  private KeyIndex(List<FieldPath> fields, Function<Object, List<@Nullable Object>> parts) {
+    this(
+        new IndexSpec(IndexSpec.Kind.PLAIN, fields.stream().map(FieldPath::stored).toList(), false),
+        fields.stream().map(FieldPath::scalar).toList(),
+        parts);
+  }
+
+  /** By a field that holds text, numbers, flags, enums, UUIDs or times. */
+  public static <T, K> KeyIndex<T, K> of(Class<T> members, String field, Class<K> keys) {
+    return new KeyIndex<>(List.of(FieldPath.of(members, field).holding(keys)), KeyIndex::alone);
+  }
+
+  /** By a field that holds references. It answers "where is this used?". */
+  public static <T, U> KeyIndex<T, Ref<U>> ofRef(Class<T> members, String field, Class<U> targets) {
+    FieldPath path = FieldPath.of(members, field).holding(Ref.class);
+    if (!path.type().arguments().equals(List.of(Declared.of(targets)))) {
+      throw new IllegalArgumentException(
+          "\"%s\" holds %s, not references to %s"
+              .formatted(field, path.type(), targets.getTypeName()));
+    }
+    return new KeyIndex<>(List.of(path), KeyIndex::alone);
+  }
+
+  /**
+   * By several fields. The key is a record whose components have their stored names, or name them
+   * with {@link StoredAs}. In a query its last components may be null, which matches any value.
+   */
+  public static <T, K extends Record> KeyIndex<T, K> composite(Class<T> members, Class<K> keys) {
+    List<FieldPath> fields =
+        Stream.of(keys.getRecordComponents())
+            .map(
+                part ->
+                    FieldPath.of(members, RecordBinding.storedName(part)).holding(part.getType()))
+            .toList();
+    if (fields.isEmpty() || fields.stream().filter(FieldPath::isMany).count() > 1) {
+      throw new IllegalArgumentException(
+          keys.getSimpleName()
+              + " must name at least one field, and at most one that is in a collection");
+    }
+    return new KeyIndex<>(fields, FieldPath.componentsOf(keys));
+  }
+
+  /**
+   * The same, and a commit that gives two members one key throws {@link
+   * dev.keelson.client.DuplicateKeyException}.
+   */
+  public KeyIndex<T, K> unique() {
+    return new KeyIndex<>(
+        new IndexSpec(IndexSpec.Kind.UNIQUE, spec.fields(), spec.restricts()), scalars, parts);
+  }
+
+  /**
+   * The same, and it declares the references: each must lead to a member of some table. A commit
+   * that deletes one that is in use throws {@link dev.keelson.client.DanglingReferenceException}.
+   */
+  public KeyIndex<T, K> restrict() {
+    if (spec.fields().size() != 1 || spec.fields().getFirst().order() != IndexSpec.Order.NONE) {
+      throw new IllegalArgumentException(
+          "Only an index by one field of references can restrict, not the " + this);
+    }
+    return new KeyIndex<>(new IndexSpec(spec.kind(), spec.fields(), true), scalars, parts);
+  }
+
+  private static List<@Nullable Object> alone(Object key) {
+    return Collections.<@Nullable Object>singletonList(key);
+  }
+
+  /** The values up to the first null. */
+  TableKey encode(K key) {
+    List<@Nullable Object> values = parts.apply(Objects.requireNonNull(key, "key"));
+    TableKey encoded = TableKey.EMPTY;
+    boolean hasEnded = false;
+    for (int i = 0; i < values.size(); i++) {
+      Object value = values.get(i);
+      if (value == null) {
+        hasEnded = true;
+      } else if (hasEnded) {
+        throw new IllegalArgumentException("Only the last parts of a key can be left open: " + key);
+      } else {
+        encoded =
+            encoded.and(
+                spec.fields().get(i).valueOf(TableCodec.keyValue(scalars.get(i).write(value))));
+      }
+    }
+    return encoded;
+  }
+
+  /** Whether at most one member can have this key. */
+  boolean identifies(K key) {
+    return spec.kind() == IndexSpec.Kind.UNIQUE
+        && !parts.apply(Objects.requireNonNull(key, "key")).contains(null);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.Watch;
+import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.protocol.ObjectSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Follows a query. It watches all that the query read, the nodes of indexes included, and runs it
+ * again when any of that changes.
+ */
+final class QueryWatch<T> {
+  private static final System.Logger LOG = System.getLogger(QueryWatch.class.getName());
+
+  private record Answer<T>(
+      Map<Ref<T>, Long> versions, List<Change<T>> changed, Attempt view, ObjectSet read) {}
+
+  private final Database database;
+  private final Function<ObjectView, Stream<Ref<T>>> query;
+  private final Consumer<Matches<T>> listener;
+
+  /** Is held from a run of the query until the listener has returned. Closing does not take it. */
+  private final ReentrantLock turn = new ReentrantLock();
+
+  private final AtomicReference<Watch> current = new AtomicReference<>(() -> {});
+  private Map<Ref<T>, Long> reported = Map.of();
+  private ObjectSet watched = ObjectSet.EMPTY;
+  private volatile boolean closed;
+
+  QueryWatch(
+      Database database,
+      Function<ObjectView, Stream<Ref<T>>> query,
+      Consumer<Matches<T>> listener) {
+    this.database = database;
+    this.query = query;
+    this.listener = listener;
+  }
+
+  /** Reports the whole answer, on the caller's thread. */
+  Watch start() {
+    turn.lock();
+    try {
+      report(answer(), true);
+      return this::close;
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void close() {
+    closed = true;
+    current.getAndSet(() -> {}).close();
+  }
+
+  private void onChanged() {
+    turn.lock();
+    try {
+      Answer<T> answer = null;
+      while (answer == null && !closed) {
+        try {
+          answer = answer();
+        } catch (UnavailableException | OverloadedException | DatabaseReplacedException e) {
+          LOG.log(System.Logger.Level.DEBUG, "A followed query waits for the cluster", e);
+        } catch (RuntimeException e) {
+          close();
+          listener.accept(new Matches<>(List.of(), List.of(), e));
+        }
+      }
+      if (answer != null && !closed) {
+        report(answer, false);
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Runs the query, and watches what it read from its snapshot on, so that no change is missed. */
+  private Answer<T> answer() {
+    Answer<T> answer = database.read(this::ask);
+    if (answer.read.without(watched).pageCount() > 0) {
+      current
+          .getAndSet(
+              ((Attempt.Watching) database).watchSince(answer.view, answer.read, this::onChanged))
+          .close();
+      watched = answer.read;
+      if (closed) {
+        close();
+      }
+    }
+    return answer;
+  }
+
+  private Answer<T> ask(View view) {
+    List<Ref<T>> found = query.apply(new ObjectView(view)).distinct().toList();
+    view.prefetch(ObjectView.ids(found));
+    Map<Ref<T>, Long> versions = new LinkedHashMap<>();
+    List<Change<T>> changed = new ArrayList<>();
+    for (Ref<T> ref : found) {
+      long version = view.version(ref.id());
+      versions.put(ref, version);
+      if (reported.getOrDefault(ref, -1L) != version) {
+        changed.add(new Change<>(ref, version, view.get(ref.id())));
+      }
+    }
+    return new Answer<>(
+        versions, List.copyOf(changed), (Attempt) view, ((Attempt) view).readSoFar());
+  }
+
+  private void report(Answer<T> answer, boolean isFirst) {
+    List<Ref<T>> gone =
+        reported.keySet().stream().filter(ref -> !answer.versions.containsKey(ref)).toList();
+    reported = answer.versions;
+    if (isFirst || !gone.isEmpty() || !answer.changed.isEmpty()) {
+      listener.accept(new Matches<>(answer.changed, gone, null));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.keelson.objects;
+
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.client.internal.table.TableReader;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group of objects, such as the parts of one ship, whose indexes the database maintains.
+ *
+ * <p>A member is an ordinary object, and is read, changed and deleted like one. Each commit brings
+ * the indexes into line with what it wrote, and is refused if that breaks a constraint. Queries see
+ * their own transaction's or session's earlier writes. Their streams read only as far as they are
+ * consumed, and must be consumed before the view ends. Members with equal keys come in no
+ * particular order.
+ *
+ * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
+ *
+ * @param <T> the type of its members
+ */
+public final class Table<T> implements Handle {
+  private final ObjectCodec<T> members;
+  private final long id;
+
+  Table(ObjectCodec<T> members, long id) {
+    this.members = members;
+    this.id = id;
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  ObjectCodec<T> members() {
+    return members;
+  }
+
+  /** Stores a record as a new member. */
+  public Ref<T> create(ObjectTransaction tx, T value) {
+    return tx.create(members, Marks.with(members.encode(value), id), tx.view()::create);
+  }
+
+  /** The same, on the page of {@code near} if there is room. */
+  public Ref<T> create(ObjectTransaction tx, T value, Handle near) {
+    return tx.create(
+        members,
+        Marks.with(members.encode(value), id),
+        bytes -> tx.view().create(bytes, near.id()));
+  }
+
+  /**
+   * Makes an existing object a member, unless it is one.
+   *
+   * @throws IllegalArgumentException if it is in another table
+   */
+  public void add(ObjectTransaction tx, Ref<T> object) {
+    move(tx, object, id);
+  }
+
+  /** Takes a member out, if it is one. The object itself stays. */
+  public void remove(ObjectTransaction tx, Ref<T> member) {
+    move(tx, member, 0);
+  }
+
+  private void move(ObjectTransaction tx, Ref<T> object, long to) {
+    tx.replace(
+        object,
+        stored -> {
+          long from = Membership.tableOf(stored);
+          if (from != 0 && from != id) {
+            throw new IllegalArgumentException(
+                "%s is in Table#%d, and an object can be in only one".formatted(object, from));
+          } else if (from == to) {
+            return stored;
+          } else if (!members.isTypeOf(stored)) {
+            throw new WrongTypeException(
+                "Object %d is no %s".formatted(object.id(), members.type().getSimpleName()));
+          } else if (ForeignCbor.firstLoss(stored) instanceof Loss loss) {
+            throw new WrongTypeException("Cannot change " + object + ": " + loss.explain());
+          }
+          return Marks.with(stored, to);
+        });
+  }
+
+  /** All members, in no particular order. */
+  public Stream<Ref<T>> all(ObjectView view) {
+    return stream(view, tables -> tables.startingWith(id, IndexSpec.MEMBERS, TableKey.EMPTY));
+  }
+
+  /** The member with this key in a {@linkplain KeyIndex#unique unique} index, if any. */
+  public <K> Optional<Ref<T>> find(ObjectView view, KeyIndex<T, K> index, K key) {
+    if (!index.identifies(key)) {
+      throw new IllegalArgumentException(
+          "Many members can have %s in the %s. Use where.".formatted(key, index));
+    }
+    return where(view, index, key).findFirst();
+  }
+
+  /** The members with this key. */
+  public <K> Stream<Ref<T>> where(ObjectView view, KeyIndex<T, K> index, K key) {
+    return stream(view, tables -> tables.startingWith(id, index.spec, index.encode(key)));
+  }
+
+  /**
+   * The members from one key up to, but not including, another, in the order of the keys. Null
+   * leaves an end open. A member comes once for each of its keys. Enums and UUIDs sort as text.
+   */
+  public <K> Stream<Ref<T>> range(
+      ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to) {
+    return scan(view, index, from, to, true);
+  }
+
+  /** The same members as {@link #range}, last first. */
+  public <K> Stream<Ref<T>> descendingRange(
+      ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to) {
+    return scan(view, index, from, to, false);
+  }
+
+  /** The members whose boxes overlap or touch this one, in no particular order. */
+  public <B extends Record> Stream<Ref<T>> intersecting(
+      ObjectView view, BoxIndex<T, B> index, B box) {
+    return stream(view, tables -> tables.meeting(id, index.spec, index.encode(box)));
+  }
+
+  /** Whether the table has this index, and it is complete. */
+  public boolean has(ObjectView view, TableIndex<T> index) {
+    try (var held = view.guard.lock()) {
+      return TableDefinition.read(TableReader.of(view.view()).internals(), id)
+          .ready()
+          .contains(index.spec);
+    }
+  }
+
+  private <K> Stream<Ref<T>> scan(
+      ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to, boolean ascending) {
+    KeyRange range =
+        KeyRange.halfOpen(
+            from == null ? null : index.encode(from), to == null ? null : index.encode(to));
+    return stream(view, tables -> tables.range(id, index.spec, range, ascending));
+  }
+
+  private Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {
+    try (var held = view.guard.lock()) {
+      view.beforeQuery();
+      return EntryStream.of(
+          view,
+          this,
+          query.apply(TableReader.of(view.view())),
+          entry -> new Ref<>(members, entry.id()));
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + this);
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Table<?> table && id == table.id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+
+  @Override
+  public String toString() {
+    return "Table#" + id;
+  }
+}

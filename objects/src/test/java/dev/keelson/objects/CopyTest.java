@@ -1,0 +1,134 @@
+package dev.keelson.objects;
+
+import static dev.keelson.objects.Yard.RESTS_ON;
+import static dev.keelson.objects.Yard.TAG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.DanglingReferenceException;
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.table.Copier;
+import dev.keelson.objects.Yard.Item;
+import dev.keelson.objects.Yard.Part;
+import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CopyTest {
+  record Ship(
+      Yard yard,
+      RefSet<Item> approved,
+      RefSet<Part> fitted,
+      Index<String, Part> named,
+      Sum grams) {}
+
+  static final Root<Ref<Ship>> SISTER = Root.of("sister", Ship.class);
+
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  @AutoClose final Keelson db = Keelson.of(database.connect());
+  final Yard yard = db.update(Yard::create);
+  final Shared shared = Shared.of(yard.catalogue());
+  final Ref<Ship> original =
+      db.update(
+          tx -> {
+            Ship ship =
+                new Ship(
+                    yard,
+                    tx.createSet(Item.class),
+                    tx.createSet(Part.class),
+                    tx.createIndex(String.class, Part.class),
+                    tx.createSum());
+            yard.items().forEach(item -> ship.approved.add(tx, item));
+            Ref<Part> plate = yard.add(tx, "plate");
+            for (int n = 0; n < 300; n++) {
+              Ref<Part> part = yard.parts().create(tx, yard.part("p" + n).at(n).on(plate));
+              ship.fitted.add(tx, part);
+              ship.named.put(tx, "p" + n, part);
+              ship.grams.add(tx, 1);
+            }
+            return tx.create(ship);
+          });
+
+  @Test
+  void aSisterHasItsOwnPartsAndTheSameCatalogue() {
+    Ref<Ship> copy = db.copy(original, SISTER, shared);
+    Ship sister = db.read(view -> view.get(view.root(SISTER)));
+    Table<Part> parts = sister.yard.parts();
+    assertThat(copy).isNotEqualTo(original);
+    assertThat(sister.yard.items()).isEqualTo(yard.items());
+    assertThat(db.read(sister.yard::tags)).isEqualTo(db.read(yard::tags));
+    db.write(tx -> yard.parts().all(tx).forEach(tx::delete));
+    db.write(
+        tx -> {
+          Ref<Part> plate = parts.find(tx, TAG, "plate").orElseThrow();
+          assertThat(parts.where(tx, RESTS_ON, plate))
+              .hasSize(300)
+              .containsAll(sister.fitted.stream(tx).toList());
+          assertThat(sister.named.get(tx, "p77")).isEqualTo(parts.find(tx, TAG, "p77"));
+          assertThat(sister.approved.stream(tx)).containsExactlyInAnyOrderElementsOf(yard.items());
+          assertThat(sister.grams.get(tx)).isEqualTo(300);
+        });
+    assertThatThrownBy(() -> db.write(tx -> tx.delete(yard.items().getFirst())))
+        .isInstanceOf(DanglingReferenceException.class);
+    assertThatThrownBy(() -> db.copy(original, SISTER, shared)).hasMessageContaining("exists");
+    assertThat(db.unfinishedCopies()).isEmpty();
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  void aTableIsSharedWholeOrNotAtAll() {
+    assertThatThrownBy(() -> db.copy(original, SISTER, Shared.NOTHING.and(Item.class)))
+        .hasMessageContaining("share the table");
+    Ref<Ship> copy = db.copy(original, SISTER, Shared.NOTHING);
+    assertThat(db.<Ship>read(view -> view.get(copy)).yard.items())
+        .doesNotContainAnyElementsOf(yard.items());
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  void aCopyThatIsKilledBeforeAnyOfItsCommitsLeavesNothingOnceItIsDiscarded() {
+    List<Long> before = objects();
+    for (int commits = 0; ; commits++) {
+      Keelson doomed = Keelson.of(dyingAfter(commits));
+      assertThatThrownBy(() -> doomed.copy(original, SISTER, shared)).hasMessage("killed");
+      if (db.<Boolean>read(view -> view.findRoot(SISTER).isPresent())) {
+        break;
+      }
+      assertThat(db.unfinishedCopies()).isEqualTo(commits < 2 ? List.of() : List.of("sister"));
+      assertThat(db.discardCopy("sister")).isEqualTo(commits >= 2);
+      assertThat(objects()).isEqualTo(before);
+    }
+    assertThat(db.discardCopy("sister")).isFalse();
+    assertThat(db.<List<String>>read(view -> view.get(view.root(SISTER)).yard.tags(view)))
+        .hasSize(301);
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  private Database dyingAfter(int commits) {
+    AtomicInteger left = new AtomicInteger(commits);
+    return (Database)
+        java.lang.reflect.Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Database.class, Copier.Loader.class},
+            (proxy, method, arguments) -> {
+              if (Set.of("write", "update").contains(method.getName())
+                  && left.getAndDecrement() <= 0) {
+                throw new AssertionError("killed");
+              }
+              return method.invoke(db.raw(), arguments);
+            });
+  }
+
+  private List<Long> objects() {
+    List<Long> ids = new ArrayList<>();
+    try (Snapshot snapshot = db.raw().snapshot()) {
+      snapshot.scan((id, value) -> ids.add(id));
+    }
+    return ids;
+  }
+}
