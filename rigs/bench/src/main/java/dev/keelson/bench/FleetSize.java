@@ -40,6 +40,10 @@ final class FleetSize {
       description = "In drift, crowd, swarm and aged, store records instead of bytes.")
   boolean typed;
 
+  boolean storesRecords() {
+    return typed || workload == Workload.TOOL;
+  }
+
   void requireShip() {
     Require.that(workload != Workload.OO7, "oo7 runs in one step, on one machine");
   }
@@ -48,7 +52,7 @@ final class FleetSize {
   Ship checked(Ship found) {
     Require.that(
         found.layout() == workload.layout()
-            && found.typed() == typed
+            && found.typed() == storesRecords()
             && found.compressible() == (workload == Workload.SWARM),
         "The ship of seed "
             + seed

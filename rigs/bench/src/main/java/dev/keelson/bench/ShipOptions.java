@@ -56,7 +56,7 @@ final class ShipOptions {
             Require.within("--plan-bytes", planBytes, Part.MIN_BYTES, Limits.OBJECT_BYTES),
             // Four times what each holds, so that workstations do not all hold the same ones.
             4 * size.coldPages())
-        .storedAs(size.workload.layout(), size.typed)
+        .storedAs(size.workload.layout(), size.storesRecords())
         .withValues(size.workload == Workload.SWARM, loadSmall);
   }
 }

@@ -18,11 +18,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "features",
     description =
-        "Time typed objects, indexes, watches, distant walks, caches, bulk loads, import, export and backups.")
+        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export and backups.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
     INDEX(1_000, 10_000_000),
+    TABLE(1_000, 3_000_000),
     WATCH(1, 250),
     WALK(1_000, 50_000),
     CACHE(1_000, 50_000),
@@ -75,6 +76,7 @@ public final class FeaturesCommand implements Callable<Integer> {
       switch (feature) {
         case TYPED -> TypedTimings.run(trial);
         case INDEX -> IndexTimings.run(trial);
+        case TABLE -> TableTimings.run(trial);
         case WATCH -> WatchTimings.run(trial);
         case WALK -> WalkTimings.run(trial);
         case CACHE -> CacheTimings.run(trial);

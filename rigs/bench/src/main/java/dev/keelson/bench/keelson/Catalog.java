@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
   private static final long FORMAT = 4;
-  private static final List<Layout> LAYOUTS = List.of(Layout.FLAT, Layout.LINKED, Layout.SCATTERED);
+  private static final List<Layout> LAYOUTS =
+      List.of(Layout.FLAT, Layout.LINKED, Layout.SCATTERED, Layout.INDEXED);
 
   /** Some of a ship has been loaded, and some has not. */
   static final class IncompleteException extends IllegalStateException {

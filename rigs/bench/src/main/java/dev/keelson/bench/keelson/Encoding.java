@@ -1,6 +1,7 @@
 package dev.keelson.bench.keelson;
 
 import dev.keelson.bench.ship.Head;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
@@ -14,7 +15,9 @@ interface Encoding {
 
   /** Runs a transaction on the ship's encoding. */
   static void transact(Database database, Ship ship, boolean updates, Consumer<Encoding> body) {
-    if (ship.typed()) {
+    if (ship.layout() == Layout.INDEXED) {
+      ToolEncoding.transact(database, ship, updates, body);
+    } else if (ship.typed()) {
       RecordEncoding.transact(database, updates, body);
     } else if (updates) {
       database.write(tx -> body.accept(new ByteEncoding(tx)));
@@ -41,4 +44,17 @@ interface Encoding {
   long createHead(Head head, long near);
 
   long createPart(byte[] value, long near);
+
+  default long createPart(int assembly, int slot, byte[] value, long near) {
+    return createPart(value, near);
+  }
+
+  default void deletePart(long id) {
+    ((Transaction) raw()).delete(id);
+  }
+
+  /** See {@link dev.keelson.bench.store.Navigator#queryAgrees}. */
+  default boolean queryAgrees(int assembly, Head head, long choice) {
+    throw new IllegalStateException("This ship has no indexes");
+  }
 }

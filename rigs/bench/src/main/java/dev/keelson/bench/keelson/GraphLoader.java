@@ -105,7 +105,8 @@ final class GraphLoader {
       ids[order[next]] =
           Ship.slotOf(object) == 0
               ? tx.createHead(blank, near)
-              : tx.createPart(graph.initialPart(object), near);
+              : tx.createPart(
+                  Ship.assemblyOf(object), Ship.slotOf(object), graph.initialPart(object), near);
     }
   }
 

@@ -195,7 +195,17 @@ final class KeelsonClient implements Client {
 
     @Override
     public void deletePart(long id) {
-      ((Transaction) tx.raw()).delete(id);
+      tx.deletePart(id);
+    }
+
+    @Override
+    public long createPart(long head, int assembly, int slot, byte[] value) {
+      return tx.createPart(assembly, slot, value, head);
+    }
+
+    @Override
+    public boolean queryAgrees(int assembly, Head head, long choice) {
+      return tx.queryAgrees(assembly, head, choice);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,11 @@ final class KeelsonDriver implements Driver {
     int end = Math.clamp(ship.firstColdPage(), from, to);
     loadFlat(from, first);
     loadFlat(end, to);
+    if (ship.layout() == Layout.INDEXED) {
+      try (Database database = Database.connect(options)) {
+        ToolModel.create(database, ship);
+      }
+    }
     for (int next = first; next < end; next += Graph.STRETCH) {
       new GraphLoader(options, ship, next, Math.min(end, next + Graph.STRETCH)).load(LOADERS);
     }
@@ -60,8 +66,20 @@ final class KeelsonDriver implements Driver {
   private void join() {
     try (Database database = Database.connect(options)) {
       GraphLoader.join(database, catalog());
+      if (ship.layout() == Layout.INDEXED) {
+        ToolModel.addIndexes(database, ship);
+      }
     } catch (Catalog.IncompleteException e) {
       // Another slice is still to be loaded. The last to finish joins them all.
+    }
+  }
+
+  @Override
+  public void auditIndexes(Consumer<String> violations) {
+    if (ship.layout() == Layout.INDEXED) {
+      try (Database database = Database.connect(options)) {
+        ToolModel.audit(database, ship, violations);
+      }
     }
   }
 

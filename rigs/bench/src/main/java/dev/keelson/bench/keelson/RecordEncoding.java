@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Heads and parts as records that refer to one another. */
-final class RecordEncoding implements Encoding {
-  record Assembly(Blob header, List<Ref<Assembly>> neighbours, List<Ref<Part>> parts) {}
+sealed class RecordEncoding implements Encoding permits ToolEncoding {
+  private record Assembly(Blob header, List<Ref<Assembly>> neighbours, List<Ref<Part>> parts) {}
 
-  record Part(Blob data) {}
+  private record Part(Blob data) {}
 
   private final ObjectView view;
 
-  private RecordEncoding(ObjectView view) {
+  RecordEncoding(ObjectView view) {
     this.view = view;
   }
 
@@ -57,11 +57,12 @@ final class RecordEncoding implements Encoding {
   @Override
   public int readPart(long id, byte[] into) {
     Part part = view.find(Ref.of(Part.class, id)).orElse(null);
-    if (part == null) {
-      return -1;
-    }
-    part.data().asBuffer().get(into, 0, Math.min(part.data().size(), into.length));
-    return part.data().size();
+    return part == null ? -1 : copy(part.data(), into);
+  }
+
+  static int copy(Blob data, byte[] into) {
+    data.asBuffer().get(into, 0, Math.min(data.size(), into.length));
+    return data.size();
   }
 
   @Override

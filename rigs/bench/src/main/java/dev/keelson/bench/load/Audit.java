@@ -76,6 +76,7 @@ public final class Audit {
                     Parallel.share(flat.length, part + 1, THREADS)));
           }
         });
+    driver.auditIndexes(audit.found::violation);
     return audit.compareWith(told);
   }
 

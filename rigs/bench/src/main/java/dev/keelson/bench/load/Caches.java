@@ -29,6 +29,8 @@ public record Caches(long bytes, boolean warm, int coldPages, Set<Integer> full)
         switch (ship.layout()) {
           case FLAT -> usual;
           case LINKED -> usual + Walks.UNDER_REVIEW;
+          // Indexed fields and their entries take about as much again.
+          case INDEXED -> 2L * (usual + Walks.UNDER_REVIEW);
           case SCATTERED -> (ship.catalogue() + ship.zones()) / 10;
         };
     return assemblies * assemblyBytes(ship) + planBytes(ship);

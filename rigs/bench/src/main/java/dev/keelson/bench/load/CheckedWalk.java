@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Head;
+import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Part;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Client;
@@ -52,6 +53,8 @@ final class CheckedWalk extends CheckedJob {
   private long[] links = new long[0];
 
   private int positions;
+  private boolean isQueryDue;
+  private long queryChoice;
   private long bytesRead;
   private long bytesUncached;
 
@@ -117,6 +120,7 @@ final class CheckedWalk extends CheckedJob {
   @Override
   public void execute(Client client) {
     attempts = 0;
+    queryChoice = ship.layout() == Layout.INDEXED ? random.nextLong() : 0;
     planLosses.clear();
     judgeEveryRun = client.everyWalkIsConsistent();
     noteAcknowledged();
@@ -163,6 +167,7 @@ final class CheckedWalk extends CheckedJob {
 
   private void attempt(Navigator navigator) {
     attempts++;
+    isQueryDue = ship.layout() == Layout.INDEXED;
     flaw = null;
     bytesRead = 0;
     computedNanos = 0;
@@ -205,6 +210,13 @@ final class CheckedWalk extends CheckedJob {
       return;
     }
     note(first, head.header, head.length());
+    if (isQueryDue) {
+      isQueryDue = false;
+      if (!navigator.queryAgrees(assembly, head, queryChoice)) {
+        flaw = "Wrong answer: an index disagrees with the head of assembly " + assembly;
+        return;
+      }
+    }
     System.arraycopy(head.neighbours, 0, links, Walk.link(index, 0), Graph.NEIGHBOURS);
     int wanted = 0;
     for (int part = 0; part < head.partCount; part++) {
@@ -304,7 +316,10 @@ final class CheckedWalk extends CheckedJob {
       sizes[first + slot] = 0;
       written.add(first + slot);
       byte[] value = graph.newPart(objectAt(first + slot), head.deletedVersion(), choices);
-      head.add(slot, navigator.createPart(ids[first], slot, advanced(headWrite + 1, value)));
+      head.add(
+          slot,
+          navigator.createPart(
+              ids[first], Ship.assemblyOf(objectAt(first)), slot, advanced(headWrite + 1, value)));
     } else {
       delete(navigator, first, choices.nextInt(head.partCount));
     }

@@ -16,6 +16,7 @@ public enum Workload {
   CROWD(200, 0.05, 0.2),
   SWARM(200, 0.05, 0.2),
   AGED(200, 0.05, 0.2),
+  TOOL(200, 0.05, 0.2),
   /** Has no ship and no traffic: one workstation times a list of operations. */
   OO7(1, 0, 0);
 
@@ -54,7 +55,7 @@ public enum Workload {
   /** Changes a second to assemblies under review, or to the common zone. */
   public double reviewRate() {
     return switch (this) {
-      case DRIFT, AGED -> 100;
+      case DRIFT, AGED, TOOL -> 100;
       case CROWD -> 10;
       default -> 0;
     };
@@ -74,6 +75,7 @@ public enum Workload {
     return switch (this) {
       case DRIFT, CROWD, SWARM -> Layout.LINKED;
       case AGED -> Layout.SCATTERED;
+      case TOOL -> Layout.INDEXED;
       default -> Layout.FLAT;
     };
   }
@@ -102,7 +104,7 @@ public enum Workload {
   /** How many objects an updating transaction writes. */
   int drawWrites(RandomGenerator random) {
     return switch (this) {
-      case PEAK_A, STORM, DRIFT, CROWD, SWARM, AGED, OO7 -> random.nextInt(5, 51);
+      case PEAK_A, STORM, DRIFT, CROWD, SWARM, AGED, TOOL, OO7 -> random.nextInt(5, 51);
       case PEAK_B -> random.nextDouble() < 0.95 ? random.nextInt(3, 8) : random.nextInt(5, 51);
       case SPIRAL, SILENT -> 50;
     };

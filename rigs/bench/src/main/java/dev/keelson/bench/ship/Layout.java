@@ -7,5 +7,7 @@ public enum Layout {
   /** A {@link Head} that lists parts and neighbours, on one page with its parts. */
   LINKED,
   /** Like {@link #LINKED}, with all objects on pages at random. */
-  SCATTERED
+  SCATTERED,
+  /** Like {@link #LINKED}, with the parts in a table that has indexes. */
+  INDEXED
 }

@@ -1,5 +1,7 @@
 package dev.keelson.bench.store;
 
+import java.util.function.Consumer;
+
 /** One process's access to one ship in a store. */
 public interface Driver extends AutoCloseable {
   /** Stores the initial values of the assemblies from {@code from} up to {@code to}. */
@@ -12,6 +14,9 @@ public interface Driver extends AutoCloseable {
   default Client connectWithFile(String name, long cacheBytes) {
     throw new IllegalArgumentException("--restart-workstations needs --store keelson");
   }
+
+  /** Tells of each fault in the indexes and totals, if the ship has any. */
+  default void auditIndexes(Consumer<String> violations) {}
 
   @Override
   default void close() {}

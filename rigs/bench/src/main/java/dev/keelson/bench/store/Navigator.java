@@ -31,6 +31,19 @@ public interface Navigator {
   /** Creates a part for a vacant slot, as near its head as the store can, and returns its id. */
   long createPart(long head, int slot, byte[] value);
 
+  /** The same, for a store that indexes parts by their place. */
+  default long createPart(long head, int assembly, int slot, byte[] value) {
+    return createPart(head, slot, value);
+  }
+
+  /**
+   * Asks an index for some of an assembly's parts: by tag, by catalogue item or by box. Tells
+   * whether the answer is exactly what the head and its parts give.
+   */
+  default boolean queryAgrees(int assembly, Head head, long choice) {
+    throw new IllegalArgumentException("--workload tool needs --store keelson");
+  }
+
   /** Deletes a part that has been read. */
   void deletePart(long id);
 }

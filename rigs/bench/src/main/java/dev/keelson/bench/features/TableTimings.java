@@ -1,0 +1,196 @@
+package dev.keelson.bench.features;
+
+import dev.keelson.bench.store.Parallel;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.table.TableCheck;
+import dev.keelson.objects.BoxIndex;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.ObjectView;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.objects.Shared;
+import dev.keelson.objects.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds, queries, checks and copies a table, and has 3,000 writers add parts with rising tags. */
+final class TableTimings {
+  record Item(int number) {}
+
+  record Box(float x0, float y0, float z0, float x1, float y1, float z1) {}
+
+  record Part(String tag, Ref<Item> item, Box box) {}
+
+  private static final KeyIndex<Part, String> TAG =
+      KeyIndex.of(Part.class, "tag", String.class).unique();
+  private static final KeyIndex<Part, Ref<Item>> ITEM =
+      KeyIndex.ofRef(Part.class, "item", Item.class).restrict();
+  private static final BoxIndex<Part, Box> BOX = BoxIndex.of(Part.class, "box", Box.class);
+  private static final int BATCH = 20_000;
+  private static final int PARTS_AN_ITEM = 100;
+  private static final int QUERIES = 200;
+  private static final int WRITERS = 3000;
+  private static final int COMMITS_EACH = 4;
+
+  private final Trial trial;
+  private final Keelson db;
+  private final Table<Item> catalogue;
+  private final Table<Part> parts;
+  private final List<Ref<Item>> items;
+  private final AtomicInteger count;
+
+  private TableTimings(Trial trial, Keelson db) {
+    this.trial = trial;
+    this.db = db;
+    catalogue = db.update(tx -> tx.createTable(Item.class));
+    parts = db.update(tx -> tx.createTable(Part.class));
+    items =
+        db.update(
+            tx ->
+                IntStream.range(0, Math.ceilDiv(trial.size(), PARTS_AN_ITEM))
+                    .mapToObj(n -> catalogue.create(tx, new Item(n)))
+                    .toList());
+    count = new AtomicInteger(items.size() * PARTS_AN_ITEM);
+  }
+
+  static void run(Trial trial) {
+    try (Keelson db = trial.connect()) {
+      new TableTimings(trial, db).run();
+    }
+  }
+
+  private void run() {
+    int size = count.get();
+    trial.time(
+        "create members",
+        size,
+        () -> {
+          for (int next = 0; next < size; next += BATCH) {
+            int from = next;
+            db.write(
+                tx ->
+                    IntStream.range(from, Math.min(size, from + BATCH))
+                        .forEach(n -> parts.create(tx, part(n, n % items.size()))));
+          }
+        });
+    trial.time("add an index by tag", size, () -> db.addIndex(parts, TAG));
+    trial.time("add an index by item", size, () -> db.addIndex(parts, ITEM));
+    trial.time("add an index by box", size, () -> db.addIndex(parts, BOX));
+    query("a tag", 1, (view, n) -> parts.where(view, TAG, tag(n * PARTS_AN_ITEM)));
+    query(
+        "100 tags",
+        PARTS_AN_ITEM,
+        (view, n) -> parts.range(view, TAG, tag(n * PARTS_AN_ITEM), tag((n + 1) * PARTS_AN_ITEM)));
+    query("an item's 100 users", PARTS_AN_ITEM, (view, n) -> parts.where(view, ITEM, items.get(n)));
+    query(
+        "a box of 25",
+        25,
+        (view, n) -> parts.intersecting(view, BOX, new Box(n, 2, 2, n + 0.7f, 6, 6)));
+    trial.time(
+        "copy",
+        size,
+        () -> db.copy(parts, Root.ofTable("sister", Part.class), Shared.of(catalogue)));
+    write();
+    trial.time(
+        "check both",
+        size + count.longValue(),
+        () -> {
+          try (Snapshot snapshot = db.raw().snapshot()) {
+            TableCheck.Totals totals = TableCheck.run(snapshot, snapshot::scan, trial::note);
+            Trial.check(totals.faults(), 0);
+            Trial.check(totals.members(), size + count.longValue() + items.size());
+          }
+        });
+  }
+
+  private void query(
+      String what, int answers, BiFunction<ObjectView, Integer, Stream<Ref<Part>>> query) {
+    try (Keelson reader = trial.connect()) {
+      Runnable all =
+          () ->
+              new Random(1)
+                  .ints(QUERIES, 0, items.size())
+                  .forEach(
+                      n ->
+                          Trial.check(
+                              reader.<Long>read(view -> query.apply(view, n).count()), answers));
+      trial.time(what + ", cold", QUERIES, all);
+      long coldBytes = reader.stats().bytesReceived();
+      trial.timeWarm(what + ", warm", QUERIES, all);
+      long before = reader.stats().requests();
+      all.run();
+      trial.note(
+          "  %,d bytes for a cold one, %.2f requests for a warm one"
+              .formatted(
+                  coldBytes / QUERIES, (double) (reader.stats().requests() - before) / QUERIES));
+    }
+  }
+
+  private void write() {
+    List<Keelson> writers = Collections.synchronizedList(new ArrayList<>());
+    try {
+      Parallel.run(
+          WRITERS, 16, _ -> writers.add(Keelson.connect(trial.options().withCacheBytes(2 << 20))));
+      for (int rate : new int[] {250, 500, 1000, 2000}) {
+        long before = writers.stream().mapToLong(writer -> writer.stats().retries()).sum();
+        long start = System.nanoTime();
+        Parallel.run(
+            WRITERS,
+            WRITERS,
+            writer -> {
+              for (double at :
+                  new SplittableRandom((long) rate * WRITERS + writer)
+                      .doubles(COMMITS_EACH)
+                      .sorted()
+                      .toArray()) {
+                Thread.sleep(
+                    Duration.ofNanos(
+                        start
+                            + (long) (at * 1e9 * WRITERS * COMMITS_EACH / rate)
+                            - System.nanoTime()));
+                Part part = part(count.getAndIncrement(), 0);
+                Part atHome =
+                    new Part(
+                        part.tag, part.item, box((int) ((long) writer * trial.size() / WRITERS)));
+                writers.get(writer).write(tx -> parts.create(tx, atHome));
+              }
+            });
+        long lost = writers.stream().mapToLong(writer -> writer.stats().retries()).sum() - before;
+        trial.note(
+            "%,d writers, rising tags, one item: %,.0f of %,d commits a second, %.1f%% of attempts lost"
+                .formatted(
+                    WRITERS,
+                    1e9 * WRITERS * COMMITS_EACH / (System.nanoTime() - start),
+                    rate,
+                    100.0 * lost / (lost + (long) WRITERS * COMMITS_EACH)));
+      }
+    } finally {
+      writers.forEach(Keelson::close);
+    }
+  }
+
+  private Part part(int n, int item) {
+    return new Part(tag(n), items.get(item), box(n));
+  }
+
+  /** Parts fill slices of ten by ten. */
+  private static Box box(int n) {
+    int x = n / 100;
+    int y = n / 10 % 10;
+    int z = n % 10;
+    return new Box(x, y, z, x + 0.5f, y + 0.5f, z + 0.5f);
+  }
+
+  private static String tag(int n) {
+    return "P-" + (100_000_000 + n);
+  }
+}
