@@ -411,16 +411,15 @@ public sealed class Tx extends Attempt
     long outer = viewLock.acquire();
     try {
       checkOpen();
-      endBy(fetcher.newDeadline());
-      if (additions != null || tableWrites != null) {
-        try {
-          if (hasAdditions()) {
-            return commitWith(takeAdditions());
-          }
-        } catch (RuntimeException | Error e) {
-          end(false);
-          throw e;
+      try {
+        boolean isUnfinished = hasAdditions(); // It may have to read.
+        endBy(fetcher.newDeadline());
+        if (isUnfinished) {
+          return commitWith(takeAdditions());
         }
+      } catch (RuntimeException | Error e) {
+        end(false);
+        throw e;
       }
       long number = tryCommit(null).orElseThrow(this::conflict);
       shared.refiller.awaitPicture(deadline());
