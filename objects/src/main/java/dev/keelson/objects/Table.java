@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A member is an ordinary object, and is read, changed and deleted like one. Each commit brings
  * the indexes into line with what it wrote, and is refused if that breaks a constraint. Queries see
  * their own transaction's or session's earlier writes. Their streams read only as far as they are
- * consumed, and must be consumed before the view ends. Members with equal keys come in no
- * particular order.
+ * consumed, and must be consumed before the view ends. Later writes do not change them. Members
+ * with equal keys come in no particular order.
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
  *

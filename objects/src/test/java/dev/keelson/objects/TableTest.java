@@ -23,13 +23,16 @@ import dev.keelson.objects.Yard.Place;
 import dev.keelson.objects.Yard.Service;
 import dev.keelson.testkit.TestDatabase;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -242,6 +245,68 @@ class TableTest {
     assertThatThrownBy(() -> ann.addIndex(parts, GRAMS.unique()))
         .isInstanceOf(DuplicateKeyException.class);
     bob.write(tx -> yard.add(tx, "as heavy as the others"));
+    assertThat(Yard.faults(ann)).isEmpty();
+  }
+
+  @Test
+  void aLoopThatMovesWhatItFindsMeetsEachOnce() {
+    ann.write(
+        tx ->
+            IntStream.range(1, 20).forEach(n -> parts.create(tx, yard.part("p" + n).at(10.0 * n))));
+    Consumer<ObjectTransaction> shift =
+        tx -> {
+          Box all = new Box(0, 0, 0, 1000, 1, 1);
+          List<Ref<Part>> expected = parts.intersecting(tx, BOX, all).toList();
+          List<Ref<Part>> met = new ArrayList<>();
+          parts
+              .intersecting(tx, BOX, all)
+              .forEach(
+                  found -> {
+                    met.add(found);
+                    expected.forEach(ref -> tx.modify(ref, part -> part.at(part.box().x0() + 9)));
+                    assertThat(parts.intersecting(tx, BOX, all)).hasSize(20);
+                  });
+          assertThat(met).isEqualTo(expected);
+        };
+    ann.write(shift.andThen(shift));
+    ObjectEditingSession session = ann.edit();
+    session.write("once", shift);
+    session.write("twice", shift);
+  }
+
+  @Test
+  void aMemberThatChangesBetweenAnyTwoStepsOfABuildHasOneEntry() {
+    Ref<Part> flipped = ann.update(tx -> yard.add(tx, "flipped"));
+    AtomicLong steps = new AtomicLong();
+    Database interrupted =
+        (Database)
+            java.lang.reflect.Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Database.class},
+                (proxy, method, arguments) -> {
+                  long step = steps.incrementAndGet();
+                  if (step < 12) {
+                    bob.write(
+                        tx ->
+                            Map.of(plate, step, flipped, step % 2)
+                                .forEach(
+                                    (ref, grams) ->
+                                        tx.modify(
+                                            ref,
+                                            old ->
+                                                new Part(
+                                                    old.tag(),
+                                                    old.service(),
+                                                    grams,
+                                                    old.box(),
+                                                    old.item(),
+                                                    old.restsOn()))));
+                  }
+                  return method.invoke(ann.raw(), arguments);
+                });
+    Keelson.of(interrupted).addIndex(parts, GRAMS);
+    assertThat(bob.<List<Ref<Part>>>read(view -> parts.range(view, GRAMS, null, null).toList()))
+        .containsExactly(flipped, plate);
     assertThat(Yard.faults(ann)).isEmpty();
   }
 

@@ -91,7 +91,7 @@ final class Display extends OverlayView
   public TableReader tables() {
     View unnoted = new OverlayView(committed, overlay);
     return new TableReader(
-        unnoted,
+        unnoted::get,
         unnoted,
         index -> new Tree(unnoted, index),
         id -> overlay.find(id) != null,

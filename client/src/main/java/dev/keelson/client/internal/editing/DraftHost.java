@@ -68,7 +68,7 @@ final class DraftHost implements Draft.Host, Structures {
 
   private TableReader tables(View members, Function<IndexId, Entries> trees) {
     return new TableReader(
-        members,
+        draft.membersAsOfNow(members),
         draft.nodeView(),
         trees,
         id -> unsaved(id) != null || draft.hasWritten(id),

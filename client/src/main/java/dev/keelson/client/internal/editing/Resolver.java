@@ -15,6 +15,7 @@ import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
@@ -138,6 +139,7 @@ final class Resolver {
     for (String name : List.copyOf(merged.keySet())) {
       Long own = mine.get(name);
       if (!Objects.equals(own, theirs.get(name))
+          && !name.equals(Upkeep.ROOT)
           && !(knowsBase && Objects.equals(own, base.get(name)))) {
         Long target =
             knowsBase && Objects.equals(theirs.get(name), base.get(name))

@@ -9,6 +9,8 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
@@ -21,10 +23,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -41,7 +46,7 @@ public final class IndexBuilder {
       Math.min(4_000_000, Runtime.getRuntime().maxMemory() / 3000);
 
   /** Few, so that a batch seldom meets a writer, and holds none up for long. */
-  private static final int ENTRIES_A_LIVE_COMMIT = 1000;
+  private static final int ENTRIES_A_LIVE_COMMIT = 4000;
 
   private static final int ENTRIES_A_COMMIT = 10_000;
 
@@ -70,18 +75,18 @@ public final class IndexBuilder {
     if (index.state() == State.DROPPING) {
       Dropper.dropIndex(database, table, spec);
       add(database, table, spec);
-    } else if (index.state() == State.BUILDING) {
+    } else if (index.state() != State.READY) {
       try {
-        fill(database, table, index);
+        if (index.state() == State.BUILDING) {
+          fill(database, table, index);
+        }
       } catch (ConstraintException | IllegalArgumentException e) {
         Dropper.dropIndex(database, table, spec);
         throw e;
       }
-      database.write(
-          tx -> {
-            Upkeep.bypass(tx);
-            tx.put(table, stillWith(tx, table, index).with(index.in(State.READY)).encode());
-          });
+      database.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
+      index.trees().forEach(tree -> sweep(database, table, tree));
+      database.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
     }
   }
 
@@ -156,43 +161,98 @@ public final class IndexBuilder {
             });
   }
 
+  /** Does nothing if another builder has been first. */
+  private static void advance(Transaction tx, long table, StoredIndex index, State next) {
+    Upkeep.bypass(tx);
+    TableDefinition definition = stillWith(tx, table, index);
+    if (definition.indexes().contains(index)) {
+      tx.put(table, definition.with(index.in(next)).encode());
+    }
+  }
+
+  /**
+   * A key that a member had when it was read still stands, unless a writer has left a tombstone for
+   * it. So a batch reads no member again.
+   */
   private static void fill(Database database, long table, StoredIndex index) {
-    long begun = database.<Long>read(view -> view.version(table));
     IndexBuilder builder =
         new IndexBuilder(
             database,
             ENTRIES_A_LIVE_COMMIT,
             (tx, batch) -> {
-              tx.prefetch(batch.stream().mapToLong(Added::member).toArray());
+              if (!TableDefinition.read(tx, table).indexes().contains(index)) {
+                return; // Another builder has finished, and writers leave no more tombstones.
+              }
+              Map<IndexId, List<Object>> keys = new LinkedHashMap<>();
+              batch.forEach(
+                  entry ->
+                      keys.computeIfAbsent(index.treeFor(entry.key()), unused -> new ArrayList<>())
+                          .add(entry.key()));
+              Tree.prefetchLeaves(tx, keys);
+              StoredStructures stored = new StoredStructures(tx);
               Upkeep upkeep = new Upkeep(tx);
-              TableReader reader = TableReader.of(tx);
               for (Added entry : batch) {
-                // A writer enters only the keys that it changes.
-                if (tx.version(entry.member()) <= begun
-                    || reader.stands(table, index, new Entry(entry.key(), entry.member()))) {
+                if (stored.entries(index.treeFor(entry.key())).get(entry.key()) == Entry.NONE) {
                   upkeep.enter(entry);
                   upkeep.requireTarget(entry);
                 }
               }
               upkeep.applyIn(tx);
             });
-    List<Entry> some = firstMembers(database, table, KeyRange.ALL);
-    while (!some.isEmpty()) {
-      builder.read(
-          some.stream().mapToLong(Entry::id).toArray(),
-          its -> its == table ? List.of(index) : List.of());
-      some = firstMembers(database, table, KeyRange.ALL.beyond(some.getLast().key(), true));
-      if (builder.waitingCount >= 64 * ENTRIES_A_LIVE_COMMIT) {
-        builder.flush(); // While the members are still cached.
-      }
-    }
+    IndexId members =
+        database.read(
+            view ->
+                TableDefinition.read(view, table)
+                    .index(IndexSpec.MEMBERS)
+                    .orElseThrow()
+                    .trees()
+                    .getFirst());
+    walk(
+        database,
+        members,
+        some ->
+            builder.read(
+                some.stream().mapToLong(Entry::id).toArray(),
+                its -> its == table ? List.of(index) : List.of()));
     builder.flush();
   }
 
-  private static List<Entry> firstMembers(Database database, long table, KeyRange range) {
+  private static void sweep(Database database, long table, IndexId tree) {
+    walk(
+        database,
+        tree,
+        some -> {
+          List<Object> tombstones =
+              some.stream().filter(entry -> entry.id() == table).map(Entry::key).toList();
+          if (!tombstones.isEmpty()) {
+            database.write(
+                tx -> {
+                  Upkeep.bypass(tx);
+                  Tree now = new Tree(tx, tree);
+                  NavigableMap<Object, Long> removals = new TreeMap<>();
+                  tombstones.stream()
+                      .filter(key -> now.get(key) == table)
+                      .forEach(key -> removals.put(key, Entry.NONE));
+                  now.change(removals);
+                });
+          }
+        });
+  }
+
+  /** Tells of a tree's entries, some from each transaction. */
+  private static void walk(Database database, IndexId tree, Consumer<List<Entry>> told) {
+    List<Entry> some = firstEntries(database, tree, KeyRange.ALL);
+    told.accept(some);
+    while (some.size() == MEMBERS_A_READ) {
+      some = firstEntries(database, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
+      told.accept(some);
+    }
+  }
+
+  private static List<Entry> firstEntries(Database database, IndexId tree, KeyRange range) {
     return database.read(
         view -> {
-          Entries.Scan scan = TableReader.of(view).range(table, IndexSpec.MEMBERS, range, true);
+          Entries.Scan scan = new Tree(view, tree).scan(range, true);
           List<Entry> some = new ArrayList<>();
           while (some.size() < MEMBERS_A_READ && scan.next() instanceof Entry entry) {
             some.add(entry);

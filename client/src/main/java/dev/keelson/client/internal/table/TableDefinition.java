@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 public record TableDefinition(List<StoredIndex> indexes, long users) {
   /** Writers maintain an index unless it is being dropped. Queries use it only when it is ready. */
   public enum State {
+    /**
+     * A writer leaves a <i>tombstone</i> for each key that it removes: an entry with the table's
+     * own id.
+     */
     BUILDING,
+    /** It has all its entries, and the tombstones are being removed. */
+    SWEEPING,
     READY,
     DROPPING
   }

@@ -19,22 +19,29 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queries tables as one view sees them. Indexes change only at a commit, so the members that the
  * view has written are laid over the committed entries.
  *
- * @param members gives the members' values
+ * @param members the members' values when the query began. So a loop that moves what it finds meets
+ *     each once
  * @param internals gives definitions and nodes. What an edit reads through it cannot clash
  * @param trees gives the committed entries
  * @param isWritten whether an object may differ from what those say
  */
 public record TableReader(
-    View members,
+    Values members,
     View internals,
     Function<IndexId, Entries> trees,
     LongPredicate isWritten,
     List<MemberWrites> writes) {
+  /** Gives an object's value, or null if it does not exist. */
+  public interface Values {
+    byte @Nullable [] get(long id);
+  }
+
   /** A view that has uncommitted writes. */
   public interface Holder {
     TableReader tables();
@@ -47,7 +54,7 @@ public record TableReader(
   }
 
   static TableReader ofStored(View view, StoredStructures stored) {
-    return new TableReader(view, view, stored::entries, id -> false, List.of());
+    return new TableReader(view::get, view, stored::entries, id -> false, List.of());
   }
 
   /** Tells of each member of a table. */
@@ -126,9 +133,10 @@ public record TableReader(
     return () -> {
       Entry entry = all.next();
       while (entry != null
-          && isWritten.test(entry.id())
-          && Grid.matters(range, entry.key())
-          && !stands(table, index, entry)) {
+          && (entry.id() == table // A tombstone.
+              || (isWritten.test(entry.id())
+                  && Grid.matters(range, entry.key())
+                  && !stands(table, index, entry)))) {
         entry = all.next();
       }
       return entry;

@@ -93,10 +93,11 @@ public final class Upkeep {
     if (before != null && from != 0) {
       TableForms.Fields fields = TableForms.installed().fieldsOf(before);
       for (StoredIndex index : indexesOf(from)) {
+        long removed = index.state() == TableDefinition.State.BUILDING ? from : Entry.NONE;
         index
             .spec()
             .enteredKeysOf(id, fields)
-            .forEach(key -> changes.of(index.treeFor(key)).put(key, Entry.NONE));
+            .forEach(key -> changes.of(index.treeFor(key)).put(key, removed));
       }
       if (from != to) {
         departures.add(new Departure(from, id));

@@ -4,12 +4,18 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.table.MemberWrites;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.protocol.Write;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Those of a transaction's writes that may need {@link Upkeep}. Most transactions have none. */
 final class TableWrites {
+  /** An object's value after the write with this position. It is empty for a deletion. */
+  private record Value(int position, byte[] bytes, @Nullable Value previous) {}
+
   final MemberWrites members = new MemberWrites();
 
   /** The objects that have to do with a table, before or after their write. */
@@ -17,6 +23,31 @@ final class TableWrites {
 
   /** Those whose replaced value the transaction has not seen, so that it may be a member's. */
   final Set<Long> unseen = new LinkedHashSet<>();
+
+  private final Map<Long, Value> latest = new HashMap<>();
+  private int count;
+
+  void add(long id, byte[] value) {
+    members.add(id, value);
+    latest.put(id, new Value(count++, value, latest.get(id)));
+  }
+
+  int count() {
+    return count;
+  }
+
+  boolean hasChangedAfter(long id, int writes) {
+    return latest.get(id) instanceof Value value && value.position >= writes;
+  }
+
+  /** An object's value after the first so many writes, or null if they did not write it. */
+  byte @Nullable [] valueAfter(long id, int writes) {
+    Value value = latest.get(id);
+    while (value != null && value.position >= writes) {
+      value = value.previous;
+    }
+    return value == null ? null : value.bytes;
+  }
 
   /** Whether any needs upkeep. Unseen values are fetched only in a database that has tables. */
   boolean needUpkeep(Tx tx) {

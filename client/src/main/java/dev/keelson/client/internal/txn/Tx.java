@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
@@ -495,7 +496,30 @@ public sealed class Tx extends Attempt
   @Override
   public TableReader tables() {
     return new TableReader(
-        this, this, index -> new Tree(this, index), this::hasWritten, memberWrites());
+        membersAsOfNow(this),
+        this,
+        index -> new Tree(this, index),
+        this::hasWritten,
+        memberWrites());
+  }
+
+  /** Reads members through a view of this transaction, without the writes that it makes later. */
+  public final TableReader.Values membersAsOfNow(View view) {
+    int writesSoFar = changing(() -> tableWrites == null ? 0 : tableWrites.count());
+    return id -> {
+      long outer = viewLock.acquire();
+      try {
+        TableWrites written = tableWrites;
+        if (written == null || !written.hasChangedAfter(id, writesSoFar)) {
+          return view.get(id);
+        } else if (written.valueAfter(id, writesSoFar) instanceof byte[] value) {
+          return value;
+        }
+        return created.contains(id) ? null : replacedValue(id);
+      } finally {
+        viewLock.holder = outer;
+      }
+    };
   }
 
   public final boolean hasWritten(long id) {
@@ -539,7 +563,7 @@ public sealed class Tx extends Attempt
     if (!bypassesUpkeep && (isConcerned || replaced == Replaced.UNSEEN)) {
       tableWrites = tableWrites == null ? new TableWrites() : tableWrites;
       (isConcerned ? tableWrites.concerned : tableWrites.unseen).add(id);
-      tableWrites.members.add(id, Objects.requireNonNull(writes.get(id)).value());
+      tableWrites.add(id, Objects.requireNonNull(writes.get(id)).value());
     }
   }
 
