@@ -34,6 +34,18 @@ The target is now 24 ms, or 1.8 times a commit's least time. The deck plan kept 
 | also by the latest lag of threads | 10,222, and 26 | 6,651, and 45 |
 | **by each sample's highest and mean lag** | 12,615, and 56 | 6,651, and 45 |
 
+On real processes, with the command in [even load](even-load.md) and 18 s of warm-up: 10,400 a second, and 60,000 for 5 s. Three runs each. The last two rows also have the sequencer's agent, the peers' runners and steady deferral.
+
+| | carried of 60,000 | refused, thousands | the plan's changes a second | limits hold again after |
+|---|---|---|---|---|
+| admission | 23,674, 24,810, 27,907 | 0 | 48 | not within 6 s, with waits still 3 to 4 s |
+| the window, by time and lag | 27,537, 28,947, 27,880 | 52, 0, 0 | 46 to 49 | not within 6 s, with waits still 2 to 3 s |
+| also by waiting writers, with a batch each step | 19,911, 21,118, 22,644 | 199, 187, 167 | 44 to 48 | 4, 2 and 2 s |
+| with batches of 1 ms, and the last of the guesses below put right | 24,416, 22,033, 22,726 | 157, 146, 138 | 42 to 44 | 3 s, over 6, and 5 |
+
+The servers' cores were as full in all four, so in the last two rows a commit in overload cost a quarter more CPU. Which change did that was not found.
+In the last row few answers were held, so the window probably took its own queue for none. It now never does so while threads lag. That has not been measured.
+
 ## Wrong guesses
 
 - **One sample with a low rate** was taken as proof that the delay was no queue, which doubled the window for good. It now takes three.

@@ -40,6 +40,9 @@ The answer lists each part's status, and is no bare range. A refusal in a messag
 The simulation has a fifth of the commits, so its batches are a fifth as full, and 1 ms hardly acts there. That is why the shorter wait was kept.
 On real nodes in an overload a batch had about three parts. Socket writes fell from 2.5 to 2.8 a commit to 2.3, together with [other changes](even-load.md).
 
+In [three later pairs](commit-window.md), gathering cut the batches for a commit from 1.8 or 1.9 to 1.6 or 1.7, and socket writes from 3.3 to 3.6 to 3.1 to 3.3. It carried 22,033 to 24,416 against 19,911 to 22,644.
+The window differed too, and below capacity no gain showed. So the gain is small, and not proved.
+
 ## Not tried
 
 - Replicas that answer the leader. That saves half a round trip, but adds packets at the leader, whose card is now as full as any in the simulation.

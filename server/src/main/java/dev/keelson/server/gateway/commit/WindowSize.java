@@ -159,6 +159,7 @@ final class WindowSize {
     bestSinceApplied = applies ? Math.max(bestSinceApplied, best) : best;
     boolean isInVain =
         holdsAnswers
+            && lagMicros.getAverage() <= GatewayLimits.TARGET_LAG_MICROS
             && inFlight() <= commits
             && rate < IN_VAIN * bestSinceApplied
             && meanMicros > IN_VAIN * limitMicros;
