@@ -27,17 +27,17 @@ The cost is in packets, wake-ups and fsyncs.
 ## What was built
 
 A gateway sends each replica one `Stage` with the parts of many commits, and gets one answer. By arithmetic, a step at the peak has about one commit for each peer, so a batch for each step would save nothing.
-A busy gateway therefore lets batches gather for a millisecond. An idle one, and a hot object's writer, do not wait.
+A busy gateway therefore lets batches gather for up to 2 ms. An idle one, and a hot object's writer, do not wait.
 
 The answer lists each part's status, and is no bare range. A refusal in a message of its own could be lost, and the range would then acknowledge writes that were never stored.
 
 | gathering, in `./keelson simulate capacity` | of 42,000: p50/p99, ms | the busiest card there | of 48,000 |
 |---|---|---|---|
 | each step | 29/116 | 96% | 42,873 |
-| **1 ms** | 29/111 | 95% | 42,718 |
-| 2 ms | 26/95 | 87% | 44,713 |
+| 1 ms | 29/111 | 95% | 42,718 |
+| **2 ms** | 26/95 | 87% | 44,713 |
 
-The simulation has a fifth of the commits, so its batches are a fifth as full, and 1 ms hardly acts there. That is why the shorter wait was kept.
+The simulation has a fifth of the commits, so its batches are a fifth as full, and 1 ms hardly acts there. It was kept at first, and the real runs below are of it. Their batches hardly grew either, and one simulated card later filled at 40,000. So it is now 2 ms, which has not run on real nodes.
 On real nodes in an overload a batch had about three parts. Socket writes fell from 2.5 to 2.8 a commit to 2.3, together with [other changes](even-load.md).
 
 In [three later pairs](commit-window.md), gathering cut the batches for a commit from 1.8 or 1.9 to 1.6 or 1.7, and socket writes from 3.3 to 3.6 to 3.1 to 3.3. It carried 22,033 to 24,416 against 19,911 to 22,644.

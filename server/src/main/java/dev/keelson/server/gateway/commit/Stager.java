@@ -28,7 +28,7 @@ final class Stager {
    * A packet costs as much as several commits, so a busy gateway lets its batches gather for this
    * long.
    */
-  private static final long GATHER_MICROS = 1000;
+  private static final long GATHER_MICROS = 2000;
 
   /** What being idle saves up, so that a few commits in a row do not wait. */
   private static final int SAVED_FLUSHES = 8;
