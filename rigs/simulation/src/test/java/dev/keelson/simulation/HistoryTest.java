@@ -223,6 +223,7 @@ class HistoryTest {
     scene.world.run(scene.cluster.tuning().deadNodeMicros());
     work(80);
     scene.cluster.limitHistory(62_000, 1 << 24); // So nothing goes for its age in the next second.
+    scene.world.run(SECONDS / 2); // The leader may still have a report from before.
     long oldest = user.call(db -> db.history().oldest());
 
     // Each disk is short of room until it has dropped anything.
@@ -239,6 +240,7 @@ class HistoryTest {
 
     assertThat(founders).allMatch(machine -> machine.measure("history_seconds") < 300);
     assertThat(user.<Long>call(db -> db.history().oldest())).isEqualTo(oldest);
+    assertThat(read(user, oldest)).isEqualTo(states.get((int) oldest));
   }
 
   @Test

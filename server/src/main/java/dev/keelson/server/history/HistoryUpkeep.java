@@ -9,10 +9,12 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.HistoryReport;
 import dev.keelson.server.wire.PinHold;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -187,7 +189,7 @@ public final class HistoryUpkeep {
         Gauge.HISTORY_VERSIONS_FETCHED.of(backfill.fetchedVersions()),
         Gauge.HISTORY_FETCHING.of(
             standings().filter(each -> backfill.hasUnsavedFetches() || each.mayLack()).count()),
-        Gauge.PINNED_SNAPSHOTS.of(kept().snapshotCommits().length),
+        Gauge.PINNED_SNAPSHOTS.of(withInherited(kept().snapshotCommits()).length),
         Gauge.BASELINES.of(kept().baselines().size()));
   }
 
@@ -218,6 +220,22 @@ public final class HistoryUpkeep {
   }
 
   private Pins pins() {
-    return Pins.of(feed.ledger(), context.tuning());
+    Pins logged = Pins.of(feed.ledger(), context.tuning());
+    return inheritedPins().isEmpty()
+        ? logged
+        : new Pins(
+            logged.horizon(),
+            withInherited(logged.all()),
+            () -> withInherited(logged.heard().get()),
+            logged.baselines());
+  }
+
+  private long[] withInherited(long[] commits) {
+    return LongStream.concat(
+            Arrays.stream(commits),
+            inheritedPins().stream().flatMapToLong(hold -> Arrays.stream(hold.snapshots())))
+        .sorted()
+        .distinct()
+        .toArray();
   }
 }
