@@ -29,5 +29,6 @@ Keeping every repeated decode would measure and churn a working set that is mere
 | One commit changes them all | 16.0 s | 1.2 s |
 | Opening them one by one | 12.7 to 18.6 s, and 14 to 16 s of CPU | 13.1 s, and 8.4 s of CPU |
 
-Each round had started a platform thread. Rounds now share up to eight, and more are added while they wait behind slow listeners (`WatchThreads`).
+Each round had started a platform thread. Rounds now share up to 64, and more are added while they wait behind slow listeners (`WatchThreads`).
+The figures are with eight, which made a round wait for the next check when listeners computed on more cores than that.
 Opening a watch still takes a read index and a fetch. That is linear, and one watch of many objects avoids it.

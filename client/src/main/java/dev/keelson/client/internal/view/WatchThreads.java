@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Guarded by the client's lock.
  */
 final class WatchThreads {
-  private static final int FEW_THREADS = 8;
+  /** This many start at once, so that listeners which compute on every core delay no other. */
+  private static final int FEW_THREADS = 64;
+
   private static final int MAX_ADDED_THREADS = 256;
 
   /** While rounds wait, the threads double if fewer than so many rounds have begun in this time. */
