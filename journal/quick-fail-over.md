@@ -39,3 +39,23 @@ With 3,000 lock holders, all three nodes were killed and started again on two co
 | after | 71 | 22.7 s |
 
 So locks are still lost there. Connecting the 3,000 in the first place took 21 s on those cores, which is three leases.
+
+## A kill under load
+
+`2f10605c` against `379fa6e8`, which has many other changes too. Three alternating runs on 32 vCPUs with TLS: [that command](a-leader-that-only-orders.md#figures) with default threading,
+`--rate 12000 --kill-node=leader --warm-up-seconds 18 --seconds 21`. Every answer was right.
+
+| | before | after |
+|---|---|---|
+| worst wait, ms | 729, 791, 795 | 696, 594, 565 |
+| an update's p99, ms | 224, 216, 197 | 155, 137, 145 |
+| seconds until the limits held again | 2, 2, 1 | 6, 1, 7 |
+| server cores | 6.5, 6.0, 5.9 | 6.8, 7.2, 6.5 |
+
+The last two rows got worse, and neither was traced. The dead node starts again after 3 s, so the late misses may come from workstations that are sent back to it while it is cold.
+
+## Left to do
+
+- Nothing was done about how soon a restarted node counts again, and that was not measured.
+- A frozen or cut-off leader was run only on overloaded cores, where the worst waits were 2.2 and 9.4 s, and 9.2 s for a kill.
+- One torture run, beside a compiler and other tests on its four cores, had eight calls time out in its first seconds. The same seed without those was clean, which does not clear it.
