@@ -50,7 +50,7 @@ final class DeferredCommits {
   private static final long EXPIRY_MARGIN_MILLIS = 5_000;
 
   /** How many attempts may be shown one commit's values. */
-  private static final int MAX_VIEWERS = 16;
+  private static final int MAX_VIEWERS = 256;
 
   /** The pages that all of them guard, which one step may have to go through. */
   private static final int MAX_GUARDED_PAGES = 1 << 18;

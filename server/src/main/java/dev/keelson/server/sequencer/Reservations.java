@@ -100,6 +100,7 @@ final class Reservations {
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
       reservation.slowMicros = micros(request.slowMillis());
+      reservation.takesDeferredValues = request.defers();
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
@@ -397,6 +398,12 @@ final class Reservations {
                 request,
                 (own, other) ->
                     Reservation.waitsFor(own, other) && !other.reservation.hasExpired(now));
+    request.queuesBehindDeferring =
+        request.state == State.QUEUED
+            && !request.isReader()
+            && blocker != null
+            && blocker.state == State.QUEUED
+            && (blocker.defers || blocker.queuesBehindDeferring);
     if (blocker == null && request.state == State.UNPLACED) {
       request.state = State.QUEUED;
       unexamined.add(request);

@@ -433,6 +433,37 @@ class ReservationsTest {
   }
 
   @Test
+  void aReaderOfDeferredValuesPassesTheWritersAndDelaysOnlyLaterNumbers() {
+    read(1, PLAN);
+    LongStream.of(2, 3, 4, 5).forEach(id -> writeDeferring(id, PLAN));
+    commit(2, PLAN);
+    readDeferredValues(6);
+    assertThat(granted).containsExactly(1L, 2L, 3L, 6L);
+
+    commit(3, PLAN);
+    release(1);
+    assertThat(granted).endsWith(4L);
+    assertThat(committed).containsExactly(2L);
+    release(6);
+    assertThat(committed).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aWriterThatCannotDeferKeepsReadersOutOnlyOnceItIsNext() {
+    writeDeferring(1, PLAN);
+    writeDeferring(2, PLAN);
+    write(3, PLAN);
+    readDeferredValues(4);
+    release(4);
+    commit(1, PLAN);
+    readDeferredValues(5);
+    commit(2, PLAN);
+    assertThat(granted).containsExactly(1L, 4L, 2L, 3L);
+    commit(3, PLAN);
+    assertThat(granted).endsWith(5L);
+  }
+
+  @Test
   void aWaitingCommitIsRefusedWhenItsGatewayGivesUp() {
     read(1, PLAN);
     write(2, PLAN);
@@ -489,6 +520,16 @@ class ReservationsTest {
 
   private void read(long reservation, long id) {
     reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20, NO_LIMIT);
+  }
+
+  private void readDeferredValues(long id) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(
+            id, ObjectSet.of(PLAN), ObjectSet.of(apart(id)), 20, NO_LIMIT, List.of(), true),
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
   }
 
   private void readSlowly(long id) {

@@ -293,7 +293,7 @@ final class Reserver {
     writesHotObject |= tx.writesHotObject();
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
-        (tx.writesHotObject() && suitsDeferral(tx)) || queuesWithWriters(tx)
+        (tx.writesHotObject() && suitsDeferral(tx)) || followsDeferredCommits(tx)
             ? tx.reads.without(tx.created)
             : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
@@ -314,10 +314,10 @@ final class Reserver {
   }
 
   /**
-   * A reader that has missed its graces would otherwise need a gap between them, and making one
-   * costs other readers theirs.
+   * A reader that has missed its graces reserves the newest deferred values. It would otherwise
+   * need a gap between graces, and making one costs other readers theirs.
    */
-  private boolean queuesWithWriters(Tx tx) {
+  private boolean followsDeferredCommits(Tx tx) {
     return misses == MAX_MISSES
         && !isSlow(bodyNanos)
         && !firm
@@ -340,7 +340,7 @@ final class Reserver {
     boolean givesWay = contested.without(written).pageCount() > 0;
     boolean defers = false;
     if ((!givesWay || misses == MAX_MISSES) && deferrableReads != null) {
-      givesWay = false;
+      givesWay &= !writesHotObject;
       defers = true;
       read.addAll(deferrableReads);
     }

@@ -50,6 +50,7 @@ public final class SixServers {
   private static final int PLAN_BYTES = 400;
   private static final Conditions HARDWARE = new Conditions(1000, 500, 0, 0, 0, true);
   private static final long EVENT_MICROS = SCALE * 6;
+  private static final long LAG_PERIOD_MICROS = 20_000;
 
   /**
    * A byte also stands for the seven times as many of real values. Steps are nearly as frequent as
@@ -65,6 +66,7 @@ public final class SixServers {
   private final List<OpenLoop> engineers = new ArrayList<>();
   private final List<OpenLoop> planners = new ArrayList<>();
   private long plan;
+  private double planReaderShare = 0.2;
 
   // Of the current stretch.
   private final List<Long> updateMicros = new ArrayList<>();
@@ -101,6 +103,20 @@ public final class SixServers {
     cards = new Cards(world, CARD);
     cluster.network().setCards(cards);
     cluster.machines().forEach(node -> node.setEventCost(EVENT_MICROS, EVENT_MICROS));
+  }
+
+  /**
+   * Makes the round trips as long and uneven as between busy virtual machines. Between nodes they
+   * get this much longer at the median, and about five times as much at p99.
+   */
+  public void addLag(long roundTripMicros) {
+    cluster.network().setConditions(new Conditions(2000, 1000, 0, 0, 0, true));
+    varyLag(roundTripMicros / 2);
+  }
+
+  /** Lets every update read the plan, which then has as many readers as at full size. */
+  public void giveThePlanAllItsReaders() {
+    planReaderShare = 1;
   }
 
   /** Offers so many updates a second, at full size. A backlog carries over to the next stretch. */
@@ -176,6 +192,16 @@ public final class SixServers {
         1);
   }
 
+  private void varyLag(long medianMicros) {
+    for (Machine to : cluster.machines()) {
+      long micros = Math.round(medianMicros * Math.exp(0.9 * world.random().nextGaussian()));
+      for (Machine from : cluster.machines()) {
+        cluster.network().delay(from.id(), to.id(), micros);
+      }
+    }
+    world.after(LAG_PERIOD_MICROS, () -> varyLag(medianMicros));
+  }
+
   private void once(Consumer<Database> task) {
     var own = new OpenLoop(cluster, _ -> {}, _ -> {});
     own.call(task);
@@ -196,7 +222,7 @@ public final class SixServers {
   }
 
   private void update(Database db, long[] home) {
-    boolean readsPlan = world.chance(0.2);
+    boolean readsPlan = world.chance(planReaderShare);
     int wanted = world.chance(0.95) ? world.random().nextInt(3, 8) : world.random().nextInt(5, 51);
     int reads = world.random().nextInt(MIN_READS, MAX_READS);
     long[] ids = world.random().ints(reads, 0, home.length).mapToLong(i -> home[i]).toArray();
