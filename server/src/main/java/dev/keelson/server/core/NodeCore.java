@@ -345,6 +345,11 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
+  public boolean isLeader() {
+    return raft.leader() == context.node();
+  }
+
+  @Override
   public boolean lacksRedundancy() {
     Topology topology = feed.ledger().topology();
     return topology.nodes().stream().filter(node -> raft.voters().contains(node.id())).count() < 2
@@ -426,7 +431,7 @@ public final class NodeCore implements NodeLogic {
 
     readmission.tick();
     rollCall.tick();
-    homes.tick(raft.leader() == context.node());
+    homes.tick(isLeader());
     soundings.tick();
     outliers.tick();
     reader.tick();

@@ -36,9 +36,14 @@ public final class Batching {
       this.saved = saved;
     }
 
-    /** The earliest time for the next batch, which may have passed. */
+    /** The time for the next batch, which may have passed. */
     public long dueMicros() {
       return lastMicros + intervalMicros();
+    }
+
+    /** How soon the next batch may begin if it is urgent. It still counts as begun when due. */
+    public long earliestMicros() {
+      return lastMicros;
     }
 
     /** A batch begins. */

@@ -39,6 +39,11 @@ public interface NodeLogic extends Agent, PeerReceiver {
 
   NodeStatus status();
 
+  /** Whether this node leads the log. */
+  default boolean isLeader() {
+    return false;
+  }
+
   /** Whether the log has fewer than two voters, or some shard fewer than two replicas. */
   default boolean lacksRedundancy() {
     return true;

@@ -347,6 +347,10 @@ final class RealHost implements Host, Closeable {
     }
   }
 
+  boolean isLeader() {
+    return logic().isLeader();
+  }
+
   /** See {@link NodeLogic#prepareToStop}. */
   boolean prepareToStop() {
     return logic().prepareToStop();

@@ -28,6 +28,18 @@ class BatchingTest {
     assertThat(steadyInterval(batching.syncs(), 500)).isEqualTo(3000);
   }
 
+  @Test
+  void urgentBatchesBeginSoonerButNoMoreOften() {
+    Batching.Pace pace = batching.batches();
+    long interval = steadyInterval(pace, 20);
+    long start = now;
+    for (int batch = 0; batch < 10; batch++) {
+      now = Math.max(now, pace.earliestMicros());
+      assertThat(now).isEqualTo(start + batch * interval);
+      pace.begin(now);
+    }
+  }
+
   private long steadyInterval(Batching.Pace pace, long workMicros) {
     for (int batch = 0; batch < 500; batch++) {
       now = Math.max(now, pace.dueMicros());

@@ -50,6 +50,7 @@ public final class AgentRunner {
   private @Nullable Agent agent;
   private Runnable flush = () -> {};
   private BooleanSupplier backedUp = () -> false;
+  private List<AgentRunner> paced = List.of();
   private long dueNanos = System.nanoTime();
 
   AgentRunner(Kind kind, Clock clock, Loop loop) {
@@ -172,6 +173,14 @@ public final class AgentRunner {
             });
   }
 
+  /**
+   * Has those runners take their turns right after this one's, when it has mailed them and they are
+   * on other threads. They take no more turns for that.
+   */
+  void setsPaceOf(List<AgentRunner> others) {
+    paced = others;
+  }
+
   Loop loop() {
     return loop;
   }
@@ -237,6 +246,12 @@ public final class AgentRunner {
 
   void handOver() {
     handOvers.forEach(Runnable::run);
+    for (AgentRunner other : paced) {
+      Loop theirs = other.loop;
+      if (!theirs.equals(loop) && !other.submitted.isEmpty()) {
+        theirs.hurry();
+      }
+    }
   }
 
   void flush() {

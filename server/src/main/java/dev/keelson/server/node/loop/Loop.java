@@ -40,6 +40,7 @@ final class Loop {
   private final List<AgentRunner> runners = new ArrayList<>();
 
   private volatile boolean blocking;
+  private volatile boolean hurried;
 
   Loop(Thread thread, Clock clock, IoHandlerFactory handlers) {
     this.thread = thread;
@@ -68,6 +69,14 @@ final class Loop {
     }
   }
 
+  /** Brings the next iteration forward. The one after it stays as late, so the rate is the same. */
+  void hurry() {
+    if (!hurried) {
+      hurried = true;
+      LockSupport.unpark(thread);
+    }
+  }
+
   // The rest is for the loop's own thread.
 
   boolean has(AgentRunner runner) {
@@ -86,6 +95,7 @@ final class Loop {
   void iterate() {
     rest();
     long startMicros = poll();
+    hurried = false;
     long nowNanos = System.nanoTime();
     boolean ran = true;
     for (int pass = 0; ran && pass < MAX_PASSES; pass++) {
@@ -116,11 +126,15 @@ final class Loop {
   }
 
   private void rest() {
-    long waitMicros = batching.batches().dueMicros() - clock.nowMicros();
-    if (waitMicros > 0) {
-      LockSupport.parkNanos(1000 * waitMicros);
+    for (long micros; (micros = microsToRest()) > 0; ) {
+      LockSupport.parkNanos(1000 * micros);
     }
     batching.batches().begin(clock.nowMicros());
+  }
+
+  private long microsToRest() {
+    Batching.Pace pace = batching.batches();
+    return (hurried ? pace.earliestMicros() : pace.dueMicros()) - clock.nowMicros();
   }
 
   /** Reads the sockets, or waits if there is nothing to do. Returns when the work began. */

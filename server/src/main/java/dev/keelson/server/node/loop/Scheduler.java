@@ -25,6 +25,10 @@ import java.util.stream.IntStream;
  * nodes do, and last the sequencer. Each moves back once it would have fitted for a second. A
  * thread that is busy only because it gets little CPU stays as it is, since more threads would get
  * no more.
+ *
+ * <p>Every transaction waits for the leader's core, which needs slack to catch up after a pause. So
+ * a leader with idle cores moves its sockets away sooner, once the main thread is half busy. Its
+ * sequencer stays until that thread is full, since moving it saves the core little.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -42,6 +46,10 @@ public final class Scheduler {
    * slack.
    */
   private static final double GATHER_REST_BELOW = 0.6;
+
+  // The same for a leader with idle cores, whose main thread counts as busy by its CPU time.
+  private static final double LEADER_SPREAD_ABOVE = 0.55;
+  private static final double LEADER_GATHER_BELOW = 0.55;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
@@ -85,6 +93,7 @@ public final class Scheduler {
   /** The last is the first to leave the main thread. */
   private final List<Seat> seats = new ArrayList<>();
 
+  private final IdleCores idleCores = new IdleCores();
   private volatile boolean stopping;
   private long sampledMicros;
   private long sampledBusyMicros;
@@ -109,6 +118,8 @@ public final class Scheduler {
         IntStream.rangeClosed(1, Math.clamp(cores / CORES_PER_PEER_RUNNER, 1, MAX_PEER_RUNNERS))
             .mapToObj(i -> addSeat(AgentRunner.Kind.PEERS, "keelson-peers-" + i))
             .toList();
+    sequencer.setsPaceOf(List.of(core));
+    core.setsPaceOf(peerRunners);
   }
 
   public Clock clock() {
@@ -131,13 +142,14 @@ public final class Scheduler {
     return peerRunners;
   }
 
-  public void run(BooleanSupplier running) {
+  /** {@code leading} says whether the node is the leader. It is asked on the main thread. */
+  public void run(BooleanSupplier running, BooleanSupplier leading) {
     seats.forEach(seat -> seat.own.loop.thread.start());
     while (running.getAsBoolean()) {
       main.loop.iterate();
       long now = clock.nowMicros();
       if (now - sampledMicros >= SAMPLE_MICROS) {
-        balance(now - sampledMicros);
+        balance(now - sampledMicros, leading.getAsBoolean() && idleCores.arePlenty(now));
         sampledMicros = now;
       }
     }
@@ -215,18 +227,20 @@ public final class Scheduler {
     }
   }
 
-  private void balance(long micros) {
+  private void balance(long micros, boolean keepsSlack) {
     main.sample(micros);
     List<Seat> apart = seats.stream().filter(this::isApart).toList();
     apart.forEach(seat -> seat.own.sample(micros));
     Seat idlest =
         apart.stream()
-            .filter(seat -> threading == Threading.RESTLESS || fits(seat))
+            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack))
             .min(Comparator.comparingDouble(seat -> seat.own.load))
             .orElse(null);
-    boolean full = main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros;
+    boolean full =
+        main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros && main.load > STARVED_BELOW;
+    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE && mainHasSockets();
     sampledBusyMicros = main.loop.busyMicros;
-    fullSamples = full && main.load > STARVED_BELOW ? fullSamples + 1 : 0;
+    fullSamples = full || lacksSlack ? fullSamples + 1 : 0;
     roomySamples = idlest != null ? roomySamples + 1 : 0;
     boolean spread =
         switch (threading) {
@@ -252,9 +266,15 @@ public final class Scheduler {
     }
   }
 
-  private boolean fits(Seat seat) {
-    return main.load + seat.own.load
-        < (seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW);
+  private boolean mainHasSockets() {
+    return seats.stream()
+        .anyMatch(
+            seat -> seat.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(seat.runner));
+  }
+
+  private boolean fits(Seat seat, boolean keepsSlack) {
+    double usual = seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
+    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
   }
 
   private void spread(Seat seat) {
