@@ -108,7 +108,7 @@ final class DeckPlanTest {
   }
 
   @Test
-  void aDistantReadOfThePlanTakesOneRoundTrip() {
+  void aDistantReadOfThePlanTakesOneRoundTripBesideItsCommit() {
     User far = engineers(1, 240 * MILLIS).getFirst().user;
     offer(
         5,
@@ -122,7 +122,7 @@ final class DeckPlanTest {
                     return new Done(world.nowMicros() - began, 1, -1, 0);
                   }));
         });
-    assertThat(percentile(others, 50)).isLessThan(270 * MILLIS);
+    assertThat(percentile(others, 50)).isLessThan((240 + 270) * MILLIS);
   }
 
   @Test

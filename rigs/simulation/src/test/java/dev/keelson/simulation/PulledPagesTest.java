@@ -1,9 +1,11 @@
 package dev.keelson.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -11,12 +13,15 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,14 +65,14 @@ final class PulledPagesTest {
   }
 
   @Test
-  void aReadOfPulledPagesTakesOneRoundTripAndOneRun() {
+  void aReadPullsAllItsPagesInOneRoundTripAndRunsOnce() {
     read();
     for (int i = 0; i < 4; i++) {
       workElsewhere(8);
       ClientStats before = stats();
       Set<Long> trips = momentsOfRequests();
       assertThat(read()).containsExactly(round);
-      assertThat(trips).hasSize(1);
+      assertThat(trips).as("the pull and the commit").hasSize(2);
       assertThat(stats().pulls()).isGreaterThan(before.pulls());
       assertThat(stats().retries()).isEqualTo(before.retries());
     }
@@ -86,15 +91,16 @@ final class PulledPagesTest {
   /** Its client comes to ask before the body, or at the first of the objects once they are hot. */
   @ParameterizedTest
   @ValueSource(ints = {20, 600})
-  void aReadThatIsAlwaysStaleTakesOneRoundTrip(int pauseMillis) {
+  void aReadThatIsAlwaysStaleTakesTwoRoundTripsAtMost(int pauseMillis) {
     read();
     Set<Long> trips = momentsOfRequests();
     for (int i = 0; i < 30; i++) {
       scene.world.run(pauseMillis * World.MILLIS);
       writer.call(this::changeAll);
       assertThat(read()).containsExactly(round);
+      assertThat(trips).hasSizeBetween(1, 2);
+      trips.clear();
     }
-    assertThat(trips).hasSize(30);
   }
 
   @Test
@@ -111,6 +117,30 @@ final class PulledPagesTest {
                   return rounds;
                 }));
     assertThat(refreshes).hasSize(1);
+  }
+
+  /** Promise 4. It has asked for a read index at a pulled page, or before its body. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadThatIsCutOffInItsBodyDoesNotCommit(boolean pulls) {
+    for (int i = 0; i < (pulls ? 1 : 14); i++) {
+      changeAll();
+      read();
+    }
+    workElsewhere(pulls ? 8 : 0);
+    changeAll();
+    Set<Byte> seen = new HashSet<>();
+    Function<View, Boolean> body =
+        view -> {
+          seen.addAll(roundsIn(view));
+          for (Machine node : scene.cluster.machines()) {
+            scene.cluster.network().cut(reader.workstation.site(), node.id(), Network.Cut.DROPS);
+          }
+          return true;
+        };
+    assertThatThrownBy(() -> reader.call(db -> db.read(body)))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(seen).containsExactly(round);
   }
 
   @Test

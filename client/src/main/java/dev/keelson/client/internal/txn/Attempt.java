@@ -19,6 +19,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public class Attempt extends OnlineView {
 
   private static final int MAX_CONFLICTS = 4096;
 
-  /** How old a read index may be for a read that met stale copies to end on it. */
+  /** How soon after the answer that failed a read its rerun must end, to commit on that one. */
   private static final long RECENT_INDEX_NANOS = 100_000_000;
 
   final PageMasks reads = cache.takeReadSet();
@@ -72,14 +73,8 @@ public class Attempt extends OnlineView {
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
 
-  /** When that number came. */
-  private long presentNanos = beganNanos;
-
-  /** Where the cache stood when a {@code read} was called. */
-  private long cachedThrough = Long.MAX_VALUE;
-
-  /** Whether it has pulled a page or a hot object, or is the second run of a stale one. */
-  private boolean metStaleCopies;
+  /** When a read index came that was asked for once this run's body, or the last's, had ended. */
+  private OptionalLong commitAnsweredNanos = OptionalLong.empty();
 
   /** A read index that was asked for after this call will do. */
   private long afterCall = Request.Sync.NOW;
@@ -189,8 +184,7 @@ public class Attempt extends OnlineView {
    */
   final void beLastAfter(Attempt earlier) {
     mayRunAgain = false;
-    metStaleCopies = true;
-    presentNanos = earlier.presentNanos;
+    commitAnsweredNanos = earlier.commitAnsweredNanos;
     if (earlier.interrupted) {
       pinned = true;
       announcePin();
@@ -198,8 +192,7 @@ public class Attempt extends OnlineView {
   }
 
   /** Lets a read-only attempt take its place at any moment from now on, and not only at its end. */
-  final void settleForPresentAtStart(long cachedThrough) {
-    this.cachedThrough = cachedThrough;
+  final void settleForPresentAtStart() {
     afterCall = session.lastCallId();
   }
 
@@ -283,15 +276,14 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * Tells whether a {@code read} whose body has ended stands. Either way a server has answered:
-   * just now, or a moment ago if the read has spent its round trip on stale copies.
+   * Tells whether a {@code read} whose body has ended stands. Either way a server has answered a
+   * request made after the body ended, or for a short rerun after its first run did (promise 4).
    */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
-      metStaleCopies |= newestSeen() > cachedThrough;
       boolean isAnswered =
-          metStaleCopies
-              && endedNanos() - presentNanos <= RECENT_INDEX_NANOS
+          commitAnsweredNanos.isPresent()
+              && endedNanos() - commitAnsweredNanos.getAsLong() <= RECENT_INDEX_NANOS
               && session.isOpen()
               && !cache.isVoid();
       if (!isAnswered) {
@@ -448,7 +440,6 @@ public class Attempt extends OnlineView {
       return false;
     }
     onReadIndex(fetcher.readIndex(cache, id, afterCall, deadline()));
-    metStaleCopies |= isReplaced(id);
     return true;
   }
 
@@ -500,12 +491,11 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * A {@code read} makes its one round trip as it meets the first pulled page. For any other
+   * A {@code read} asks for its read index as it meets the first pulled page. For any other
    * attempt, and any later page, a copy whose range ends before the snapshot is an ordinary miss.
    */
   private void pull(long id) {
     session.counters.onPull();
-    metStaleCopies = true;
     if (afterCall != Request.Sync.NOW && mayAdvance()) {
       long start = session.platform.nanoTime();
       onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
@@ -549,7 +539,9 @@ public class Attempt extends OnlineView {
 
   private void onReadIndex(long number) {
     present = Math.min(present, number);
-    presentNanos = session.platform.nanoTime();
+    if (hasEnded()) {
+      commitAnsweredNanos = OptionalLong.of(session.platform.nanoTime());
+    }
   }
 
   /** Takes the lock, since the reading may have ended. Returns the slots that it could judge. */

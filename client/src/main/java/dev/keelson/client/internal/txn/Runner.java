@@ -149,7 +149,6 @@ public final class Runner {
    */
   private <T extends @Nullable Object> T read(
       Cache cache, Function<View, T> body, Deadline deadline, Consumer<Attempt> onEnded) {
-    long cachedThrough = cache.through();
     long present =
         asksFirst(reads)
             ? shared.fetcher.readIndex(cache, cache.favourite(), Request.Sync.NOW, deadline)
@@ -161,7 +160,7 @@ public final class Runner {
       if (earlier != null) {
         attempt.beLastAfter(earlier);
       }
-      attempt.settleForPresentAtStart(cachedThrough);
+      attempt.settleForPresentAtStart();
       earlier = attempt;
       Returned<T> returned;
       try {

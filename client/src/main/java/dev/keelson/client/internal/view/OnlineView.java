@@ -267,10 +267,6 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return held;
   }
 
-  protected final long newestSeen() {
-    return newestSeen;
-  }
-
   private void noteSeen(Page holder) {
     newestSeen = Math.max(newestSeen, holder.newest());
   }
