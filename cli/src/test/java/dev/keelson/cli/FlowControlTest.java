@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -144,9 +145,10 @@ class FlowControlTest {
         .toArray();
   }
 
+  /** It does not compress, so all of it travels. */
   private static byte[] value(int seed, int size) {
     byte[] value = new byte[size];
-    Arrays.fill(value, (byte) seed);
+    new SplittableRandom(seed).nextBytes(value);
     return value;
   }
 

@@ -7,8 +7,10 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -60,7 +62,9 @@ class KeelsonTest {
   @Test
   void forceDeletingWhatWasNotReadFetchesNothingHoweverMuchElseWasRead() {
     List<Ref<Pipe>> small = createPipes(20_000, "small");
-    List<Ref<Pipe>> large = createPipes(50, "x".repeat(100_000));
+    byte[] incompressible = new byte[75_000];
+    new SplittableRandom(1).nextBytes(incompressible);
+    List<Ref<Pipe>> large = createPipes(50, Base64.getEncoder().encodeToString(incompressible));
     bob.read(tx -> tx.getAll(small));
     long before = bob.stats().bytesReceived();
     bob.write(
