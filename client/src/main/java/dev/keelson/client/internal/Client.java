@@ -92,7 +92,8 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   Client(ClientOptions options, Platform platform) {
     Duration timeout = options.timeout();
     timeoutNanos = (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
-    session = new Session(platform, options, new Cache(options.cacheBytes()));
+    session =
+        new Session(platform, options, new Cache(options.cacheBytes(), platform::forcesRarePath));
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
     refiller = new Refiller(session, revalidator);

@@ -226,6 +226,7 @@ final class Workload implements AutoCloseable {
         new ClientOptions(
             addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
     Seat seat = new Seat(this, cluster.addWorkstation(), options, keepsIndex);
+    seat.workstation().forceRarePaths(world.pick(List.of(0.0, 0.0, 0.3, 1.0)));
     // Far away, nothing gets done without a cache, or with a timeout of a round trip or two.
     if (like.cacheBytes() == ROOMY_CACHE_BYTES
         && like.timeout().toSeconds() >= 1

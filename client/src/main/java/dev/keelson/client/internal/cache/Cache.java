@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ public final class Cache {
 
   public final Unloaded unloaded = new Unloaded();
 
-  public final PullPolicy pullPolicy = new PullPolicy();
+  public final PullPolicy pullPolicy;
   public final Granularity granularity;
 
   public final DecodedShare decodedShare;
@@ -126,10 +127,16 @@ public final class Cache {
   private long clock = 1;
 
   public Cache(long budgetBytes) {
-    this(new Budget(budgetBytes));
+    this(budgetBytes, () -> false);
   }
 
-  private Cache(Budget budget) {
+  /** A simulation forces pulls, which its small pages and short runs would seldom earn. */
+  public Cache(long budgetBytes, BooleanSupplier forcesPull) {
+    this(new Budget(budgetBytes), forcesPull);
+  }
+
+  private Cache(Budget budget, BooleanSupplier forcesPull) {
+    this.pullPolicy = new PullPolicy(forcesPull);
     this.budget = budget;
     this.budgetBytes = budget.cacheBytes();
     this.pool = new ArrayPool(budgetBytes / POOL_SHARE);
@@ -420,7 +427,7 @@ public final class Cache {
   public Cache replace() {
     isVoid = true;
     clear();
-    Cache next = new Cache(budget);
+    Cache next = new Cache(budget, pullPolicy.isForced);
     next.watched.putAll(watched);
     if (picture.isKept()) {
       next.picture.keepFrom(0);

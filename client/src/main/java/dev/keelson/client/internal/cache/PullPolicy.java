@@ -3,6 +3,7 @@ package dev.keelson.client.internal.cache;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -103,7 +104,12 @@ public final class PullPolicy {
   /** How many transactions begin during a round trip, on average. */
   private double transactionsATrip;
 
-  PullPolicy() {}
+  /** Tells when to pull a changed page whatever its changes cost. */
+  final BooleanSupplier isForced;
+
+  PullPolicy(BooleanSupplier isForced) {
+    this.isForced = isForced;
+  }
 
   /** Is told how many transactions began during a call. A hint that needs no lock. */
   public void onRoundTrip(long transactions) {
@@ -147,6 +153,8 @@ public final class PullPolicy {
   boolean shouldPull(Page page, long clock) {
     if (!(page.unread instanceof Unread unread)) {
       return false;
+    } else if (isForced.getAsBoolean()) {
+      return true;
     }
     long age = clock - Math.max(unread.since, page.lastUsed);
     if (age > COLD_TRANSACTIONS) {

@@ -17,6 +17,11 @@ public interface Platform {
 
   long randomLong();
 
+  /** Whether to do now what is safe at any time, and seldom pays. Only a simulation says yes. */
+  default boolean forcesRarePath() {
+    return false;
+  }
+
   /** Starts a connection and returns at once. Calls may be sent before it is up. */
   Link connect(String address, Hello.Client hello, Listener listener);
 

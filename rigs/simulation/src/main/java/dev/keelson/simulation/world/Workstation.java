@@ -15,6 +15,7 @@ public final class Workstation implements Platform {
   private final int site;
   private final Program program;
   private @Nullable Fiber running;
+  private double rarePathChance;
 
   Workstation(Cluster cluster, int site) {
     this.world = cluster.world();
@@ -41,6 +42,11 @@ public final class Workstation implements Platform {
       cluster.connections(site).forEach(Connection::hangUp);
     }
     program.kill();
+  }
+
+  /** Makes its client take each rare path with this chance. */
+  public void forceRarePaths(double chance) {
+    rarePathChance = chance;
   }
 
   /** Holds up the calling thread. */
@@ -88,6 +94,11 @@ public final class Workstation implements Platform {
   @Override
   public long randomLong() {
     return world.random().nextLong();
+  }
+
+  @Override
+  public boolean forcesRarePath() {
+    return rarePathChance > 0 && world.chance(rarePathChance);
   }
 
   @Override
