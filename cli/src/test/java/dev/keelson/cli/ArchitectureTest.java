@@ -116,13 +116,14 @@ class ArchitectureTest {
   }
 
   @Test
-  void theClientNeedsOnlyTheJdk() {
+  void theClientNeedsOnlyTheJdkAndLz4() {
     classes()
         .that()
         .resideInAnyPackage(packages("", "protocol client"))
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage("dev.keelson..", "java..", "javax..", "org.jspecify..")
+        .resideInAnyPackage(
+            "dev.keelson..", "java..", "javax..", "org.jspecify..", "net.jpountz.lz4")
         .check(PRODUCT);
   }
 
