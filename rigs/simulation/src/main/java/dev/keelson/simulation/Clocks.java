@@ -186,6 +186,7 @@ final class Clocks implements Tap {
     errors.put(machine, Math.abs(errorMillis));
     if (Math.abs(errorMillis) > SKEW_MILLIS) {
       noteWrong(machine.id(), Math.abs(errorMillis));
+      world.after(0, this::excuseWrongClocks); // It may commit, and crash before the next look.
     }
   }
 
@@ -208,12 +209,16 @@ final class Clocks implements Tap {
     lately.values().removeIf(spell -> spell.toMicros < world.nowMicros());
     isWatching = !lately.isEmpty();
     if (isWatching) {
-      long worst = lately.values().stream().mapToLong(Spell::errorMillis).reduce(0, Math::max);
-      boolean mostAreWrong = cluster.running().stream().anyMatch(this::areMostWrongFor);
-      excuseError(
-          mostAreWrong ? worst + SMOOTHED_MILLIS : SKEW_MILLIS + PROMISED_MILLIS, ECHO_MICROS);
+      excuseWrongClocks();
       world.after(WATCH_MICROS, this::watch);
     }
+  }
+
+  private void excuseWrongClocks() {
+    long worst = lately.values().stream().mapToLong(Spell::errorMillis).reduce(0, Math::max);
+    boolean mostAreWrong = cluster.running().stream().anyMatch(this::areMostWrongFor);
+    excuseError(
+        mostAreWrong ? worst + SMOOTHED_MILLIS : SKEW_MILLIS + PROMISED_MILLIS, ECHO_MICROS);
   }
 
   private boolean areMostWrongFor(Machine machine) {
