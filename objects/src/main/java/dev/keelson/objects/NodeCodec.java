@@ -2,15 +2,12 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
-import dev.keelson.client.internal.table.Membership;
-import dev.keelson.client.internal.table.TableKey;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,25 +20,11 @@ final class NodeCodec implements StoredForms.Nodes {
   /** For a {@link RefSet}, whose keys are its members' ids. */
   static final NodeCodec SET = new NodeCodec("Ref", Long.class);
 
-  /** For the indexes of a {@link Table}, whose keys are byte strings. */
-  private static final NodeCodec TABLE =
-      new NodeCodec(
-          Membership.NODE,
-          new Scalar(
-              TableKey.class,
-              node -> node.isBinary() ? new TableKey(Document.bytesOf(node)) : null,
-              key -> new BinaryNode(((TableKey) key).bytes())));
-
   private static final int KEY_CHARS = 1024;
   private static final Map<Class<?>, NodeCodec> CODECS = new ConcurrentHashMap<>();
 
   private final String type;
   private final Scalar keys;
-
-  private NodeCodec(String type, Scalar keys) {
-    this.type = type;
-    this.keys = keys;
-  }
 
   private NodeCodec(String keyName, Class<?> keyType) {
     type = "Index<" + keyName + ">";
@@ -62,9 +45,7 @@ final class NodeCodec implements StoredForms.Nodes {
 
   /** The codec of the nodes with this stored type. */
   static NodeCodec named(String type) {
-    if (type.equals(TABLE.type)) {
-      return TABLE;
-    }
+
     return type.equals(SET.type)
         ? SET
         : Scalars.builtInTypes().stream()

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.Decoder;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import java.util.List;
@@ -46,7 +47,9 @@ public final class TypedForms implements TableForms {
 
   @Override
   public Nodes nodes(String type) {
-    return nodes.computeIfAbsent(type, NodeCodec::named);
+    return type.equals(Membership.NODE)
+        ? TableNodeCodec.INSTANCE
+        : nodes.computeIfAbsent(type, NodeCodec::named);
   }
 
   @Override

@@ -310,6 +310,35 @@ class TableTest {
     assertThat(Yard.faults(ann)).isEmpty();
   }
 
+  @Test
+  void aSessionCreatesTablesAndDiscardsWhatRestsOnAQuery() {
+    ObjectEditingSession session = ann.edit();
+    Yard own = session.update("begin", Yard::create);
+    Ref<Part> keel = session.update("keel", tx -> own.add(tx, "keel"));
+    var frame = session.write("frame", tx -> own.parts().create(tx, own.part("frame").on(keel)));
+    var count = session.write("count", tx -> own.add(tx, "of " + own.parts().all(tx).count()));
+    assertThatThrownBy(() -> session.write("scrap", tx -> tx.delete(keel)))
+        .isInstanceOf(DanglingReferenceException.class);
+    assertThat(session.discard(frame)).containsExactly(frame, count);
+    long saved = session.save();
+    assertThat(bob.read(own::tags)).containsExactly("keel");
+    bob.history().undo(saved);
+    assertThat(bob.read(own::tags)).isEmpty();
+    assertThat(Yard.faults(ann)).isEmpty();
+  }
+
+  @Test
+  void aClashThatIsResolvedByValueLeavesTheMemberInItsTable() {
+    ObjectEditingSession session = ann.edit();
+    session.write("move", tx -> tx.modify(plate, part -> part.at(9)));
+    bob.write(tx -> tx.modify(plate, part -> part.withTag("deck")));
+    session.resolve(session.clashes().getFirst(), Part.class, (_, _, _) -> yard.part("deck").at(9));
+    session.save();
+    assertThat(bob.<List<Ref<Part>>>read(view -> parts.intersecting(view, BOX, Box.at(9)).toList()))
+        .containsExactly(plate);
+    assertThat(Yard.faults(ann)).isEmpty();
+  }
+
   record Survey(Instant at, double depth) {}
 
   @Test

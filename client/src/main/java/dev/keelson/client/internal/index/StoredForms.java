@@ -18,6 +18,11 @@ public interface StoredForms {
      * @param root the top node of its index, or 0 for an empty one that has no id yet
      */
     byte[] encode(Node node, long root);
+
+    /** How many of the pieces of a split node share a page, at most. */
+    default int nodesAPage() {
+      return Integer.MAX_VALUE;
+    }
   }
 
   /** The stored form of sums. */

@@ -167,8 +167,13 @@ public final class Tree implements Entries {
     return transaction().createApart(NO_BYTES);
   }
 
-  long create(Node node, long near) {
-    long id = transaction().create(form.encode(node, root()), near);
+  /** Stores the piece of a split node that has this position. */
+  long create(Node node, long position, long near) {
+    byte[] value = form.encode(node, root());
+    long id =
+        position % form.nodesAPage() == 0
+            ? transaction().createApart(value)
+            : transaction().create(value, near);
     written.put(id, node);
     return id;
   }

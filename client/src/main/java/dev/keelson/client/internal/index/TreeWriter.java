@@ -159,7 +159,7 @@ public final class TreeWriter {
     long previous = id;
     for (long i = 1; i < pieces; i++) {
       Node piece = node.slice((int) (i * size / pieces), (int) ((i + 1) * size / pieces));
-      previous = nodes.create(piece, previous);
+      previous = nodes.create(piece, i, previous);
       parent.add(piece.key(0), previous);
     }
   }

@@ -5,6 +5,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,10 +40,14 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
   public record StoredIndex(IndexSpec spec, State state, List<Long> roots) {
     /** Creates the empty trees. */
     static StoredIndex create(Transaction tx, IndexSpec spec, State state) {
-      byte[] empty = TableForms.installed().nodes(Membership.NODE).encode(Node.EMPTY, 0);
+      StoredForms.Nodes form = TableForms.installed().nodes(Membership.NODE);
+      byte[] empty = form.encode(Node.EMPTY, 0);
       List<Long> roots = new ArrayList<>(List.of(tx.createApart(empty)));
       while (roots.size() < spec.stripes()) {
-        roots.add(tx.create(empty, roots.getLast()));
+        roots.add(
+            roots.size() % form.nodesAPage() == 0
+                ? tx.createApart(empty)
+                : tx.create(empty, roots.getLast()));
       }
       return new StoredIndex(spec, state, List.copyOf(roots));
     }

@@ -39,7 +39,7 @@ final class TableTimings {
   private static final int PARTS_AN_ITEM = 100;
   private static final int QUERIES = 200;
   private static final int WRITERS = 3000;
-  private static final int COMMITS_EACH = 4;
+  private static final int COMMITS_EACH = 2;
 
   private final Trial trial;
   private final Keelson db;
