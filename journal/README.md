@@ -600,3 +600,4 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The commit window](commit-window.md)
 - [Staged writes in batches, and what copies cost](staged-batches.md)
 - [The floor started by the clock](floor-start.md)
+- [The peak on six servers, after the redesign](six-servers.md)
