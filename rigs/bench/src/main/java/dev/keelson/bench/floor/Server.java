@@ -234,7 +234,8 @@ final class Server {
       case APPEND -> onAppend(id, number, payload);
       case APPENDED -> held[number] = id;
       case COMMITTED -> apply(id);
-      case ANSWER, WELCOME -> throw new IllegalStateException();
+      case WELCOME -> {}
+      case ANSWER -> throw new IllegalStateException();
     }
   }
 
