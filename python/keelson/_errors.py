@@ -19,6 +19,10 @@ class ConflictError(KeelsonError):
     """An update kept losing to others until its timeout."""
 
 
+class ConstraintError(KeelsonError):
+    """The commit would have given a table a duplicate key or a dangling reference."""
+
+
 class DatabaseReplacedError(KeelsonError):
     """The database was restored from a backup."""
 

@@ -3,6 +3,7 @@ package dev.keelson.bridge;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.ConstraintException;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
@@ -47,6 +48,7 @@ final class Errors {
     return switch (failure) {
       case AccessDeniedException e -> "AccessDenied";
       case ConflictException e -> "Conflict";
+      case ConstraintException e -> "Constraint";
       case DatabaseReplacedException e -> "DatabaseReplaced";
       case InDoubtException e -> "InDoubt";
       case LimitExceededException e -> "LimitExceeded";

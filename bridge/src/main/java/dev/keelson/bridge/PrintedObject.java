@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.keelson.client.Decoder;
 import dev.keelson.objects.Document;
+import dev.keelson.objects.Documents;
 import dev.keelson.objects.WrongTypeException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +25,7 @@ record PrintedObject(long stamp, String text) {
   static PrintedObject of(byte[] bytes) {
     ObjectNode object = Json.object();
     try {
-      Document document = Document.decode(bytes);
+      Document document = Documents.read(bytes);
       object.put("type", document.type()).set("value", Values.toJson(document.fields()));
     } catch (WrongTypeException e) {
       object.put("bytes", bytes).put("why", e.getMessage());

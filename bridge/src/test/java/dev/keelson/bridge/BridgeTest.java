@@ -3,6 +3,8 @@ package dev.keelson.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.testkit.TestDatabase;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -155,6 +157,32 @@ class BridgeTest {
     assertThat(exchange("{'id':1,'op':'update'}\n{'id':2,'op':'cancel','tx':1}").has("run"))
         .isTrue();
     assertThat(answers.readLine()).isEqualTo("{\"id\":2,\"ended\":true}");
+  }
+
+  record T(String tag) {}
+
+  @Test
+  void aTablesIndexFollowsAWriteAndRefusesADuplicate() throws IOException {
+    Keelson db = Keelson.of(cluster.connect());
+    KeyIndex<T, String> byTag = KeyIndex.of(T.class, "tag", String.class).unique();
+    var table = db.update(tx -> tx.createTable(T.class, byTag));
+    long first = db.update(tx -> table.create(tx, new T("a"))).id();
+    long second = db.update(tx -> table.create(tx, new T("b"))).id();
+    connect();
+
+    call("'op':'update'");
+    assertThat(call("'op':'get','tx':1,'objects':[" + first + "]").at("/objects/0/value"))
+        .hasSize(1);
+    put(first, "{'tag':'a'}", "{'tag':'c'}");
+    assertThat(call("'op':'commit','tx':1").path("commit").longValue()).isPositive();
+    db.write(tx -> table.create(tx, new T("a")));
+
+    JsonNode answer = call("'op':'update'");
+    while (answer.has("run")) {
+      answer = put(second, "{'tag':'b'}", "{'tag':'c'}");
+      answer = answer.size() > 1 ? answer : call("'op':'commit','tx':1");
+    }
+    assertRefused(answer, "Constraint", "c");
   }
 
   @Test

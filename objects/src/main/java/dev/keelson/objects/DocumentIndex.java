@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.table.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +40,7 @@ public final class DocumentIndex {
 
   private static NodeCodec nodesOf(String type) {
     NodeCodec nodes = type.startsWith("Index<") ? NodeCodec.named(type) : null;
-    if (nodes == null || nodes.equals(NodeCodec.SET)) {
+    if (nodes == null || nodes.equals(NodeCodec.SET) || type.equals(Membership.NODE)) {
       throw new WrongTypeException("\"" + type + "\" is not the type of an index");
     }
     return nodes;

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.protocol.Limits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ public final class Documents {
   /** A reference to an object of any type, for the calls of this class and for sets. */
   public static Ref<Document> ref(long id) {
     return Ref.of(Document.class, id);
+  }
+
+  /** A stored object as a record would see it: without the field that names its table. */
+  public static Document read(byte[] stored) {
+    return Document.decode(Marks.without(stored));
   }
 
   /** The set with this id. Its type is checked when it is read or changed. */
@@ -106,7 +112,7 @@ public final class Documents {
   }
 
   private static Document readWhole(byte[] bytes, ObjectNode asRead) {
-    Document stored = Document.decode(bytes);
+    Document stored = read(bytes);
     refuse(
         ForeignCbor.firstLoss(bytes) instanceof Loss foreign
             ? foreign.explain()
@@ -124,6 +130,8 @@ public final class Documents {
     checkIsRecord(value.type());
     if (value.type().isEmpty()) {
       throw new IllegalArgumentException("An object's type needs a name");
+    } else if (value.fields().has(Membership.FIELD)) {
+      throw new IllegalArgumentException("The field " + Membership.FIELD + " is the library's own");
     }
     // An import may give each reference the longest id.
     int widest = value.encode(id -> Long.MAX_VALUE).length;
