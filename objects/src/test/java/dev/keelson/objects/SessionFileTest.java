@@ -14,6 +14,8 @@ import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -23,6 +25,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions in files: reopening, damage, copies, other databases and working offline. */
 class SessionFileTest {
@@ -175,6 +179,90 @@ class SessionFileTest {
     session.close();
 
     assertThat(ann.edit(file).<List<Integer>>read(zone::bores)).containsExactly(1, 3);
+  }
+
+  /** As a tool that synchronises folders may do, by renaming or in place. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noEditIsTakenWhileAnotherFileIsInItsPlace(boolean byRenaming) throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("first", tx -> zone.route(tx, 1));
+    byte[] earlier = Files.readAllBytes(file);
+    session.write("second", tx -> zone.route(tx, 2));
+    if (byRenaming) {
+      Files.move(Files.copy(file, folder.resolve("copy")), file, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.write(file, earlier);
+    }
+    byte[] other = Files.readAllBytes(file);
+
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> session.write("refused", tx -> zone.route(tx, 3)))
+          .hasMessageContaining("another program");
+    }
+    assertThat(file).hasBinaryContent(other);
+    Files.delete(file);
+    session.write("fourth", tx -> zone.route(tx, 4));
+    session.close();
+    assertThat(ann.edit(file).<List<Integer>>read(zone::bores)).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void aFileThatWasDeletedIsWrittenAgainOnClosing() throws IOException {
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("first", tx -> zone.route(tx, 1));
+      Files.delete(file);
+    }
+    assertThat(ann.edit(file).<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+
+  /** A full disk leaves a part of a record, and then has no room for a rewrite either. */
+  @Test
+  void aTornFileOpensAndSavesWithoutASecondFile() throws IOException {
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("first", tx -> zone.route(tx, 1));
+    }
+    Files.write(file, new byte[] {0, 0, 1, 0, 7}, StandardOpenOption.APPEND);
+    Files.createDirectories(folder.resolve("ann.work.rewriting/in the way"));
+
+    ann.edit(file).save();
+    assertThat(bob.<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+
+  @Test
+  void aCrashInTheRewriteAfterASaveSavesNothingTwice() throws IOException {
+    Path before = folder.resolve("before");
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("scan", tx -> tx.raw().create(new byte[2 << 20]));
+      session.write("weigh", tx -> zone.weight.add(tx, 5));
+      Files.createLink(before, file); // It outlives the rename.
+      session.save();
+    }
+    byte[] rewritten = Files.readAllBytes(file);
+    assertThat(Files.size(before)).isGreaterThan(rewritten.length);
+
+    for (int length : new int[] {0, rewritten.length / 2, rewritten.length}) {
+      Files.copy(before, file, StandardCopyOption.REPLACE_EXISTING);
+      Path left =
+          Files.write(folder.resolve("ann.work.rewriting"), Arrays.copyOf(rewritten, length));
+      try (ObjectEditingSession session = ann.edit(file)) {
+        assertThat(session.edits()).isEmpty();
+        session.write("more", tx -> zone.weight.add(tx, 100));
+        session.save();
+      }
+      assertThat(left).doesNotExist();
+    }
+    assertThat(bob.<Long>read(zone.weight::get)).isEqualTo(305);
+  }
+
+  @Test
+  void anyLabelCanBeReadAgain() {
+    List<String> labels = List.of("", "half \ud83d", "x".repeat(1 << 20));
+    try (ObjectEditingSession session = ann.edit(file)) {
+      labels.forEach(label -> session.write(label, tx -> zone.weight.add(tx, -1)));
+    }
+    ann.edit(file).save();
+    assertThat(bob.<Long>read(zone.weight::get)).isEqualTo(-3);
   }
 
   @Test

@@ -219,6 +219,9 @@ final class FileKeeper implements Keeper {
       try (file) {
         noteOutcome();
         onShown();
+        if (hasStoredEdits && file.isUncertain()) {
+          tryTo(steps::rewrite);
+        }
       } finally {
         isClosed = true;
       }

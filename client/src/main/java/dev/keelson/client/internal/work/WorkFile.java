@@ -10,8 +10,10 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ public final class WorkFile implements StepStore, AutoCloseable {
   private @Nullable RandomAccessFile file;
   private long size;
   private boolean isUncertain = true;
+
+  /** Tells the file that it last opened from any other at its path, where the system can. */
+  private @Nullable Object fileKey;
 
   private WorkFile(FileClaim claim) {
     this.claim = claim;
@@ -79,6 +84,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
   private void add(Step step, boolean syncs) {
     RandomAccessFile to = Objects.requireNonNull(file);
     isUncertain = true;
+    checkNotReplaced();
     try {
       long end = writeRecord(to, size, step);
       if (syncs) {
@@ -88,14 +94,20 @@ public final class WorkFile implements StepStore, AutoCloseable {
       size = end;
       isUncertain = false;
     } catch (IOException e) {
+      try {
+        to.setLength(size);
+      } catch (IOException also) {
+        e.addSuppressed(also);
+      }
       throw cannotWrite(e);
     }
   }
 
   @Override
   public void rewrite(Step whole) {
-    Path next = path.resolveSibling(path.getFileName() + ".rewriting");
+    Path next = successor();
     isUncertain = true;
+    checkNotReplaced();
     try {
       Files.deleteIfExists(next);
       FileClaim.createPrivate(next);
@@ -109,11 +121,17 @@ public final class WorkFile implements StepStore, AutoCloseable {
         file.close(); // Windows replaces no open file.
       }
       Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-      syncFolder();
-      file = new RandomAccessFile(path.toFile(), "rw");
       size = end;
+      fileKey = null;
+      openPath();
+      syncFolder();
       isUncertain = false;
     } catch (IOException e) {
+      try {
+        Files.deleteIfExists(next); // It may have taken the disk's last free space.
+      } catch (IOException also) {
+        e.addSuppressed(also);
+      }
       throw cannotWrite(e);
     }
   }
@@ -139,9 +157,35 @@ public final class WorkFile implements StepStore, AutoCloseable {
     }
   }
 
+  /** Steps would not last in a file that has lost its name, and the other may hold work too. */
+  private void checkNotReplaced() {
+    try {
+      BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
+      if (found.isRegularFile()
+          && (found.size() < size || (fileKey != null && !fileKey.equals(found.fileKey())))) {
+        throw new IOException(
+            "another program has replaced it. Move that file away, and the session writes its own again");
+      }
+    } catch (NoSuchFileException e) {
+      // The next rewrite makes it.
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
+  }
+
+  private RandomAccessFile openPath() throws IOException {
+    RandomAccessFile opened = new RandomAccessFile(path.toFile(), "rw");
+    file = opened;
+    fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    return opened;
+  }
+
+  private Path successor() {
+    return path.resolveSibling(path.getFileName() + ".rewriting");
+  }
+
   private void read(Consumer<Step> steps) throws IOException {
-    RandomAccessFile from = new RandomAccessFile(path.toFile(), "rw");
-    file = from;
+    RandomAccessFile from = openPath();
     long length = from.length();
     byte[] header = new byte[HEADER_BYTES];
     from.readFully(header, 0, (int) Math.min(length, HEADER_BYTES));
@@ -159,7 +203,14 @@ public final class WorkFile implements StepStore, AutoCloseable {
       throw new MalformedException(
           "it is damaged or cut short at byte %d of %d".formatted(size, confirmed));
     }
-    isUncertain = size < length;
+    if (size < length) {
+      from.setLength(size); // Unlike a rewrite, this works on a full disk.
+      from.getFD().sync();
+    }
+    if (Files.isRegularFile(successor())) {
+      Files.delete(successor());
+    }
+    isUncertain = false;
   }
 
   /** The next record, or null if it is not whole. */
