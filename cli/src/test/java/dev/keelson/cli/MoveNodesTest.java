@@ -100,6 +100,18 @@ class MoveNodesTest {
     assertServes(first);
   }
 
+  /** Nobody is at node 3's own address, so neither process halts, and only the command can tell. */
+  @Test
+  void theCommandFindsAnOriginalThatItsCopyCannot() throws IOException {
+    String address = LoopbackPorts.reserve();
+    Path copy = scratch.resolve("copy");
+    PathUtils.copyDirectory(config(3, first).data(), copy);
+    running.add(Node.start(NodeConfig.of(3, address, copy)));
+    running.add(Node.start(NodeConfig.of(3, first.get(1), config(3, first).data())));
+
+    move(List.of(address)).failsWith("still runs as node 3 at " + first.get(1));
+  }
+
   private Run move(List<String> addresses) {
     return keelson("move-nodes", "--folder", scratch, addresses);
   }
