@@ -28,6 +28,13 @@ class Run:
     def can_abort(self) -> bool:
         return self._ending is None or isinstance(self._ending, _Rerun)
 
+    def end_for_rerun(self) -> bool:
+        """Tells whether the bridge has thrown this run away. If so, any later use is an error."""
+        if not isinstance(self._ending, _Rerun):
+            return False
+        self._ending = RuntimeError("This view or iterator is of an earlier run, which has ended.")
+        return True
+
     def call(self, op: str, /, **arguments: object) -> Message:
         with self._turn:
             if self._ending:
@@ -74,8 +81,13 @@ class Exchange:
                 self.has_ended = True
                 raise error_in(answer)
             while True:
-                with contextlib.suppress(_Rerun):
-                    return self._run_once(body)
+                run = Run(self)
+                try:
+                    return self._run_once(run, body)
+                except _Rerun:
+                    # It may be another transaction's, while the bridge still has this run's writes.
+                    if not run.end_for_rerun():
+                        raise
         except BridgeError as error:
             if self._is_committing:
                 raise InDoubtError(f"The commit may have happened. {error}") from error
@@ -85,8 +97,7 @@ class Exchange:
                 with contextlib.suppress(BridgeError):
                     self.send("cancel", {})
 
-    def _run_once(self, body: Callable[[Run], T]) -> tuple[T, int]:
-        run = Run(self)
+    def _run_once(self, run: Run, body: Callable[[Run], T]) -> tuple[T, int]:
         try:
             result = body(run)
         except Exception:

@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
-from typing import Any
+from typing import Any, SupportsIndex
 from uuid import UUID
 
 from ._codec import Codec, Json, Losses, marked, unreadable, unwritable
@@ -24,27 +24,37 @@ class _Spelled:
         self.stored = stored
         return self
 
-
-class _Int(int, _Spelled): ...
-
-
-class _Float(float, _Spelled): ...
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        """Has copies and pickles keep the stored form."""
+        return (*super().__reduce_ex__(protocol)[:2], vars(self))
 
 
-class _Decimal(Decimal, _Spelled): ...
+class _Int(_Spelled, int): ...
 
 
-class _DateTime(datetime, _Spelled): ...
+class _Float(_Spelled, float): ...
 
 
-class _Time(time, _Spelled): ...
+class _Decimal(_Spelled, Decimal): ...
 
 
-class _TimeDelta(timedelta, _Spelled): ...
+class _DateTime(_Spelled, datetime): ...
+
+
+class _Instant(_DateTime): ...
+
+
+class _Time(_Spelled, time): ...
+
+
+class _TimeDelta(_Spelled, timedelta): ...
 
 
 class Scalar(Codec):
-    """`read` returns None, or raises, for what is not such a value."""
+    """`read` returns None, or raises, for what is not such a value.
+
+    A value of the class `spelled` is written as it was stored, even if that was in another field.
+    """
 
     def __init__(
         self,
@@ -52,7 +62,9 @@ class Scalar(Codec):
         read: Callable[[Json], Any],
         write: Callable[[Any], Json],
         what: str = "",
+        spelled: type[_Spelled] = _Spelled,
     ) -> None:
+        self._spelled = spelled
         self._kinds = kinds
         self._read = read
         self._write = write
@@ -82,7 +94,8 @@ class Scalar(Codec):
         written = self._write(value)
         if written is None:
             raise unwritable(self._what, value)
-        return value.stored if isinstance(value, _Spelled) and value.stored is not None else written
+        stored = value.stored if isinstance(value, self._spelled) else None
+        return written if stored is None else stored
 
 
 class HandleCodec(Codec):
@@ -149,18 +162,19 @@ def _read_decimal(stored: Json) -> Any:
     return _Decimal(number).spelled(stored) if number.is_finite() else None
 
 
-def _date_time(what: str, has_zone: bool, convert: Callable[[datetime], datetime]) -> Codec:
+def _date_time(what: str, has_zone: bool, kind: type[_DateTime] = _DateTime) -> Codec:
     def read(stored: Json) -> Any:
-        value = _DateTime.fromisoformat(stored)
+        value = kind.fromisoformat(stored)
         fits = "T" in stored and (value.tzinfo is not None) == has_zone
         return value.spelled(stored) if fits else None
 
     def write(value: datetime) -> Json:
         if (value.utcoffset() is not None) != has_zone:
             return None
-        return convert(value).isoformat().replace("+00:00", "Z")
+        written = value.astimezone(UTC) if kind is _Instant else value
+        return written.isoformat().replace("+00:00", "Z")
 
-    return Scalar((datetime,), read, write, what)
+    return Scalar((datetime,), read, write, what, kind)
 
 
 _DURATION = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
@@ -202,7 +216,7 @@ SCALARS: dict[object, Codec] = {
         "a time without a zone",
     ),
     timedelta: Scalar((timedelta,), _read_duration, _write_duration),
-    datetime: _date_time("a datetime with a zone", True, lambda value: value.astimezone(UTC)),
-    TimeKind.OFFSET: _date_time("a datetime with a zone", True, lambda value: value),
-    TimeKind.LOCAL: _date_time("a datetime without a zone", False, lambda value: value),
+    datetime: _date_time("a datetime with a zone", True, _Instant),
+    TimeKind.OFFSET: _date_time("a datetime with a zone", True),
+    TimeKind.LOCAL: _date_time("a datetime without a zone", False),
 }

@@ -44,6 +44,45 @@ class TransactionTest(unittest.TestCase):
         self.assertEqual(self.db.update(body), 11)
         self.assertEqual((seen[0], self.value()), (1, 11))
 
+    def test_what_is_left_of_an_earlier_run_starts_no_other(self):
+        total = self.db.update(lambda tx: tx.create_sum())
+        runs = []
+
+        def body(tx):
+            runs.append(tx)
+            total.add(tx, 1)
+            if tx.get(self.ref).value == 0:
+                self.other.write(lambda tx: add(tx, self.ref, 10))
+            if len(runs) == 2:
+                runs[0].get(self.ref)  # As an iterator that was kept would.
+
+        try:
+            self.db.update(body)
+            wanted = 1
+        except RuntimeError:
+            wanted = 0
+        self.assertEqual(self.db.read(total.get), wanted)
+
+    def test_a_rerun_passes_through_another_connections_body(self):
+        total = self.db.update(lambda tx: tx.create_sum())
+        runs = []
+
+        def inner(tx, outer):
+            self.assertLess(len(runs), 100)
+            runs.append(outer)
+            total.add(tx, 1)
+            if outer is runs[0]:
+                outer._call("commit")  # Any call may be told to run again. This one is sure to be.
+
+        def body(outer):
+            add(outer, self.ref, 1)
+            if not runs:
+                self.other.write(lambda tx: add(tx, self.ref, 10))
+            self.other.write(lambda tx: inner(tx, outer))
+
+        self.db.update(body)
+        self.assertEqual((self.value(), self.db.read(total.get)), (11, 1))
+
     def test_neither_a_result_nor_an_error_comes_of_stale_data(self):
         for wanted in range(1, 20, 2):
             self.other.write(lambda tx: add(tx, self.ref, 1))

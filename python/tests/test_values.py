@@ -1,6 +1,8 @@
 """What Java stores, Python reads and gives back exactly, or is refused."""
 
+import copy
 import enum
+import pickle
 import unittest
 from dataclasses import dataclass, field, make_dataclass, replace
 from datetime import UTC, date, datetime, time, timedelta, timezone
@@ -123,6 +125,33 @@ class JavaObjectTest(unittest.TestCase):
                 self.assertGreater(self.modify(cls), 0)
                 self.assertEqual(java("bytes"), self.stored)
 
+    def test_a_copy_keeps_its_bytes(self):
+        for cls in (Everything, Document):
+            for duplicate in (copy.deepcopy, lambda old: pickle.loads(pickle.dumps(old))):
+
+                def change(old, duplicate=duplicate):
+                    if isinstance(old, Document):
+                        return duplicate(old)
+                    names = ("made", "cure", "shift", "local", "offset", "price", "odd")
+                    return replace(old, **{name: duplicate(getattr(old, name)) for name in names})
+
+                with self.subTest((cls, duplicate)):
+                    ref = Ref(cls, self.ref.id)
+                    self.db.write(lambda tx, ref=ref, change=change: tx.modify(ref, change))
+                    self.assertTrue(java("bytes") == self.stored)
+
+    def test_no_part_of_a_document_is_shared(self):
+        def clear(value):
+            if isinstance(value, list | dict):
+                for part in value.values() if isinstance(value, dict) else value:
+                    clear(part)
+                value.clear()
+
+        for _ in range(3):
+            clear(self.get(Document).fields)
+        self.modify(Document)
+        self.assertEqual(java("bytes"), self.stored)
+
     def test_java_reads_whole_what_python_makes(self):
         oslo = timezone(timedelta(hours=1))
         self.modify(
@@ -155,6 +184,12 @@ class JavaObjectTest(unittest.TestCase):
         read = self.get(Everything)
         self.modify(Everything, made=read.made + timedelta(1), shift=read.shift.replace(hour=9))
         self.assertIn("2027-01-16T08:00:00.123456Z, PT-25H-1M-0.999999999S, 09:00", java("rewrite"))
+
+    def test_a_time_with_an_offset_can_become_an_instant(self):
+        self.modify(Everything, offset=datetime(2027, 1, 1, 9, tzinfo=timezone(timedelta(hours=1))))
+        java("rewrite")  # Java leaves the seconds out, which an instant must have.
+        self.modify(Everything, made=self.get(Everything).offset)
+        self.assertEqual(self.get(Document).fields["made"], "2027-01-01T08:00:00Z")
 
     def test_a_class_that_loses_anything_reads_but_does_not_write(self):
         for cls in (
