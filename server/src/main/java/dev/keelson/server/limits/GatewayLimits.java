@@ -49,14 +49,14 @@ public final class GatewayLimits {
   /** The lag that admission then aims at. Longer steps would save no more wake-ups. */
   public static final long TARGET_LAG_MICROS = 2_000;
 
-  /** While most commits take no longer than this at their gateway, no answer is held back. */
-  public static final long HEALTHY_COMMIT_MICROS = 40_000;
-
   /** The longest that a commit's answer is held back. */
   public static final long MAX_HOLD_MICROS = 500_000;
 
-  /** A crowd that has lasted this long is no burst, and clients are told to refuse updates. */
-  public static final long OVERLOAD_MICROS = 2_000_000;
+  /**
+   * A crowd that has lasted this long is no burst or fail-over, and clients are told to refuse
+   * updates.
+   */
+  public static final long OVERLOAD_MICROS = 3_000_000;
 
   /** A read that has waited this long to be let in is refused, and its client backs off. */
   public static final long MAX_ADMISSION_WAIT_MICROS = 1_000_000;

@@ -11,6 +11,7 @@ import dev.keelson.simulation.world.Cards;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Program;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.nio.ByteBuffer;
@@ -125,7 +126,8 @@ public final class SixServers {
     changeMicros.clear();
     attempts = 0;
     failed = 0;
-    double[] commitsBefore = byNode(SixServers::commits);
+    double[] commitsBefore = counted("commits");
+    double heldBefore = Arrays.stream(counted("updates_deferred")).sum();
     double[] busyBefore = byNode(node -> cards.busyMicros(node.id()));
     int rate = fullRate / SCALE + PLAN_CHANGES_A_SECOND;
     for (long end = world.nowMicros() + (long) (seconds * SECONDS); world.nowMicros() < end; ) {
@@ -134,7 +136,7 @@ public final class SixServers {
           .arrive();
       world.run(Math.round(world.random().nextExponential() * SECONDS / rate));
     }
-    double[] commits = byNode(SixServers::commits);
+    double[] commits = counted("commits");
     double allCommits = Arrays.stream(commits).sum() - Arrays.stream(commitsBefore).sum();
     return new Stretch(
         fullRate,
@@ -145,9 +147,23 @@ public final class SixServers {
         millis(changeMicros, 99),
         (double) attempts / Math.max(1, updateMicros.size()),
         SCALE * engineers.stream().mapToInt(OpenLoop::backlog).sum(),
+        Math.round(Arrays.stream(counted("updates_deferred")).sum() - heldBefore),
         failed,
         percents(commitsBefore, commits, allCommits),
         percents(busyBefore, byNode(node -> cards.busyMicros(node.id())), seconds * SECONDS));
+  }
+
+  /** Stops a node for about a quarter of the time, as a host does that has other guests. */
+  public void stealTime(int node) {
+    Program program = cluster.machine(node).program();
+    long stolenMicros = world.random().nextLong(1000, 15_000);
+    program.freeze();
+    world.after(stolenMicros, program::thaw);
+    world.after(4 * stolenMicros, () -> stealTime(node));
+  }
+
+  public void killLeader() {
+    cluster.leader().orElseThrow().crash();
   }
 
   /** Ends the load, and throws unless the ship holds exactly the writes that were acknowledged. */
@@ -275,9 +291,13 @@ public final class SixServers {
     return cluster.machines().stream().mapToDouble(total).toArray();
   }
 
-  private static double commits(Machine node) {
+  private double[] counted(String name) {
+    return byNode(node -> node.isUp() ? count(node, name) : 0);
+  }
+
+  private static double count(Machine node, String name) {
     return node.status().counters().stream()
-        .filter(counter -> counter.name().equals("commits"))
+        .filter(counter -> counter.name().equals(name))
         .mapToDouble(counter -> (double) counter.value())
         .sum();
   }

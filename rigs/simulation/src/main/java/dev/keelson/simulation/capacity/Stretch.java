@@ -9,6 +9,7 @@ import java.util.Locale;
  * @param carried the updates that committed, a second
  * @param attempts runs of a body for each of those
  * @param backlog the updates that had arrived and not ended, at the end
+ * @param held the answers that gateways held back, at the model's size
  * @param failed those that were refused or left in doubt, at the model's size
  * @param commitPercents each node's share of the commits, as their gateway
  * @param cardPercents how busy each node's network card was
@@ -22,13 +23,14 @@ public record Stretch(
     long planP99Millis,
     double attempts,
     int backlog,
+    long held,
     int failed,
     List<Long> commitPercents,
     List<Long> cardPercents) {
   public String describe() {
     return String.format(
         Locale.ROOT,
-        "offered %,7d carried %,7d p50/p99 %d/%d ms, plan %d/s p99 %d ms, attempts %.2f, backlog %,d, failed %d; commits %s%% cards %s%%",
+        "offered %,7d carried %,7d p50/p99 %d/%d ms, plan %d/s p99 %d ms, attempts %.2f, backlog %,d, held %d, failed %d; commits %s%% cards %s%%",
         offered,
         carried,
         p50Millis,
@@ -37,6 +39,7 @@ public record Stretch(
         planP99Millis,
         attempts,
         backlog,
+        held,
         failed,
         commitPercents,
         cardPercents);

@@ -30,5 +30,18 @@ class SixServersTest {
     assertThat(overload.planP99Millis()).as(overload.describe()).isBetween(0L, 500L);
     assertThat(after.p99Millis()).as(after.describe()).isLessThan(2 * usual.p99Millis());
     assertThat(usual.failed() + peak.failed() + after.failed()).isZero();
+    assertThat(usual.held() + peak.held() + after.held()).isZero();
+  }
+
+  @Test
+  void longAndUnevenDelaysAreNoOverload() {
+    var servers = new SixServers(1);
+    servers.addLag(4000);
+    servers.stealTime(4);
+    servers.offer(USUAL / 2, 3);
+    Stretch busy = servers.offer(26_000, 2);
+
+    assertThat(busy.held() + busy.failed()).as(busy.describe()).isZero();
+    assertThat(busy.carried()).as(busy.describe()).isGreaterThan(24_000);
   }
 }

@@ -11,13 +11,14 @@ import java.util.ArrayDeque;
  * starts its next attempt when an answer comes, and the answer moves its cache. So the excess waits
  * where it cannot go stale, and at the cost of no request.
  *
- * <p>While answers are held, each client is told its share of the window. If the window keeps
- * applying while many clients wait, they are told to refuse what does not fit. Otherwise their
- * backlogs would outlast the overload.
+ * <p>It applies only once most writers have backlogs. Slow commits and lagging threads prove
+ * nothing, since a healthy cluster on busy machines has both. While answers are held, each client
+ * is told its share of the window. If many writers' backlogs last, they are told to refuse what
+ * does not fit. Otherwise those would outlast the overload.
  */
 final class CommitWindow {
-  /** A crowd has ended once no answer has been held for this long. */
-  private static final long CALM_MICROS = 300_000;
+  /** A crowd has begun, or ended, once it has been so for this long. */
+  private static final long SETTLE_MICROS = 300_000;
 
   /** How long a client heeds the news of a crowd. It is reminded after half of that. */
   private static final int NEWS_MILLIS = 1000;
@@ -27,6 +28,12 @@ final class CommitWindow {
 
   /** At each tick. An answer that brings no commit is soon forgotten. */
   private static final double FADE = 0.5;
+
+  private enum State {
+    OPEN,
+    LIMITING,
+    REFUSING
+  }
 
   /** What the window keeps of one session. */
   static final class Share {
@@ -49,13 +56,15 @@ final class CommitWindow {
 
   private long heldMicros = Long.MIN_VALUE;
 
-  // When the window began to apply to many waiting writers, and when it last did.
-  private long overloadSinceMicros;
-  private long overloadMicros = Long.MIN_VALUE;
+  private State state = State.OPEN;
+
+  /** When the writers were last seen without backlogs. */
+  private long calmMicros;
 
   CommitWindow(AgentContext context) {
     this.context = context;
     size = new WindowSize(context.tuning().leastAdmitted(), context.now());
+    calmMicros = context.now();
   }
 
   /** The size that it has, or would have if commits queued. */
@@ -65,6 +74,7 @@ final class CommitWindow {
 
   void onLag(long micros) {
     size.onLag(micros);
+    writers.onLag(micros);
   }
 
   /** A commit has arrived. It must {@link #leave} once. */
@@ -99,18 +109,23 @@ final class CommitWindow {
     long now = context.now();
     expected *= FADE;
     writers.tick(now);
-    boolean areMany = writers.waiting() > context.tuning().leastAdmitted();
-    size.tick(now, isHolding(), areMany && writers.isSaturated());
-    if (size.applies() && areMany && (writers.isSaturated() || !held.isEmpty())) {
-      if (now > overloadMicros + (isRefusing() ? GatewayLimits.OVERLOAD_MICROS : CALM_MICROS)) {
-        overloadSinceMicros = now;
-      }
-      overloadMicros = now;
+    size.tick(now, isHolding());
+    if (!writers.haveBacklogs()) {
+      calmMicros = now;
+    }
+    if (now > calmMicros + GatewayLimits.OVERLOAD_MICROS
+        && writers.waiting() > context.tuning().leastAdmitted()
+        && (isHolding() || size.seesQueue())) {
+      state = State.REFUSING;
+    } else if (now < calmMicros + SETTLE_MICROS) {
+      state = State.OPEN;
+    } else if (state == State.OPEN || !isHolding()) {
+      state = State.LIMITING;
     }
   }
 
   private void release(Writer writer, Runnable answer) {
-    boolean refuses = isRefusing() && context.now() < overloadMicros + CALM_MICROS;
+    boolean refuses = state == State.REFUSING;
     if ((refuses || isHolding()) && context.now() >= writer.window.remindMicros) {
       writer.window.remindMicros = context.now() + NEWS_MILLIS * 1000 / 2;
       int share = Math.ceilDiv(size.commits(), writers.waiting());
@@ -123,15 +138,11 @@ final class CommitWindow {
     answer.run();
   }
 
-  private boolean isRefusing() {
-    return overloadMicros > overloadSinceMicros + GatewayLimits.OVERLOAD_MICROS;
-  }
-
   private boolean isHolding() {
-    return size.applies() && context.now() < heldMicros + CALM_MICROS;
+    return state != State.OPEN && context.now() < heldMicros + SETTLE_MICROS;
   }
 
   private boolean hasRoom() {
-    return !size.applies() || size.inFlight() + expected < size.commits();
+    return state == State.OPEN || size.inFlight() + expected < size.commits();
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Period;
 
 /**
@@ -7,8 +8,9 @@ import dev.keelson.server.support.Period;
  * backlogs. Commits need not look very slow then, since each client runs only a few at once.
  */
 final class Occupancy {
-  /** At Keelworks' peak about a third are waiting. */
-  private static final double SATURATED = 0.65;
+  // The shares at which backlogs begin and end. At Keelworks' peak about a third are waiting.
+  private static final double BACKLOGGED = 0.65;
+  private static final double RELIEVED = 0.5;
 
   /** At each tick. */
   private static final double WEIGHT = 0.1;
@@ -28,15 +30,25 @@ final class Occupancy {
   private int active;
   private int lastActive;
 
-  /** The sessions with {@code unanswered > 0}, and their moving average. */
+  /** The sessions with {@code unanswered > 0}, and the moving average of their share. */
   private int waiting;
 
   private double usuallyWaiting;
+
+  private int arrivedInTick;
+  private long tickMicros;
+  private double lagMicros;
+  private boolean haveBacklogs;
+
+  void onLag(long micros) {
+    lagMicros = micros;
+  }
 
   void onArrived(Share share) {
     waiting += share.unanswered++ == 0 ? 1 : 0;
     active += share.wroteInPeriod == period ? 0 : 1;
     share.wroteInPeriod = period;
+    arrivedInTick++;
   }
 
   void onAnswered(Share share) {
@@ -44,7 +56,15 @@ final class Occupancy {
   }
 
   void tick(long now) {
-    usuallyWaiting += WEIGHT * (waiting - usuallyWaiting);
+    // By Little's law, so many more commits are waiting for a thread.
+    double unseen =
+        arrivedInTick * lagMicros / Math.max(AgentContext.TICK_MICROS, now - tickMicros);
+    arrivedInTick = 0;
+    tickMicros = now;
+    lagMicros *= 1 - WEIGHT;
+    int writers = Math.max(1, Math.max(active, lastActive));
+    usuallyWaiting += WEIGHT * (Math.min(1, (waiting + unseen) / writers) - usuallyWaiting);
+    haveBacklogs = usuallyWaiting > (haveBacklogs ? RELIEVED : BACKLOGGED);
     if (counting.isDue(now)) {
       period++;
       lastActive = active;
@@ -56,7 +76,7 @@ final class Occupancy {
     return waiting;
   }
 
-  boolean isSaturated() {
-    return usuallyWaiting > SATURATED * Math.max(active, lastActive);
+  boolean haveBacklogs() {
+    return haveBacklogs;
   }
 }

@@ -45,13 +45,27 @@ class CommitWindowTest {
     thinkMillis = 70;
     run(1000, _ -> 6_000);
     thinkMillis = 0;
-    run(3000, _ -> 25_000);
+    run(2900, _ -> 25_000);
+    assertThat(news).as("a fail-over's backlog has time to clear").isEmpty();
+    run(600, _ -> 25_000);
     assertThat(news).isNotEmpty().allMatch(CommitWindowTest::refuses);
 
     thinkMillis = 70;
     run(500, _ -> 6_000);
     news.clear();
     run(1000, _ -> 6_000);
+    assertThat(news).isEmpty();
+  }
+
+  @Test
+  void laggingThreadsAndSlowCommitsHoldNothingBackWhileWritersKeepUp() {
+    thinkMillis = 70;
+    addWriters(1000);
+    run(1000, _ -> 10_000);
+    for (int i = 0; i < 500; i++) {
+      window.onLag(random.nextLong(12_000));
+      run(10, _ -> 60_000);
+    }
     assertThat(news).isEmpty();
   }
 
@@ -90,12 +104,13 @@ class CommitWindowTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {42, 50, 80, 150})
-  void disksThatHaveBecomeSlowAreSoonNoLongerTakenForAQueue(int millis) {
+  @ValueSource(ints = {42, 50, 80, 150, 400})
+  void disksThatHaveBecomeSlowRefuseNothingAndAreSoonUsedFully(int millis) {
     thinkMillis = 70;
     addWriters(1000);
     run(1000, _ -> 10_000);
-    run(8000, _ -> millis * 1000L);
+    run(4000, _ -> millis * 1000L);
+    assertThat(news).noneMatch(CommitWindowTest::refuses);
     news.clear();
     assertThat(run(3000, _ -> millis * 1000L)).isGreaterThan(2_900_000 / (thinkMillis + millis));
     assertThat(news).isEmpty();
