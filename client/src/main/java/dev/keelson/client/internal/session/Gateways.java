@@ -40,6 +40,10 @@ final class Gateways {
     order.addFirst(address);
   }
 
+  void turnTo(String address) {
+    next = Math.max(0, order.indexOf(address));
+  }
+
   List<String> all() {
     return List.copyOf(order);
   }

@@ -57,6 +57,7 @@ final class IdentityProbe implements Platform.Listener {
             close();
             succession.onIdentified(address, identity);
             succession.onTried(address);
+            session.onProbed();
           }
         });
   }

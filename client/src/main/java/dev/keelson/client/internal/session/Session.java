@@ -794,6 +794,18 @@ public final class Session {
     closeProbes();
   }
 
+  /** Goes straight back to a node that serves. A round of those that do not may outlast a call. */
+  void onProbed() {
+    Connection current = connection;
+    if (succession.unrivalledOffer() instanceof String address
+        && (current == null || !current.address.equals(address))) {
+      gateways.turnTo(address);
+      if (current != null) {
+        drop(current, "it was left for " + address, false);
+      }
+    }
+  }
+
   private void closeProbes() {
     probes.forEach(IdentityProbe::close);
     probes.clear();

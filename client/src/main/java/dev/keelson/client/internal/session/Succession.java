@@ -34,6 +34,9 @@ final class Succession {
   /** Since the last session, the addresses that have answered or failed. */
   private final Set<String> tried = new HashSet<>();
 
+  /** The last address that offered a first session to a client with no cache file. */
+  private @Nullable String offering;
+
   Succession(List<String> given) {
     this.given = new HashSet<>(given);
   }
@@ -54,6 +57,7 @@ final class Succession {
     }
     tried.add(address);
     answers.put(address, identity);
+    offering = own == 0 ? address : null;
     return members.isEmpty()
         ? objectionAtStart(own, identity, listed)
         : objectionToMoving(identity, commitNumber);
@@ -67,6 +71,11 @@ final class Succession {
   /** The given addresses that have neither answered nor failed. */
   List<String> untried() {
     return given.stream().filter(address -> !tried.contains(address)).sorted().toList();
+  }
+
+  /** An address that was left until the others had been asked, once none has another database. */
+  @Nullable String unrivalledOffer() {
+    return isUnrivalled() ? offering : null;
   }
 
   /** Notes a node's identity, which is 0 while its disk is empty. */
@@ -88,17 +97,17 @@ final class Succession {
   }
 
   private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
-    boolean unrivalled =
-        own == 0
-            && tried.containsAll(given)
-            && answers.values().stream().allMatch(one -> one == identity);
     if (isMajority(listed, given) || isMajority(answeredBy(identity), given)) {
       return null;
     }
-    return unrivalled
+    return own == 0 && isUnrivalled()
         ? null
         : "it holds another database than %s. Give the addresses of one cluster's nodes"
             .formatted(own == 0 ? "the other addresses do" : "the cache file does");
+  }
+
+  private boolean isUnrivalled() {
+    return tried.containsAll(given) && Set.copyOf(answers.values()).size() == 1;
   }
 
   private @Nullable String objectionToMoving(long identity, long commitNumber) {

@@ -52,6 +52,17 @@ final class SuccessionTest {
   }
 
   @Test
+  void aNewClientGoesBackToTheNodeThatServesOnceAllWereAskedAndNoneIsARival() {
+    assertThat(succession.objection(NONE, "c:1", OWN, List.of("c:1"), 5)).isNotNull();
+    succession.onTried("a:1");
+    assertThat(succession.unrivalledOffer()).isNull();
+    succession.onTried("b:1");
+    assertThat(succession.unrivalledOffer()).isEqualTo("c:1");
+    succession.onIdentified("b:1", OTHER);
+    assertThat(succession.unrivalledOffer()).isNull();
+  }
+
+  @Test
   void aNewClientTakesTheOnlyDatabaseThatAnswersUnlessItsCacheFileHasAnother() {
     assertThat(succession.objection(NONE, "c:1", OTHER, List.of("c:1"), 5)).isNotNull();
     succession.onTried("a:1");
