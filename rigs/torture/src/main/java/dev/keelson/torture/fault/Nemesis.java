@@ -82,6 +82,7 @@ public final class Nemesis {
     while (scene.history().now() < end) {
       Thread.sleep(CALM_MILLIS);
       if (!kinds.isEmpty()) {
+        scene.supervisor().keepBaseline();
         episode();
       }
     }

@@ -54,6 +54,10 @@ final class Past {
     }
   }
 
+  void readAll(long number) {
+    read(number, data.all());
+  }
+
   /** Looks a commit up in the log, and reads the database as it left it. */
   void readCommit(long number) {
     read(number, note(history.commit(number)));

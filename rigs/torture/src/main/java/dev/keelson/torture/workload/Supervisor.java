@@ -50,6 +50,7 @@ public final class Supervisor implements AutoCloseable {
   private final Dataset data;
   private final List<Catalogue> catalogues;
   private final Past past;
+  private final Baselines baselines;
 
   /** The commit from which on the history must be there. */
   private long keptFrom;
@@ -64,6 +65,7 @@ public final class Supervisor implements AutoCloseable {
     this.data = Dataset.find(database, datasetName);
     this.catalogues = Catalogue.find(database, datasetName);
     this.past = new Past(recorder(database), data, Dataset.birth(database, datasetName));
+    this.baselines = new Baselines(database.history(), past);
   }
 
   void resolve(long run, String transactionId) {
@@ -126,6 +128,15 @@ public final class Supervisor implements AutoCloseable {
     keptFrom = Math.max(keptFrom, commit);
   }
 
+  /** Keeps the present as a baseline, which later audits of the history read. */
+  public void keepBaseline() {
+    try {
+      baselines.keepPresent();
+    } catch (KeelsonException e) {
+      history.add(new Event.Incident("No baseline could be kept: " + e));
+    }
+  }
+
   /** Checks, on a whole cluster, how far back the history goes, and reads it from end to end. */
   public void auditHistory(Room room) {
     History kept = database.history();
@@ -148,6 +159,7 @@ public final class Supervisor implements AutoCloseable {
       for (int i = 0; i <= SAMPLED_COMMITS && first <= newest; i++) {
         sample(first + (newest - first) * i / SAMPLED_COMMITS);
       }
+      baselines.audit(this::missing);
     } catch (KeelsonException e) {
       history.add(new Event.Incident("The audit of the history failed: " + e));
     }
