@@ -50,6 +50,7 @@ final class Retention {
   private final History history;
   private final List<Span> spans;
 
+  private final long startMicros;
   private PinnedParts pinned;
   private long nextDropMicros = Long.MIN_VALUE;
   private long unpinMicros = Long.MAX_VALUE;
@@ -59,6 +60,7 @@ final class Retention {
     this.context = context;
     this.history = history;
     spans = history.spans;
+    startMicros = context.now();
     pinned = new PinnedParts(history, new long[0]);
   }
 
@@ -79,7 +81,11 @@ final class Retention {
     HistoryStore.Budget budget = store.budget();
     dropThrough(pins.horizon());
     // An outdated ledger may lack a pin. Only writes that wait for room are more pressing.
-    if (mustMakeRoom() && (areCurrent || space.overdrawn()) && context.now() >= nextDropMicros) {
+    boolean awaitsPins = space.isFull() && context.now() - startMicros <= YOUNG_MICROS;
+    if (mustMakeRoom()
+        && (areCurrent || space.overdrawn())
+        && !awaitsPins
+        && context.now() >= nextDropMicros) {
       makeRoom(-budget.spareBytes());
     }
     join(budget);
@@ -319,10 +325,12 @@ final class Retention {
     nextDropMicros = context.now() + SETTLING_MICROS;
   }
 
+  /** A young span goes only if writes wait for its room, or the node needs its reserve back. */
   private boolean mayDrop(Span span) {
+    DiskSpace space = context.host().diskSpace();
     return !pinned.spans.contains(span)
         && (context.now() - span.closedMicros > YOUNG_MICROS
-            || context.host().diskSpace().overdrawn());
+            || (space.overdrawn() && (span.onReserve || !space.isFull())));
   }
 
   private void join(HistoryStore.Budget budget) {
