@@ -8,6 +8,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request.Admin;
 import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,31 @@ class AbsenceTest {
   }
 
   @Test
+  void aDiskThatIsLostDuringAnothersMaintenanceCostsNoHistory() {
+    User user = scene.connect(scene.leader());
+    long id = user.create(1)[0];
+    List<Machine> holders =
+        scene.followers().stream().filter(each -> shardsOn(each).contains(Ids.shard(id))).toList();
+    scene.world.run(SECONDS);
+    scene.order(scene.leader(), new Admin.SetMaintenance(holders.get(0).id(), 3_600_000));
+    holders.get(0).crash();
+    long number = user.increment(id);
+    user.increment(id);
+    scene.world.run(5 * SECONDS);
+
+    holders.get(1).replaceDisk(new Disk());
+    holders.get(1).start();
+    scene.world.run(320 * SECONDS);
+    holders.get(0).start();
+    scene.await(
+        "health", () -> holders.stream().allMatch(each -> each.status().waiting().isEmpty()));
+
+    User reader = scene.connect(holders.get(1));
+    assertThat(reader.<Long>call(db -> db.history().oldest())).isZero();
+    assertThat(reader.<byte[]>call(db -> db.history().asOf(number).get(id))).containsExactly(1);
+  }
+
+  @Test
   void drainingEndsMaintenance() {
     scene.world.run(SECONDS);
     scene.order(scene.leader(), new Admin.SetMaintenance(away.id(), 3_600_000));
@@ -59,6 +85,8 @@ class AbsenceTest {
     }
     scene.world.run(3 * SECONDS);
     User user = scene.connect(scene.leader());
+    user.call(db -> db.history().keep("before"));
+    scene.cluster.limitHistory(2000, 1 << 20);
     user.increment(ids[1]); // No checkpoint of the node has this.
     if (crashes) {
       away.crash();
@@ -91,6 +119,8 @@ class AbsenceTest {
           i % 100 == 50 ? null : new byte[] {(byte) (i % 100 == 0 ? 7 : i == 1 ? 1 : 0)};
       assertThat(values.get(i)).as("on shard %d", Ids.shard(ids[i])).isEqualTo(expected);
     }
+    List<byte[]> kept = scene.connect(away).call(db -> db.history().asOf("before").getMany(ids));
+    assertThat(kept).hasSize(OBJECTS).containsOnly(new byte[1]);
   }
 
   @Test

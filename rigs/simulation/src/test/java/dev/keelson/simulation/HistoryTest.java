@@ -10,6 +10,7 @@ import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.wire.PeerMessage;
@@ -123,6 +124,34 @@ class HistoryTest {
       awaitSafety();
     }
     assertWholeHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crammedDisksLeaveTimeForAPinToArrive(boolean restarts) {
+    long heardMicros = scene.world.nowMicros() + 4 * SECONDS;
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(message instanceof PeerMessage.Pins) || scene.world.nowMicros() > heardMicros;
+          }
+        });
+    User reader = scene.connect(scene.followers().getFirst());
+    Snapshot snapshot = reader.call(Database::snapshot);
+    user.call(db -> db.write(tx -> tx.put(counters[0], new byte[] {1})));
+    scene.world.run(2 * SECONDS);
+    for (Machine machine : founders) {
+      machine.setCrammed(true);
+      machine.setDiskFull(true);
+      if (restarts) {
+        machine.crash();
+        machine.start();
+      }
+    }
+    scene.world.run(10 * SECONDS);
+
+    assertThat(reader.<byte[]>call(_ -> snapshot.get(counters[0]))).containsExactly(0);
   }
 
   @Test
@@ -347,6 +376,14 @@ class HistoryTest {
   }
 
   @Test
+  void oneNodeWithASmallShareShortensNobodysHistory() {
+    scene.followers().getFirst().keepNoHistory();
+    work(5);
+    settle();
+    assertWholeHistory();
+  }
+
+  @Test
   void aCommitThatTheOtherReplicasMayNotKeepCannotBeOpened() {
     work(5);
     settle();
@@ -470,6 +507,7 @@ class HistoryTest {
 
   @Test
   void whatOnlyADeadNodeHasIsUnavailableUntilItReturns() {
+    Instant early = now();
     work(5);
     settle();
     Machine keeper = scene.followers().getFirst();
@@ -486,11 +524,24 @@ class HistoryTest {
         List.of(
             history -> history.commit(2),
             history -> history.changes(2),
+            history -> history.commitAt(early.plusSeconds(1)),
             history -> history.versions(counters[0]).count());
     for (Function<History, Object> call : calls) {
       assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
           .isInstanceOf(UnavailableException.class);
     }
+
+    // Many questions that wait for it keep nobody from the log.
+    work(1);
+    Probe probe = scene.open(scene.leader());
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < 64; i++) {
+      probe.send(new Request.Versions(counters[0], 2, 1), replies::add);
+    }
+    scene.world.run(SECONDS / 10);
+    assertThat(replies).hasSizeLessThan(64);
+    assertThat(scene.ask(probe, new Request.Log(states.size() - 2, 1)))
+        .isInstanceOf(Reply.Scanned.class);
 
     keeper.start();
     settle();

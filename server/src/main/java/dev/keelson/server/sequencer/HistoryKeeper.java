@@ -12,14 +12,16 @@ import dev.keelson.server.wire.PinHold;
 import dev.keelson.server.wire.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Decides what is kept of the past, from the nodes' reports. The horizon rises as far as any node
- * asks for its time or its share of the disk, and past whatever a majority of some shard's replicas
- * have lost or have no room for. So one full or empty disk never shortens the history.
+ * Decides what is kept of the past, from the nodes' reports. The horizon rises past whatever a
+ * majority of some shard's replicas have lost, have no room for, or find beyond their time or their
+ * share of the disk. That cannot be undone, so no one node's disk, clock or settings can cause it.
  */
 final class HistoryKeeper {
   /** Time for the gateways to repeat the pins that the last leader did not log. */
@@ -104,10 +106,30 @@ final class HistoryKeeper {
     for (HistoryReport report : reports.values()) {
       if (report.horizon() > kept.horizon()
           && ledMicros > STARTING_MICROS
+          && isGivenUpBefore(report.horizon(), reports)
           && report.horizon() <= firstUnlistedPin()) {
         raise(report.horizon(), report.ageMillis());
       }
     }
+  }
+
+  /** Whether a majority of some shard's replicas, or of all nodes, would begin there or later. */
+  private boolean isGivenUpBefore(long commit, Map<Integer, HistoryReport> reports) {
+    Set<Integer> agreeing = new HashSet<>();
+    reports.forEach(
+        (node, report) -> {
+          if (report.horizon() >= commit
+              || report.losses().stream().anyMatch(loss -> loss.before() >= commit)) {
+            agreeing.add(node);
+          }
+        });
+    Topology topology = ledger.topology();
+    return agreeing.size() > topology.nodes().size() / 2
+        || topology.shards().stream()
+            .anyMatch(
+                shard ->
+                    shard.replicas().stream().filter(agreeing::contains).count()
+                        >= shard.majority());
   }
 
   private void raise(long commit, long ageMillis) {
