@@ -15,7 +15,8 @@ That replaced the gossip, the wait for young pins in a move, each node's own rec
 |---|---|
 | Any node, for any reason | Simplest. But another program that fills one disk for ten seconds would erase everybody's undo for good |
 | A majority of each shard, for any reason | A node that reaches its share first must then drop by itself. The oldest quarter would always be on two replicas, and a pin there would cost the third a fetch |
-| **Any node for its age and share, and a majority for lack of room or loss** | Kept. The smallest node bounds the history, which is new and is in the changelog. A node that runs out of room still drops by itself, and that is a loss like a damaged file |
+| Any node for its age and share, and a majority for lack of room or loss | Built first. In a torture run, one small disk among six erased 25,972 of 31,179 commits for all |
+| **A majority for any reason, and a node keeps more than its share meanwhile** | Kept. The share is then no hard limit on one node, though `disk_limit_bytes` is. A node that runs out of room still drops by itself, and that is a loss like a damaged file |
 
 `asOf` waits until its pin is logged. Without that wait the horizon could pass between the check and the pin. A snapshot of the present does not wait, since the horizon stays five seconds behind.
 
@@ -45,7 +46,17 @@ When only baselines are left to clear, they count as data, and the disk is full.
 
 Five scripted tests demanded the old behaviour: a failure beside a dead node, or opening a commit that one node alone kept. They now demand the opposite. `SnapshotOnOneDisk`, `SnapshotInMemoryAlone` and `ClosedSnapshotIsPinnedAgain` ran on real nodes, and
 their successors are simulated or unit tests. Two tests hid a pin from some nodes, which can no longer happen. One fills a disk by its capacity now, since the simulation's other full disk takes no checkpoint.
-The random simulation keeps, drops and audits baselines, compares commits and follows changes. The torture run and the power cuts have no baselines.
+The random simulation keeps, drops and audits baselines, compares commits and follows changes.
+
+## An independent model review
+
+- **One node could erase all history,** as the table says.
+- **A read lost its snapshot** when its only replica restarted on a crammed disk before the pin was logged. A disk that is full anyway now spares young spans, and all spans for five seconds after a start. A pin that takes longer is a known issue.
+- **A new client never connected.** Three of its four addresses did not serve, and it went round them again after it had asked them all. That took longer than its timeout, at 220 ms a round trip.
+- The torture run now keeps a baseline before each fault. 32 power cuts lost nothing. In 24 of them baselines were being kept and dropped, on one node and on three with lost and rolled-back disks. Over 120 baselines were compared whole, half of them before the horizon.
+- A deleted test showed that questions which wait for a dead node keep nobody from the log. Such questions still exist, so its check is back.
+- With no history to fetch and a slow disk, the test of `saveBeforeCounting` still passed without the guard. Which other cause brings that checkpoint about was not found.
+- Only read, with nothing found: `PinnedParts`, `SuspectShards` and shared tables. Not checked: stored differences, file systems without links, and released folders beyond their tests.
 
 ## Left to do
 
