@@ -88,7 +88,10 @@ public final class Caller {
 
   /** Waits before the next try, or throws if the time is up. */
   public void pauseAfter(Refused refused) {
-    lastRefusal = refused;
+    // A try that the deadline cut short says less of the cause than one that ran its course.
+    if (remainingNanos() > 0 || lastRefusal == null || lastRefusal.reason() != refused.reason()) {
+      lastRefusal = refused;
+    }
     long pause = UNAVAILABLE_PAUSE_NANOS;
     if (refused.reason() == Reason.OVERLOADED) {
       pause = Math.min(FIRST_BACK_OFF_NANOS << Math.min(overloads++, 10), LONGEST_BACK_OFF_NANOS);
