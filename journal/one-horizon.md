@@ -53,6 +53,8 @@ The random simulation keeps, drops and audits baselines, compares commits and fo
 - **One node could erase all history,** as the table says.
 - **A read lost its snapshot** when its only replica restarted on a crammed disk before the pin was logged. A disk that is full anyway now spares young spans, and all spans for five seconds after a start. A pin that takes longer is a known issue.
 - **A new client never connected.** Three of its four addresses did not serve, and it went round them again after it had asked them all. That took longer than its timeout, at 220 ms a round trip.
+- **A full disk was once reported as mere overload,** apparently since the deadline cut the last try short. The reason of the try before now stands.
+- The simulation's checker of times counted the clock of a node that had just been drained, and blamed a commit that was rightly undated.
 - The torture run now keeps a baseline before each fault. 32 power cuts lost nothing. In 24 of them baselines were being kept and dropped, on one node and on three with lost and rolled-back disks. Over 120 baselines were compared whole, half of them before the horizon.
 - A deleted test showed that questions which wait for a dead node keep nobody from the log. Such questions still exist, so its check is back.
 - With no history to fetch and a slow disk, the test of `saveBeforeCounting` still passed without the guard. Which other cause brings that checkpoint about was not found.
