@@ -162,6 +162,18 @@ class SlowLinksTest {
     assertThat(slow.measure("sessions_dropped")).isGreaterThan(dropped);
   }
 
+  @Test
+  void aGatewayWhoseLinksFillUpKeepsItsClients() {
+    var _ = scene.connect(slow);
+
+    for (int millis = 0; millis <= 700; millis += 50) {
+      setRoundTrips(millis);
+      scene.world.run(World.SECONDS);
+    }
+
+    assertThat(slow.measure("sessions_dropped")).isZero();
+  }
+
   private void setRoundTrips(int millis) {
     List<Machine> all = scene.cluster.machines();
     for (Machine from : all) {

@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Hedging;
@@ -7,6 +8,7 @@ import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.PeerMessage.Present;
 import dev.keelson.server.wire.PeerMessage.ToQuorumRead;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,9 @@ public final class QuorumRead {
   /** Each voter's latest answer, which serves for its round and all before. */
   private final Map<Integer, Present> answers = new TreeMap<>();
 
+  /** When each voter last answered any round, even one that had ended. */
+  private final Int2LongOpenHashMap answeredMicros = new Int2LongOpenHashMap();
+
   private List<Runnable> waitingForNext = new ArrayList<>();
 
   /** The voters whose answers made the last majority. Only they are asked at first. */
@@ -78,21 +83,30 @@ public final class QuorumRead {
     return Math.max(lagMicros, context.lagMicros());
   }
 
-  /** Whether a round is open in which most voters have not answered. */
+  /**
+   * Whether a round is open which most voters have not answered, nor lately any other. On links
+   * that are only full, answers to the last round's retries keep coming.
+   */
   public boolean isCutOff() {
     return !open.isEmpty()
-        && raft.voters().stream().filter(voter -> answerFor(open.getFirst(), voter) != null).count()
-            <= raft.voters().size() / 2;
+        && raft.voters().stream().filter(this::isAnswering).count() <= raft.voters().size() / 2;
+  }
+
+  private boolean isAnswering(int voter) {
+    return answerFor(open.getFirst(), voter) != null
+        || answeredMicros.getOrDefault(voter, Long.MIN_VALUE)
+            > context.now() - GatewayLimits.CUT_OFF_MICROS;
   }
 
   public void onMessage(int from, ToQuorumRead message) {
     switch (message) {
       case AskPresent ask -> context.send(from, raft.present(ask.round()));
+      case Present present when present.identity() != raft.identity() -> {}
       case Present present -> {
+        answeredMicros.put(from, context.now());
         if (!open.isEmpty()
             && present.round() >= open.getFirst().number
-            && present.round() <= lastRound
-            && present.identity() == raft.identity()) {
+            && present.round() <= lastRound) {
           answers.put(from, present);
           while (!open.isEmpty() && tryToFinish(open.getFirst())) {
             long micros = context.now() - open.removeFirst().startMicros;
