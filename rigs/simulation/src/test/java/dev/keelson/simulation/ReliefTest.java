@@ -113,6 +113,7 @@ class ReliefTest {
       scene.world.run(100);
     }
     int hung = shard(scene).moving();
+    assertThat(hung).as("the target of a move").isNotIn(0, 3);
     scene.cluster.machine(hung).setDiskStuck(true);
 
     scene.await("a third copy", () -> !shard(scene).replicas().contains(3));

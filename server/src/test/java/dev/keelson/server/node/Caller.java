@@ -31,11 +31,19 @@ final class Caller implements AutoCloseable {
   }
 
   Caller(Puppet node, SocketFactory sockets) throws IOException {
-    InetSocketAddress address = Addresses.resolve(node.config.listen());
-    socket = sockets.createSocket(address.getAddress(), address.getPort());
+    this(connect(node, sockets));
+  }
+
+  Caller(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(30_000);
     in = new DataInputStream(socket.getInputStream());
+  }
+
+  private static Socket connect(Puppet node, SocketFactory sockets) throws IOException {
+    InetSocketAddress address = Addresses.resolve(node.config.listen());
+    return sockets.createSocket(address.getAddress(), address.getPort());
   }
 
   static Caller client(Puppet node) throws IOException {

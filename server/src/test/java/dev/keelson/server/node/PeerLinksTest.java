@@ -9,6 +9,8 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.SnapshotPiece;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -109,6 +111,33 @@ class PeerLinksTest {
       for (Caller caller : List.of(bulk, replacement)) {
         caller.write(Caller.frame(PeerMessage.CODEC, new AskPresent(4)));
         assertThat(one.messages.take()).isEqualTo(new Puppet.Message(9, new AskPresent(4)));
+      }
+    }
+  }
+
+  /** Node 9 answers a dial and sends on it, gives it up, and dials anew. The old bytes are late. */
+  @Test
+  void aMessageOnAnAbandonedConnectionDoesNotFollowALaterOne() throws Exception {
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      Hello.Peer nine = new Hello.Peer(9, "127.0.0.1:" + port.getLocalPort(), false, 1);
+      one.order(
+          host -> {
+            host.locate(9, nine.address());
+            host.send(9, new AskPresent(0));
+          });
+      try (Caller abandoned = new Caller(port.accept()).greet(nine)) {
+        abandoned.read(Wire.HELLO);
+        abandoned.read(PeerMessage.CODEC);
+        try (Caller next = new Caller(one).greet(nine)) {
+          next.read(Wire.HELLO);
+          next.write(Caller.frame(PeerMessage.CODEC, new AskPresent(2)));
+          assertThat(one.messages.take().message()).isEqualTo(new AskPresent(2));
+
+          abandoned.write(Caller.frame(PeerMessage.CODEC, new AskPresent(1)));
+
+          Puppet.await(() -> !one.linksDown.isEmpty() || !one.messages.isEmpty());
+          assertThat(one.messages).isEmpty();
+        }
       }
     }
   }

@@ -7,9 +7,13 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
+import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.wire.PeerMessage.AskPresent;
 import dev.keelson.server.wire.Principal;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,12 +26,15 @@ import java.util.Objects;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsTest {
@@ -57,6 +64,27 @@ class TlsTest {
         assertThat(caller.send(2, new Request.Forget(new long[3 << 20])).read(Wire.ANSWER).id())
             .isEqualTo(2);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db.example", "peer.keelson.invalid"})
+  void aHandshakeMayComeInPiecesAndItsServerNameGivesNoRights(String serverName) throws Exception {
+    Socket trickling =
+        new Socket() {
+          @Override
+          public OutputStream getOutputStream() throws IOException {
+            return new FilterOutputStream(super.getOutputStream()); // It writes byte by byte.
+          }
+        };
+    SSLSocketFactory ada = socketsOf(authority.issue("ada", "reader"));
+    trickling.connect(Addresses.resolve(node.config.listen()));
+
+    try (Caller caller =
+        new Caller(ada.createSocket(trickling, serverName, trickling.getPort(), true))) {
+      caller.greet(new Hello.Client("root")).expectService();
+      assertThat(node.connected.take().principal())
+          .isEqualTo(new Principal("ada", Principal.Role.READER));
     }
   }
 
@@ -152,7 +180,7 @@ class TlsTest {
     return new Caller(node, socketsOf(credentials));
   }
 
-  private static SocketFactory socketsOf(Path credentials) throws IOException {
+  private static SSLSocketFactory socketsOf(Path credentials) throws IOException {
     return Credentials.load(credentials).context().getSocketFactory();
   }
 

@@ -60,7 +60,9 @@ final class PeerConnection extends Connection {
 
   @Override
   public void onFrame(byte[] bytes, int length) {
-    lane.inbox.onMessage(lane.node, codec.decode(bytes, 0, length), length);
+    if (!hasEnded()) {
+      lane.onMessage(this, codec.decode(bytes, 0, length), length);
+    }
   }
 
   @Override

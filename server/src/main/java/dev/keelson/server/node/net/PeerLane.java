@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * messages. Should they choose differently, that only costs packets.
  *
  * <p>Invariant: the two connections end together, and a node never changes its choice while they
- * last. So a message cannot arrive after a later one.
+ * last. So messages on both show that the other node has given one up, and none is let follow a
+ * later one.
  */
 final class PeerLane {
   /** Makes one attempt, which ends in {@link #onDialed} or {@link #onFailed}. */
@@ -41,6 +42,9 @@ final class PeerLane {
 
   /** The one of them that this node sends on. Null exactly when {@link #dialed} is. */
   private volatile @Nullable PeerConnection route;
+
+  /** The one of them that the other node sends on, once it has. */
+  private @Nullable PeerConnection source;
 
   private boolean dialing;
   private int failures;
@@ -95,12 +99,22 @@ final class PeerLane {
     accepted = link;
   }
 
+  void onMessage(PeerConnection link, PeerMessage message, int length) {
+    source = source == null ? link : source;
+    if (link.equals(source)) {
+      inbox.onMessage(node, message, length);
+    } else {
+      link.end();
+    }
+  }
+
   void onEnded(PeerConnection link) {
     if (link.equals(dialed) || link.equals(accepted)) {
       PeerConnection other = link.equals(dialed) ? accepted : dialed;
       dialed = null;
       accepted = null;
       route = null;
+      source = null;
       if (other != null) {
         other.end();
       }
