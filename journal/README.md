@@ -31,6 +31,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Agents and threads](agents.md). A node's parts are agents that exchange messages, so they can run on several threads.
 - [A leader that only orders](a-leader-that-only-orders.md). The sequencer and the nodes' sockets leave the core, and two nodes share a connection.
 - [Three delays in recovery](quick-fail-over.md). Split votes, cold code, and nodes that queued behind workstations.
+- [Slack for the leader, and a review of its redesign](the-leaders-review.md)
 - [Slow machines](slow-machines.md). Nodes find the slow among them, and move work away from those.
 
 ### Cache and client

@@ -100,6 +100,6 @@ and a read set was sorted again to take out a deferred read (7% of the sequencer
 ## Left to do
 
 - A leader with no replicas is the next large step for its core, and fewer turns of each thread the next for all.
-- Nothing here has run on separate machines. The share below which the sockets and the sequencer return to the main thread, 0.6 of a core, is a guess.
+- [A review](the-leaders-review.md) has the first run on separate machines. The share below which the sockets and the sequencer return to the main thread, 0.6 of a core, is a guess.
 - The simulation has no thread for the sockets, and its cards still charge for bare acknowledgements.
 - Two scripts of the simulation, `SlowDisksTest` and `ReliefTest`, had failed for half of all seeds, and passed only for theirs. The first showed that a page cannot be fetched at all while a read of the disk takes over 3 s.

@@ -47,7 +47,7 @@ public sealed interface ToGateway {
    * How the log stands. Every batch up to the index has been sent.
    *
    * @param leader 0 if none is known
-   * @param cutOff whether most voters have left a quorum read unanswered
+   * @param cutOff whether most voters have stopped answering quorum reads
    */
   record LogState(long term, int leader, long appliedIndex, long commitNumber, boolean cutOff)
       implements ToGateway {}
