@@ -55,6 +55,7 @@ The random simulation keeps, drops and audits baselines, compares commits and fo
 - **A new client never connected.** Three of its four addresses did not serve, and it went round them again after it had asked them all. That took longer than its timeout, at 220 ms a round trip.
 - **A full disk was once reported as mere overload,** apparently since the deadline cut the last try short. The reason of the try before now stands.
 - The simulation's checker of times counted the clock of a node that had just been drained, and blamed a commit that was rightly undated.
+- **Open: one seed in 1,500 lost its history.** One replica was down, the second had skipped part of the log, and the third lost its disk 200 ms later, amid the second's fetch. The horizon then passes the hole, and so all before it.
 - The torture run now keeps a baseline before each fault. 32 power cuts lost nothing. In 24 of them baselines were being kept and dropped, on one node and on three with lost and rolled-back disks. Over 120 baselines were compared whole, half of them before the horizon.
 - A deleted test showed that questions which wait for a dead node keep nobody from the log. Such questions still exist, so its check is back.
 - With no history to fetch and a slow disk, the test of `saveBeforeCounting` still passed without the guard. Which other cause brings that checkpoint about was not found.
