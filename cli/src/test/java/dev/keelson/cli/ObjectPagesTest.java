@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,7 +47,8 @@ class ObjectPagesTest {
 
   @Test
   void aBrowserGoesFromTheRootsToAnObjectAndItsPast() throws Exception {
-    try (TestDatabase cluster = TestDatabase.start()) {
+    try (TestDatabase cluster = TestDatabase.start();
+        var browsers = Executors.newVirtualThreadPerTaskExecutor()) {
       Keelson db = Keelson.of(cluster.connect(cluster.options().withName("<b>ada")));
       Ref<Tank> tank = db.update(tx -> tx.create(new Tank("first")));
       var value =
@@ -65,13 +68,16 @@ class ObjectPagesTest {
                 tx.delete(tank);
               });
       String page = "http://" + cluster.addresses().getFirst() + "/objects";
+      Future<String> roots = browsers.submit(() -> browse(page));
+      Future<String> present = browsers.submit(() -> browse(page + "?id=" + pipe.id()));
+      Future<String> past =
+          browsers.submit(() -> browse(page + "?id=" + tank.id() + "&at=" + named));
 
-      assertThat(browse(page)).contains("<td>" + ESCAPED, "objects?id=" + pipe.id(), ">Pipe<");
-      assertThat(browse(page + "?id=" + pipe.id()))
+      assertThat(roots.get()).contains("<td>" + ESCAPED, "objects?id=" + pipe.id(), ">Pipe<");
+      assertThat(present.get())
           .contains("<q>" + ESCAPED, "<dt>" + ESCAPED, ">9223372036854775807<", ">-0.050<", ">2.0<")
           .contains("set of 1", ">(deleted)<", "20.0 KiB", "<td>&lt;b&gt;ada</td>");
-      assertThat(browse(page + "?id=" + tank.id() + "&at=" + named))
-          .contains("<q>first</q>", deletion + ", deleted", "<td>" + ESCAPED);
+      assertThat(past.get()).contains("<q>first</q>", deletion + ", deleted", "<td>" + ESCAPED);
     }
   }
 
@@ -112,7 +118,8 @@ class ObjectPagesTest {
 
   /** The page once its scripts have run, which must hold none of the users' markup. */
   private String browse(String address) throws Exception {
-    Path page = scratch.resolve("page.html");
+    Path folder = Files.createTempDirectory(scratch, "browser");
+    Path page = folder.resolve("page.html");
     Process browser;
     try {
       browser =
@@ -122,7 +129,7 @@ class ObjectPagesTest {
                   "--no-sandbox", // Containers run tests as root, where the sandbox cannot start.
                   "--disable-background-networking",
                   "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                  "--user-data-dir=" + scratch.resolve("profile"),
+                  "--user-data-dir=" + folder.resolve("profile"),
                   "--virtual-time-budget=2000",
                   "--dump-dom",
                   address)
