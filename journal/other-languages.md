@@ -38,6 +38,18 @@ Numbers and times that Python holds less exactly, such as an `Instant` with nano
 
 The first run from the archive failed for a missing jar that every test had on its class path.
 
+## An independent model review
+
+- **A body could run twice within one attempt.** The loop took any `_Rerun` for its own. One from a view of an earlier run added to a sum twice, and committed. One from another connection's transaction, as when a program copies
+  between two databases, made it spin for ever. It now runs again only if the bridge has thrown this very run away.
+- **`deepcopy` and `pickle` dropped a time's nanoseconds,** and the write passed, since `asRead` is worked out apart from the value. An offset's text passed on to an `Instant` also stayed an offset's text.
+- **Four programs on one counter ran 1,197 bodies for 600 updates.** Every run reached its end, and was told to run again at its commit, with three requests for each update.
+  That fits `Reserver`'s rule for any writer of a hot object: it queues after its body, and runs again on the values of those before it. The bridge adds no rerun.
+- **Documents** are now decoded once for each version, and a read copies only their lists and dicts. In two runs on a machine with a load of 55 to 65, 1,000 small ones went from 10 ms to 5.0 and 3.3,
+  and nested ones from 24.5 ms to 15.2 and 12.4, which still misses 10. The first read of nested ones went from 22 ms to 49 and 31. The copying alone takes 6.7 ms of CPU, or 4.0 with the collector off, where decoding took 15.5.
+  Copying at the first use of `fields` would only move the cost out of the benchmark.
+- The object pages were read for markup and for rights, with no finding. The test of `move-nodes` could pass because the copy halted. Another now has the original at a different node's address, where only the command finds it.
+
 ## Left to do
 
 - Large mutable objects still miss 10 ms for 1,000, since each read must make its own copy.

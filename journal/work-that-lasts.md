@@ -50,6 +50,19 @@ and adds to a sum. All results were checked. Times are in ms.
 
 So an edit costs one sync or one commit more, at any size. A laptop's sync is slower than this machine's. A discard still rebuilds the whole log in memory.
 
+## An independent model review
+
+| tried | result |
+|---|---|
+| A copy renamed over an open file, as tools that synchronise folders do | **Lost every later edit,** since they went to a file without a name. A shorter copy written in place would get a hole. Each write now checks the file's key and length, and refuses. Writing over the other file was turned down: it may hold work too |
+| An open file deleted, and the session closed | **Lost all edits.** Closing now writes it again |
+| A full disk, by a limit on the size of files: 39 edits in three runs, 21 of them refused | The sum was right. But a torn end took a rewrite, so the file would not open while there was no room. It is now cut off in place, as is a record that failed, and a failed rewrite deletes its remains |
+| A crash in the rewrite after a save, with none, half or all of the new file written | Nothing was saved twice |
+| Two copies that gave out one id offline, under different seals | The second save clashes, and cannot be resolved over the first |
+
+Doubts, two writers of an alternative, restores and resolving by value were only read, with no finding. Not tried: a failing sync, a power cut, Windows.
+A file that is overwritten in place by one at least as long is not noticed.
+
 ## Left to do
 
 - An alternative takes no edit offline, and a view of one does not follow its writer. A file cannot become an alternative.

@@ -324,6 +324,37 @@ class SessionFileTest {
     }
   }
 
+  /** Their seals differ, since each is the first id after its edit's objects. */
+  @Test
+  void twoCopiesThatGaveOutOneIdOfflineAreNotBothSaved() throws IOException {
+    try (TestDatabase yard = TestDatabase.start()) {
+      ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+      try (Keelson db = Keelson.connect(laptop)) {
+        db.update(Zone::create);
+        db.edit(file).close();
+      }
+      Path copy = Files.copy(file, folder.resolve("copy"));
+      yard.stopNode(1);
+      Ref<Pipe> pipe;
+      try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
+        pipe = db.edit(file).update("one", tx -> tx.create(new Pipe(1)));
+        List<Ref<Pipe>> others =
+            db.edit(copy)
+                .update("two", tx -> List.of(tx.create(new Pipe(2)), tx.create(new Pipe(3))));
+        assertThat(others).contains(pipe);
+      }
+      yard.startNode(1);
+      Keelson db = Keelson.of(yard.connect());
+      db.edit(file).save();
+
+      ObjectEditingSession late = db.edit(copy);
+      assertThatThrownBy(late::save).isInstanceOf(ConflictException.class);
+      assertThatThrownBy(() -> late.raw().keepMine(late.clashes().getFirst()))
+          .hasMessageContaining("copy");
+      assertThat(db.<Pipe>read(view -> view.get(pipe)).bore).isEqualTo(1);
+    }
+  }
+
   @Test
   void aRangeMayEndAtAnyText() {
     try (ObjectEditingSession session = ann.edit(file)) {
