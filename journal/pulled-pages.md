@@ -21,7 +21,7 @@ At Keelworks' rate of edits, a workstation in `swarm` received 2.5 to 2.9 times 
 Three further changes came with it.
 
 - **A miss brings the page as it is now** if the transaction can still move. The gateway reads at the page's last change, and not at its own number, which a replica may not have applied.
-- **A `read` that met stale copies skips its last round trip,** if its read index is at most 100 ms old. Doing so after every miss would save more, but widens the exception in promise 4.
+- **A `read` that met stale copies skips its last round trip,** if its read index is at most 100 ms old. That broke promise 4, and [a review](pulled-pages-review.md) left it to reruns alone. The figures below are from before.
 - **Widely held changes get two thirds of an answer's room,** and a pull also brings the values that did not fit.
 
 ## The policy, and its wrong guesses
@@ -73,7 +73,7 @@ One small pair of runs of `aged` had 2.85 and 43 waits before, and 2.82 and 38 a
 | aircompressor's LZ4 | 25 | 15.7 |
 | lz4-java, native (chosen) | 16 | 15.7 |
 
-A client needs only the JDK, so it expands blocks itself (`Lz4Block`), tested against the library. Compressing was 3% of the servers' samples in `swarm`. What the shared pages gain by themselves was not measured.
+The client first expanded blocks with code of its own, and [now uses the library](pulled-pages-review.md#the-decoder). Compressing was 3% of the servers' samples in `swarm`. What the shared pages gain by themselves was not measured.
 
 ## What is left
 
