@@ -27,7 +27,7 @@ Mostly it did not. Its pages are too small to earn a pull. Now half of its clien
 | A shared page misses one commit as it is brought up | not run | 39 |
 | `LoneHolders` finds only a page's first holder | not run | 5 |
 
-Without them, 2,200 seeds showed no stale read or mixed view. Two failed in the checker of times: it missed a lone node's wrong clock between two looks, and counted a drained node's clock. Both are fixed.
+Without them, 2,600 seeds showed no stale read or mixed view. Two failed in the checker of times: it missed a lone node's wrong clock between two looks, and counted a drained node's clock. Both are fixed.
 Reading found no fault where pulling meets watches, offline views, deferred values, eviction, read-ahead or a new session. Editing sessions, locks and indexes were checked by the simulation alone.
 
 A torture run had no violation and 51 call errors, all of them in calls that overlapped its `kill-all`. An earlier run's 19 can no longer be traced, but an error outside a fault that excuses it would have been a violation.
