@@ -68,16 +68,12 @@ class RefillGuardsTest {
   }
 
   private void holdAsReader() {
-    ann.ask(new Request.Reserve(1, ObjectSet.of(a), ObjectSet.EMPTY, 900, 9000, List.of(), false));
+    ann.ask(new Request.Reserve(1, ObjectSet.of(a), ObjectSet.EMPTY, 900, 2000, List.of(), false));
   }
 
   private void replaceDisk(int node) {
     cluster.node(node).wipe();
     cluster.node(node).start();
-    for (int i = 0; i < 60 && !cluster.status(node).waiting().isEmpty(); i++) {
-      cluster.run(100);
-      var _ = ann.send(new Request.Heartbeat(0, Reply.Stamp.NONE, new long[] {1}));
-    }
     cluster.runUntil(() -> cluster.status(node).waiting().isEmpty());
   }
 }
