@@ -166,6 +166,11 @@ final class Workload implements AutoCloseable {
 
   /** Waits until no client is committing. */
   void awaitRest() {
+    // Naming the author of an index clash takes hundreds of round trips without a cache. That is a
+    // known issue, and a few such clashes would outlast the wait.
+    seats.stream()
+        .filter(seat -> seat.keepsIndex() && seat.options().cacheBytes() < ROOMY_CACHE_BYTES)
+        .forEach(seat -> cluster.moveAway(seat.workstation(), 0));
     world.await(
         Cluster.PATIENCE_MICROS,
         () -> seats.stream().allMatch(Seat::isIdle),
@@ -227,11 +232,10 @@ final class Workload implements AutoCloseable {
             addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
     Seat seat = new Seat(this, cluster.addWorkstation(), options, keepsIndex);
     seat.workstation().forceRarePaths(world.pick(List.of(0.0, 0.0, 0.3, 1.0)));
-    // Far away, nothing gets done without a cache, or with a timeout of a round trip or two.
-    if (like.cacheBytes() == ROOMY_CACHE_BYTES
-        && like.timeout().toSeconds() >= 1
-        && world.chance(distantShare)) {
-      cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, 240 * MILLIS));
+    if (world.chance(distantShare)) {
+      // Connecting takes three round trips, which must fit in the timeout on a fast clock too.
+      long farthestMicros = Math.min(240, like.timeout().toMillis() / 4) * MILLIS;
+      cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, farthestMicros));
     }
     seat.startThreads(seat.onlyGlances() ? 1 : world.random().nextInt(1, 4));
     return seat;
