@@ -717,6 +717,17 @@ public sealed class Tx extends Attempt
     return deferred != null && deferred.read().size() > 0;
   }
 
+  /**
+   * Whether it has read a deferred value that its gateway showed it. Only such an attempt, if it is
+   * thrown away, may have seen another serial order than the final one.
+   */
+  public boolean hasReadShownValues() {
+    return restsOnDeferredValues()
+        && reserver != null
+        && reserver.reservation() instanceof Reservation held
+        && held.hotReads() != null;
+  }
+
   @Override
   void beforeShowingNumber() {
     wantedNumbers = true;

@@ -421,7 +421,7 @@ public final class Oracle implements Tap {
                         && (operation.ending == Ending.NONE || one.tick < operation.endedAt))
             .anyMatch(
                 one ->
-                    new OtherOrder(history, commits, one.number)
+                    new OtherOrder(history, number -> commits.get((int) number - 1).run, one.number)
                         .explains(run, number -> sentAt(number) < one.tick));
   }
 

@@ -1,11 +1,11 @@
 package dev.keelson.simulation.oracle;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /**
@@ -15,16 +15,17 @@ import java.util.function.LongPredicate;
  */
 final class OtherOrder {
   private final History history;
-  private final List<Fates.Fate> commits;
+  private final LongFunction<Run> runs;
   private final long base;
   private final NavigableSet<Long> later = new TreeSet<>();
 
   /** By object, the last commit of the order so far that wrote it, if that is after the base. */
   private final Map<Long, Long> writers = new HashMap<>();
 
-  OtherOrder(History history, List<Fates.Fate> commits, long base) {
+  /** The function gives the run that made each commit. */
+  OtherOrder(History history, LongFunction<Run> runs, long base) {
     this.history = history;
-    this.commits = commits;
+    this.runs = runs;
     this.base = base;
   }
 
@@ -48,26 +49,22 @@ final class OtherOrder {
   /** Adds a commit, with those whose writes it read or replaced. */
   private void include(long number) {
     if (number > base && later.add(number)) {
-      runOf(number).touched().forEach(id -> include(history.at(id, number - 1).number()));
+      runs.apply(number).touched().forEach(id -> include(history.at(id, number - 1).number()));
     }
   }
 
   private boolean replay() {
     writers.clear();
     for (long number : later) {
-      if (runOf(number).firstSeenOtherwise(this::stateOf).isPresent()) {
+      if (runs.apply(number).firstSeenOtherwise(this::stateOf).isPresent()) {
         return false;
       }
-      runOf(number).writes.keySet().forEach(id -> writers.put(id, number));
+      runs.apply(number).writes.keySet().forEach(id -> writers.put(id, number));
     }
     return true;
   }
 
   private History.State stateOf(long id) {
     return history.at(id, writers.getOrDefault(id, base));
-  }
-
-  private Run runOf(long number) {
-    return commits.get((int) number - 1).run;
   }
 }

@@ -51,14 +51,12 @@ final class Serializability {
   }
 
   /**
-   * A discarded run that saw a deferred commit needs only some serial order: the commits that it
-   * read from, and all those that they read from or overwrote. It saw the state after them unless
-   * one of them replaced something that it read.
+   * A discarded run that was shown a deferred commit needs only some serial order: the commits that
+   * it read from, and all those that they read from or overwrote. It saw the state after them
+   * unless one of them replaced something that it read.
    */
   private static boolean fitsOtherOrder(Run run) {
-    if (run.tookEffect()
-        || run.result == Event.Result.THREW
-        || Arrays.stream(run.reads).allMatch(read -> read.writer.to < run.from)) {
+    if (!run.wasShownValues || run.tookEffect() || run.result == Event.Result.THREW) {
       return false;
     }
     Set<Run> replacers = new HashSet<>();
