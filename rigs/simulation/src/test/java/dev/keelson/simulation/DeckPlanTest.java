@@ -90,9 +90,13 @@ final class DeckPlanTest {
           tx.create(new byte[1]);
         };
     offer(3, 20, () -> others.add(start(user, planFirst, body)));
+    scene.leader().crash();
+    offer(3, 20, () -> others.add(start(user, planFirst, body)));
 
     assertThat(others.stream().map(Supplier::get)).anyMatch(done -> done.attempts > 1);
     assertThat(differences).containsOnly(0);
+    others.clear(); // Some have read the plan without recording it.
+    assertSerial();
   }
 
   @Test
