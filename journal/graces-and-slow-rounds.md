@@ -65,7 +65,33 @@ Transactions there wait for 0.8 fetches each, so few are warm.
 ## The checks
 
 `DeferralModel` has gateways that show values at any lag, and refutes three more omissions. A discarded run may now see another serial order than the final one.
-The simulation's oracle builds that order from the number that the gateway showed, and replays it. That happened 9 times in 300 seeds. The torture check proves that the view holds all that its commits read or overwrote. It does not know which runs were shown values.
+The simulation's oracle builds that order from the number that the gateway showed, and replays it. That happened 9 times in 300 seeds. The torture check proves that the view holds all that its commits read or overwrote.
+
+## The collapse on separate machines
+
+Six servers with loaded round trips of 5 to 11 ms carried 30,000 of 40,000 updates a second of `peak-b`, where 0.4.0 carried 37,000 or more. The plan fell to 23 changes a second, and 2,600 updates a second waited 2 s for reservations.
+
+The cause was the fix above that queued twice-missed readers with the writers. Once the chain is full, that queue is seconds long. Each reader in it kept its neighbours' updates waiting, and each writer waited for the readers ahead.
+Every earlier run had either even delays or a fifth of the plan's readers. `SixServers` can now have uneven delays and all of them (`LongRoundTripsTest`).
+
+| 14,000 offered, 8 ms more between nodes, three stretches of 2 s | carried | update p99, ms | plan's changes a second |
+|---|---|---|---|
+| Missed readers queue with the writers | 8,500 to 14,500 | 3,700 to 5,600 | 21 to 24 |
+| They pass the writers and take the newest deferred values, up to 256 of them a change where it was 16 | 13,100 to 14,600 | 520 to 2,750 | 27 to 36 |
+| and readers also pass a queued writer that cannot defer, until it is next (three seeds; kept) | 12,800 to 14,300 | 410 to 630 | 35 to 40 |
+| The same with almost no readers | | | 41 to 43 |
+
+Pools were not tried again. **At such round trips the plan still misses its 50 changes a second,** with or without readers, since each writer waits for the last one's log write and then for its own round trip.
+
+## An independent model review
+
+- No wrong answer was found by reading `Tx.takeOffered`, `HotReaders`, `Successors` and `Reserver` against pulled pages, nested reads, saves, sums and a gateway's place in the feed. Watches never get shown values. A test of torn views now also kills the leader.
+- **The torture check was both too lax and too strict.** It guessed from times which runs had been shown values. So it excused reads and offline views, and would have blamed a run whose shown commit was acknowledged before its body ended. Runs now record it.
+- Both checks refuse planted torn views (`OtherOrderTest`, `CheckerTest`). A client that takes values which replace its earlier reads fails `DeckPlanTest`.
+- **Random seeds seldom reach graces:** 7 commits rested on a gateway's values in 800 seeds, most of whose clients were distant. Scripted tests carry that path.
+- Seeds with distant clients had stalled, and such clients were then limited to large caches and long timeouts. There were two causes. Connecting takes three round trips, so a shorter timeout rightly fails for ever, and the distance is now capped to fit.
+  And with a tiny cache, naming the authors of index clashes took 25 to 36 s at 115 to 135 ms, in fetches of one past page after another. That is a known issue, and only those clients come near again for the final wait.
+- A replaced disk had taken 3.4 s to count, and a script's limit was raised for it. For 3.3 s of that the node waited for history which it was not allowed to keep. That has been fixed, and the limit is back.
 
 ## What is left
 
@@ -74,3 +100,4 @@ The simulation's oracle builds that order from the number that the gateway showe
 - A conflict could carry the shown values, and those could be differences.
 - A far save that creates objects checks its shard first, unless it did in the last 2 s.
 - The plan's messages get no priority.
+- With distant readers at 240 ms, the plan's p99 is only just within two round trips. `DeckPlanTest` meets that, but two of eight other seeds gave 522 and 541 ms.
