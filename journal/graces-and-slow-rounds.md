@@ -83,6 +83,9 @@ Every earlier run had either even delays or a fifth of the plan's readers. `SixS
 
 Pools were not tried again. **At such round trips the plan still misses its 50 changes a second,** with or without readers, since each writer waits for the last one's log write and then for its own round trip.
 
+On separate machines this was not enough. On noisier hosts they carried 33,000 to 34,000 of 40,000, with the plan at 34 to 37 changes a second. The median wait for a write reservation fell from 2 s to about 25 ms.
+But a change waited 145 to 175 ms for its number, and updates took 1.7 attempts or more. The likely cause, not tested: a reader of a shown value waits out that grace with its other reads unprotected, and loses to its neighbours meanwhile.
+
 ## An independent model review
 
 - No wrong answer was found by reading `Tx.takeOffered`, `HotReaders`, `Successors` and `Reserver` against pulled pages, nested reads, saves, sums and a gateway's place in the feed. Watches never get shown values. A test of torn views now also kills the leader.
