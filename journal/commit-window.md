@@ -10,7 +10,7 @@ In [the simulation](simulated-collapse.md) the waits were still growing 4 s afte
 ## The design
 
 A gateway holds back answers once more commits are in flight than `floor + best recent rate × target time`. Clients are told their share of that.
-After 2 s among many writers, a client refuses at once any update that would queue behind two others. Nothing else can shed an open loop's backlog, which lies in the application.
+After 3 s (at first 2) among many writers, a client refuses at once any update that would queue behind two others. Nothing else can shed an open loop's backlog, which lies in the application.
 One client with many threads is only slowed, and a workstation that runs one or two updates at a time is never refused.
 
 ## Figures
@@ -24,7 +24,7 @@ Simulated, on top of [even load](even-load.md), with which 42,000 a second are c
 | 22 ms | 43,695 | 1.33 | 78 to 87 | 23/69 |
 | 30 ms, in a first draft with the first two faults below | 40,930 | 1.69 | 67 to 100 | 2,751/6,410 |
 
-The target is now 24 ms, or 1.8 times a commit's least time. The deck plan kept its rate in all four.
+The target became 24 ms, or 1.8 times a commit's least time. The deck plan kept its rate in all four.
 
 `OverloadTest` offers three nodes three times what their threads carry. Updates, and the plan's changes, a second:
 
@@ -54,8 +54,33 @@ In the last row few answers were held, so the window probably took its own queue
   It now also applies when two thirds of the writers are waiting and commits take twice their least time (`Occupancy`).
 - **Comparing the rate with that of the last 2 s.** A window that holds back a cluster whose disks have become slower lowers that rate too, a little at a time. It is now compared with the best since the window applied.
 
+## It throttled a healthy cluster
+
+On six separate servers that could carry 47,000 a second, the window refused 10,371 updates in 15 s at 40,000. An independent model review showed the same in the simulation, with uneven delays and one node that loses a quarter of its time (`addLag(4000)` and `stealTime`).
+Lag alone, or slow commits alone, set the window off, and it then made the backlog that it refused. And the least of 300 uneven samples is far below a commit's usual time.
+
+Now one thing sets it off: most writers have backlogs (`Occupancy`). Its target is twice the median time. Lag only takes away the 24 ms that it allows for batching.
+Seed 1, carried a second, in stretches of 2 s that follow one another:
+
+| | of 28,000 | of 34,000 | of 38,000 | of 84,000, with even delays |
+|---|---|---|---|---|
+| before | 23,098 | 26,790 and 27,100, with refusals | 29,555 and 33,060 | 45,827 |
+| no window | 27,590 | 32,855 and 33,005 | 34,865 and 33,150 | not run |
+| by backlogs, and twice the least time | the same | 32,855 and 31,975 | 31,198 and 29,695 | 43,527 |
+| that, and each client may always run two | the same | 32,855 and 32,458 | 30,365 and 26,975 | 42,560 |
+| by backlogs, and twice the lower quartile | the same | as with no window | 34,093 and 33,505 | not run |
+| **by backlogs, and twice the median** | the same | as with no window | 34,778 and 35,500 | 44,217 |
+
+Refusals now wait for 3 s of unbroken backlogs, the time that a fail-over may take. The price is a larger backlog when an overload ends just then: on one seed of four, waits were not yet usual 1.5 s after.
+`SixServersTest` now allows the 3 s of the aim. Six seeds carried 42,353 to 43,943 of 84,000.
+
+Holding answers "in vain" was first judged by the rate alone. It then took a draining queue for a slower cluster, and the plan fell to 11 changes a second in `OverloadTest`. It now takes five samples, in which the threads' lag does not explain the time.
+Disks that become 4 to 40 times slower no longer bring refusals in `CommitWindowTest`.
+
 ## Left to do
 
-- If all disks or links become four times slower at the peak, the window takes that for a queue for some seconds, and may refuse updates meanwhile.
-- A backlog from a fault that takes over 2 s to clear is shed too.
-- Nothing has run on separate machines.
+- This version has not run on separate machines.
+- Each gateway judges alone. Near capacity, the slowest one's clients may be refused while others have room.
+- With the leader killed at 33,000 or 40,000, the five simulated nodes carry 26,000 to 29,000, with one card full and the plan at 10 to 16 a second. Refusals begin after 3 s. The earlier window carried as much, and refused sooner.
+- Writers that wait for reservations are not counted as waiting, so such a backlog is not shed.
+- If the load creeps up over half a minute, the usual time rises with it, and the window is wider than it should be. That was not measured.

@@ -43,6 +43,12 @@ On real nodes in an overload a batch had about three parts. Socket writes fell f
 In [three later pairs](commit-window.md), gathering cut the batches for a commit from 1.8 or 1.9 to 1.6 or 1.7, and socket writes from 3.3 to 3.6 to 3.1 to 3.3. It carried 22,033 to 24,416 against 19,911 to 22,644.
 The window differed too, and below capacity no gain showed. So the gain is small, and not proved.
 
+An independent model review compared the two at 40,000, on four seeds. The p99 was 70, 73, 65 and 59 ms with 1 ms, and 60, 62, 60 and 60 with 2. The busiest card was at 88 to 95%, and 81 to 87%.
+Both carried the load. At 10,000 and 20,000 the medians differed by 1 ms at most: a part waits half the period on average, so the step costs half a millisecond. It stays at 2 ms.
+On six real servers 1 ms still left 1.07 batches and 2.3 socket writes for a commit, which took 22 ms.
+
+The review also read `StageOutbox`, `Stager`, `StageRequests`, `Commit`, `Intents`, `RoomClaim`, homes and `Layout`, and found no lost data or wrong answer. It wrote no new fault test for them, and did not check the replay of logs.
+
 ## Not tried
 
 - Replicas that answer the leader. That saves half a round trip, but adds packets at the leader, whose card is now as full as any in the simulation.

@@ -135,7 +135,6 @@ final class StageRequests {
     if (result.hasDurablePart()) {
       context.whenDurable(() -> throttle.pace(() -> context.send(from, result)));
     } else {
-
       context.send(from, result);
     }
   }

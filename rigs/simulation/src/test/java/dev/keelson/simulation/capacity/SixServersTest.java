@@ -16,10 +16,10 @@ class SixServersTest {
     var servers = new SixServers(1);
     servers.offer(USUAL / 2, 4); // The workstations move to their homes.
     Stretch usual = servers.offer(USUAL, 1);
-    Stretch peak = servers.offer(PEAK, 1);
+    Stretch peak = servers.offer(PEAK, 1.5);
     servers.offer(2 * CAPACITY, 2);
     Stretch overload = servers.offer(2 * CAPACITY, 1.5);
-    servers.offer(USUAL, 1.5);
+    servers.offer(USUAL, 3);
     Stretch after = servers.offer(USUAL, 0.5);
     servers.audit();
 
