@@ -4,18 +4,23 @@ import static dev.keelson.objects.Yard.RESTS_ON;
 import static dev.keelson.objects.Yard.TAG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.table.Copier;
+import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.objects.Yard.Item;
 import dev.keelson.objects.Yard.Part;
 import dev.keelson.testkit.TestDatabase;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -109,18 +114,70 @@ class CopyTest {
     assertThat(Yard.faults(db)).isEmpty();
   }
 
+  @Test
+  void aCopyStoresNothingMoreOnceAColleagueHasBegunToDiscardIt() {
+    List<Long> before = objects();
+    for (int commits = 2; ; commits++) {
+      AtomicInteger left = new AtomicInteger(commits);
+      List<Long> whenDiscarded = new ArrayList<>();
+      Keelson overtaken =
+          Keelson.of(
+              beforeEachCommit(
+                  () -> {
+                    if (left.getAndDecrement() == 0) {
+                      assertThatThrownBy(() -> Copier.discard(dyingAfter(1), "sister"))
+                          .hasMessage("killed");
+                      whenDiscarded.addAll(objects());
+                    }
+                  }));
+      Throwable refusal = catchThrowable(() -> overtaken.copy(original, SISTER, shared));
+      if (refusal == null) {
+        break;
+      }
+      assertThat(refusal).hasMessageContaining("has been discarded");
+      assertThat(objects()).isEqualTo(whenDiscarded);
+      assertThat(db.discardCopy("sister")).isTrue();
+      assertThat(objects()).isEqualTo(before);
+    }
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  /** A large copy or import enters its first members before it has read the last. */
+  @Test
+  void indexesAreBuiltBeforeTheTableThatTheyReferToIsMet() {
+    long[] parts = db.read(view -> yard.parts().all(view).mapToLong(Ref::id).toArray());
+    Dropper.detachAmong(db.raw(), new long[] {yard.parts().id(), yard.catalogue().id()});
+    IndexBuilder.complete(db.raw(), LongStream.of(parts).iterator(), tx -> {});
+    IndexBuilder.complete(db.raw(), yard.items().stream().mapToLong(Ref::id).iterator(), tx -> {});
+    assertThat(Yard.faults(db)).isEmpty();
+    assertThatThrownBy(() -> db.write(tx -> tx.delete(yard.items().getFirst())))
+        .isInstanceOf(DanglingReferenceException.class);
+  }
+
   private Database dyingAfter(int commits) {
     AtomicInteger left = new AtomicInteger(commits);
+    return beforeEachCommit(
+        () -> {
+          if (left.getAndDecrement() <= 0) {
+            throw new AssertionError("killed");
+          }
+        });
+  }
+
+  private Database beforeEachCommit(Runnable step) {
     return (Database)
         java.lang.reflect.Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Database.class, Copier.Loader.class},
             (proxy, method, arguments) -> {
-              if (Set.of("write", "update").contains(method.getName())
-                  && left.getAndDecrement() <= 0) {
-                throw new AssertionError("killed");
+              if (Set.of("write", "update").contains(method.getName())) {
+                step.run();
               }
-              return method.invoke(db.raw(), arguments);
+              try {
+                return method.invoke(db.raw(), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
             });
   }
 

@@ -110,7 +110,8 @@ final class Loader {
             .filter(object -> graph.kind(object) == Graph.Kind.OF_A_TABLE)
             .peek(_ -> reporter.report(() -> "Building the indexes of tables"))
             .map(this::idOf)
-            .iterator());
+            .iterator(),
+        journal::checkToken);
   }
 
   /** The id that an object of the graph has been given. */

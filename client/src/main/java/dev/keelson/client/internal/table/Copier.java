@@ -162,7 +162,8 @@ public final class Copier {
     } catch (UnavailableException | OverloadedException | InDoubtException e) {
       throw e; // The journal stays, for when the cluster is back.
     } catch (RuntimeException e) {
-      if (database.<Boolean>read(view -> view.get(journal) != null)) {
+      // Whoever has begun to discard it finishes that alone.
+      if (database.<Boolean>read(this::isLoading)) {
         discard(database, name);
       }
       throw e;
@@ -282,8 +283,9 @@ public final class Copier {
     IndexBuilder.complete(
         database,
         originalsOn(graph.bytes.keySet()).map(this::copyOf).iterator(),
+        this::checkIsLoading,
         entry -> {
-          boolean isShared = entry.target() != 0 && !ownPages.contains(Ids.page(entry.target()));
+          boolean isShared = !ownPages.contains(Ids.page(entry.target()));
           if (isShared) {
             shared.putIfAbsent(List.of(entry.table(), entry.target()), entry);
           }
@@ -292,14 +294,22 @@ public final class Copier {
     return shared.values().toArray(Upkeep.Added[]::new);
   }
 
+  private boolean isLoading(View view) {
+    return CopyJournal.find(view, name) instanceof CopyJournal own
+        && own.id() == journal
+        && own.state() == State.LOADING;
+  }
+
+  private void checkIsLoading(View view) {
+    if (!isLoading(view)) {
+      throw new KeelsonException("The copy to \"" + name + "\" has been discarded");
+    }
+  }
+
   private void step(Consumer<Transaction> body) {
     database.write(
         tx -> {
-          if (!(CopyJournal.find(tx, name) instanceof CopyJournal own
-              && own.id() == journal
-              && own.state() == State.LOADING)) {
-            throw new KeelsonException("The copy to \"" + name + "\" has been discarded");
-          }
+          checkIsLoading(tx);
           Upkeep.bypass(tx);
           body.accept(tx);
         });

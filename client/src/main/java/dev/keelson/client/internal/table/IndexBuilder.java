@@ -95,22 +95,36 @@ public final class IndexBuilder {
    * and that nobody else can reach yet.
    *
    * @param loaded the ids of all their definitions and members, among any others
+   * @param guard begins each commit, and throws if the load is no longer the caller's
    */
-  public static void complete(Database database, PrimitiveIterator.OfLong loaded) {
-    complete(database, loaded, entry -> false);
+  public static void complete(
+      Database database, PrimitiveIterator.OfLong loaded, Consumer<View> guard) {
+    complete(database, loaded, guard, entry -> false);
   }
 
   /** The same, but the caller may take it on itself to check an entry's target later. */
   static void complete(
-      Database database, PrimitiveIterator.OfLong loaded, Predicate<Added> checksLater) {
+      Database database,
+      PrimitiveIterator.OfLong loaded,
+      Consumer<View> guard,
+      Predicate<Added> checksLater) {
     IndexBuilder builder =
         new IndexBuilder(
             database,
             ENTRIES_A_COMMIT,
             (tx, batch) -> {
+              guard.accept(tx);
+              List<Added> references =
+                  batch.stream()
+                      .filter(entry -> entry.target() != 0)
+                      .filter(checksLater.negate())
+                      .toList();
+              // A target's table may come later among the loaded objects.
+              tablesOf(tx, references.stream().mapToLong(Added::target).distinct().toArray())
+                  .forEach(table -> attach(tx, table));
               Upkeep upkeep = new Upkeep(tx);
               batch.forEach(upkeep::enter);
-              batch.stream().filter(checksLater.negate()).forEach(upkeep::requireTarget);
+              references.forEach(upkeep::requireTarget);
               upkeep.applyIn(tx);
             });
     Map<Long, List<StoredIndex>> attached = new HashMap<>();
@@ -121,7 +135,14 @@ public final class IndexBuilder {
       }
       long[] ids = some.build().toArray();
       for (long table : database.<Set<Long>>read(view -> tablesOf(view, ids))) {
-        attached.computeIfAbsent(table, unused -> database.update(tx -> attach(tx, table)));
+        attached.computeIfAbsent(
+            table,
+            unused ->
+                database.update(
+                    tx -> {
+                      guard.accept(tx);
+                      return attach(tx, table);
+                    }));
       }
       builder.read(ids, table -> attached.getOrDefault(table, List.of()));
     }
