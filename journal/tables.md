@@ -80,3 +80,13 @@ In the torture run, one index of the clerks has a table with the same entries be
 - The bridge cannot query a table.
 - A clash over an entry names the key, but calls the index `Index<Table>`.
 - A session allows 512 bytes of entries for each member. With far more, it can grow too large to save.
+
+## An independent model review
+
+- **Fixed: a copy or import of more than one round could fail whole.** A round's declared references needed the target's table to be attached, which it was only once the loaded ids had reached it. A batch now attaches its targets' tables.
+  `CopyTest` shows it by calling the builder in that order. An import and two copies of 40,000 members with small heaps did not meet it.
+- **Fixed: a build went on after its copy or import had been discarded,** and a failed copier ran a second discard beside the colleague's. Either could leave nodes behind. Every commit of the build now checks the journal.
+- **Listed: a blind write over untyped bytes** trusts the cached value, which may have become a member. The rule that ends it is to count every blind write as unseen in `Tx.replacedAtCursor`.
+  Each would then read `keelson.tables`, against the promise that the byte layer's `overwrite` reads nothing. It was not tried.
+- By hand, on one node with 40,000 members, before those fixes: `keelson check` found no fault after a backup and restore, nor after an import that was killed at its indexes and resumed.
+- Only read, with no fault found: `Upkeep`, the tombstones, `checkUnused`, undo and `QueryWatch`. Not checked: sessions' own code, renamed fields, and why `bench features TABLE` times out. That step now comes last.

@@ -23,14 +23,15 @@ public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
     INDEX(1_000, 10_000_000),
-    TABLE(1_000, 3_000_000),
     WATCH(1, 250),
     WALK(1_000, 50_000),
     CACHE(1_000, 50_000),
     HISTORY(1_000, 2_000_000),
     BULK(400, 1 << 20),
     TRANSFER(1_000, 2_000_000),
-    BACKUP(1_000, 2_000_000);
+    BACKUP(1_000, 2_000_000),
+    /** Last, since its 3,000 writers can time out on a small machine, which ends the run. */
+    TABLE(1_000, 3_000_000);
 
     private final int small;
     private final int large;
