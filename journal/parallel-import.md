@@ -31,14 +31,23 @@ Of the 26.7 s, parsing took 10.6, the join 0.8, the layout 1.0 and storing 13.8.
 - **The layout is not sorted.** A walk by sorted levels takes a pass for each level, and a chain has as many levels as objects. So a shuffled file that is larger than memory costs a random read for each object.
 - **Allocating first would have put everything in the first few shards,** since shards open as they fill. An allocation now says how much it will hold, and the leader counts that for the rest of its term.
 - **A journal of page numbers must not be copied.** The old one held references, which stayed true in an export. Export now leaves unfinished imports out, and import refuses the list's type.
-- **Batches no longer form a chain,** so a rollback of all disks could lose some unseen. Each note of progress first reads one object of each new batch. No test rolls disks back under an import.
+- **Batches no longer form a chain,** so a rollback of all disks could lose some unseen. Each note of progress first reads one object of each new batch.
 - A file with all its objects on one line has no cut. The first version held it in memory whole. It is now parsed on one thread, a block at a time.
 - A second run parses again, and recognises its file by a SHA-256 of the text and a sum over the layout. Keeping the scratch files would save that time, and tie the import to one machine.
 
 Export kept every id and every reference as a long, and searched the one list for each of the other. Three bitmaps replace them, at a bit for each id.
 
+## An independent model review
+
+- **A run that had been taken over went on building indexes.** Those transactions read no token. After the other run had finished and a user had deleted members, it added 9,867 entries for them.
+  They are now steps of the journal, which also stops a run whose earlier steps were rolled back.
+- Exports now leave out unfinished imports, so a test that proved "nothing is left" by an export proved nothing. It scans now.
+- `NameJoinTest` lacked the old test's empty, long and NUL-bearing names, and has them again. The discard while linking became one while indexes are built. The counts that compare with a scan are as strict as the exact ones were.
+- New tests kill an import while it builds indexes, and roll its only node's disk back. Both passed at once.
+
 ## Left to do
 
-- A million objects a second has not been shown. One try on 32 cores, with 6 million objects into six nodes and then the backup benchmark, was cut off after 130 s and left no figures.
+- A million objects a second is missed. On 32 cores (AMD EPYC) with three nodes, at `c4a0f135`, 5 million took 16.1 s, or 310,000 a second: parsing 8.3 s, the join 0.8, the layout 0.7 and storing 5.8. One run.
+  Parsing took 10.6 s on four busy cores, so something in it does not scale. Look there first.
 - The largest run was 12 million objects with scattered references, on a heap of 300 MB. It was killed and resumed. The join's further passes are tested only with small tables.
 - Sets are sorted on one thread, with 8 bytes of heap for each member. Export is one thread.

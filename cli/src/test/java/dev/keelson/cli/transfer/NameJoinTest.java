@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,8 +51,12 @@ class NameJoinTest {
     }
   }
 
-  /** Names come in pairs that differ only in a stray surrogate. */
+  /** Names come in groups that differ only in a NUL, a stray surrogate or an accent's spelling. */
   private static String name(long object) {
-    return "船" + object / 2 + (char) (0xD800 + object % 2);
+    List<String> alike =
+        List.of("", "\0", "a", "\0a", "a\0", "\ud800", "\ud801", "?", "\u00e9", "e\u0301");
+    long group = object / alike.size();
+    return (group == 0 ? "" : group + "船".repeat((int) (group % 50)))
+        + alike.get((int) (object % alike.size()));
   }
 }

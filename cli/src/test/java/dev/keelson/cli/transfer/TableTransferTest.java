@@ -1,10 +1,13 @@
 package dev.keelson.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.CommandException;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.internal.table.TableCheck;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
@@ -16,12 +19,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import gives new ids, and builds the indexes of tables for those. */
 class TableTransferTest {
@@ -33,6 +40,9 @@ class TableTransferTest {
   static final KeyIndex<Pipe, Ref<Valve>> VALVE =
       KeyIndex.ofRef(Pipe.class, "valve", Valve.class).restrict();
   static final Root<Table<Pipe>> FIRST = Root.ofTable("first", Pipe.class);
+
+  /** More members than the builder of indexes reads at once. */
+  static final int MOST = 4500;
 
   @AutoClose final TestDatabase source = TestDatabase.start();
   @AutoClose final TestDatabase target = TestDatabase.start();
@@ -82,8 +92,76 @@ class TableTransferTest {
     String edited = export(Selection.ALL).replace("\"second399\"", "\"second1\"");
     assertThatThrownBy(() -> load(edited))
         .hasMessageContainingAll("\"second1\"", "Nothing was imported");
-    ByteArrayOutputStream left = new ByteArrayOutputStream();
-    assertThat(Exporter.run(to.raw(), left, scratch, Reporter.SILENT).objects()).isZero();
+    assertIsEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, MOST})
+  void anImportThatIsKilledWhileItBuildsIndexesGoesOn(int after) throws IOException {
+    String file = largerExport();
+    Runnable kill =
+        () -> {
+          throw new InternalError("killed");
+        };
+    assertThatThrownBy(() -> load(file, whileBuilding(after, kill))).hasMessage("killed");
+    load(file);
+    assertThat(check(to)).isEqualTo(check(from));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, MOST})
+  void discardingAnImportThatBuildsIndexesStopsIt(int after) throws IOException {
+    String file = largerExport();
+    Runnable discard = () -> ImportJournal.all(to.raw()).getFirst().remove(Reporter.SILENT);
+    assertThatThrownBy(() -> load(file, whileBuilding(after, discard)))
+        .hasMessageContaining("Nothing was imported");
+    assertIsEmpty();
+  }
+
+  @Test
+  void aRunThatWasOvertakenAddsNoEntries() throws IOException {
+    String file = largerExport();
+    Runnable rival =
+        () -> {
+          assertThatCode(() -> load(file)).doesNotThrowAnyException();
+          to.write(
+              tx ->
+                  IntStream.range(0, MOST)
+                      .forEach(
+                          n -> tx.delete(tx.root(FIRST).find(tx, TAG, "more" + n).orElseThrow())));
+        };
+    assertThatThrownBy(() -> load(file, whileBuilding(MOST, rival)))
+        .isInstanceOf(CommandException.class);
+    assertThat(check(to)).isEqualTo(new TableCheck.Totals(3, 804, 2404, 0));
+  }
+
+  private String largerExport() throws IOException {
+    from.write(
+        tx -> {
+          Table<Pipe> pipes = tx.root(FIRST);
+          Ref<Valve> valve = tx.get(pipes.find(tx, TAG, "first7").orElseThrow()).valve;
+          IntStream.range(0, MOST).forEach(n -> pipes.create(tx, new Pipe("more" + n, valve)));
+        });
+    return export(Selection.ALL);
+  }
+
+  private static Reporter whileBuilding(int after, Runnable action) {
+    AtomicInteger objects = new AtomicInteger();
+    return status -> {
+      if (status.get().startsWith("Building") && objects.incrementAndGet() == after) {
+        action.run();
+      }
+    };
+  }
+
+  /** By a scan, since an export leaves out what an unfinished import has stored. */
+  private void assertIsEmpty() throws IOException {
+    List<Long> left = new ArrayList<>();
+    try (var snapshot = to.raw().snapshot()) {
+      snapshot.scan((id, _) -> left.add(id));
+      snapshot.root(Upkeep.ROOT).ifPresent(marker -> left.remove(Long.valueOf(marker)));
+    }
+    assertThat(left).isEmpty();
     assertThat(check(to)).isEqualTo(new TableCheck.Totals(0, 0, 0, 0));
   }
 
@@ -94,7 +172,11 @@ class TableTransferTest {
   }
 
   private void load(String file) throws IOException {
-    new Importer(to.raw(), false, Reporter.SILENT)
+    load(file, Reporter.SILENT);
+  }
+
+  private void load(String file, Reporter reporter) throws IOException {
+    new Importer(to.raw(), false, reporter)
         .run(new ByteArrayInputStream(file.getBytes(StandardCharsets.UTF_8)), scratch);
   }
 
