@@ -113,6 +113,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 ### Backup and promotion
 
 - [A backup in parts](backup-in-parts.md). Machines share only a commit number, and the target keeps each shard's progress.
+- [Baselines in backups](baselines-in-backups.md). Each is an increment, at which all parts of a restore wait.
 - [A parallel import that resumes](parallel-import.md). Names are joined by sorting, and all ids are known before anything is written.
 - [Rebuilds, absences and idle shards](rebuilds-and-idle-shards.md). Several shards are copied at once, and a node that returns gets its old ones back.
 - [Backup, restore and salvage](backup.md). One logical format serves backup, restore and salvage.

@@ -34,9 +34,16 @@ A machine checks only its own files. Damage elsewhere therefore shows after the 
 
 The command took about a tenth of the CPU, and the nodes the rest. So one machine cannot show that the rate grows with the nodes, and that has not been measured.
 
+With 32 cores (AMD EPYC) and one disk to themselves, at `c4a0f135`, with `--size 2000000`. Single runs, in MB of values a second.
+
+| | 3 nodes, one file | 3 parts | 6 nodes, one file | 6 parts |
+|---|---|---|---|---|
+| Back up | 610 | 870 | 520 | 820 |
+| Check and restore | 124 | 156 | 127 | 147 |
+
+That misses the target: twice the nodes gain nothing on one machine. The runs took only 1 to 6 s, on cold JVMs, and the limit was not looked for.
+
 ## Left to do
 
-- Baselines. Each can be carried as one more backup of the chain: the oldest in full, and each later one as an increment, with a new section that names it.
-  The mark already counts backups for each shard. But a baseline needs all shards to stand at it together, so the runs would have to wait for one another there.
 - `backup begin` pins nothing. A baseline would keep its commit for parts that start late.
 - A restore holds about 100 bytes of heap for each batch of its own files, which is 1 GB if one machine restores 10 TB.

@@ -65,4 +65,4 @@ The random simulation keeps, drops and audits baselines, compares commits and fo
 
 - For full disks: report lack of room in `HistoryReport`, and let the leader raise the horizon or end snapshots. Then `makeRoom`, `displaced`, `NO_ROOM` and the reserve's loans can go.
 - A disk that writes have outrun still declines a history file. A snapshot of such a commit is in memory alone until there is room.
-- Backups and `salvage` do not carry baselines. `between` does not compare roots.
+- `salvage` does not carry baselines. `between` does not compare roots.

@@ -44,6 +44,7 @@ Export kept every id and every reference as a long, and searched the one list fo
 - Exports now leave out unfinished imports, so a test that proved "nothing is left" by an export proved nothing. It scans now.
 - `NameJoinTest` lacked the old test's empty, long and NUL-bearing names, and has them again. The discard while linking became one while indexes are built. The counts that compare with a scan are as strict as the exact ones were.
 - New tests kill an import while it builds indexes, and roll its only node's disk back. Both passed at once.
+- Files with a BOM and CR LF, or in two gzip members, were imported. Cut or damaged gzip, UTF-16, Latin-1 deep in a gzipped file and a cut last line each got a message with the cause.
 
 ## Left to do
 

@@ -8,7 +8,8 @@ It takes four moves, since each also waits for checkpoints and for history.
 Sending whole tables was not built. They hold other shards too, stand at another commit than the replica, and would need a second way to join the feed.
 
 With all three nodes on four cores of a machine at a load of 70, an empty node took 1.2 GB in 7.3 s, and as much history by 10.0 s. That is no gain in time. Its main thread spent 2.8 s of CPU on those 2.4 GB.
-The rate on free cores, and what a rebuild does to the waits of a load, have not been measured.
+On 32 free cores (AMD EPYC) with one disk, at `c4a0f135`, an empty node of three took 2.04 GB of values in 5.0 s, and as much history by 7.4 s. Under eight writers that was 5.6 s and 8.8 s. Single runs.
+So objects came at 410 and 365 MB/s, which misses the target of 500. With the history the node received 570 and 490 MB/s. What a rebuild does to the waits of a load has not been measured.
 
 ## Maintenance
 

@@ -85,16 +85,20 @@ final class BackupCommand extends Subcommand {
 
   static String describe(Contents contents) {
     Section.Origin origin = contents.preamble().origin();
+    int baselines = contents.preamble().past().baselines().size();
     return String.format(
         Locale.ROOT,
-        "%,d %s (%s) and %,d roots of database %016x at commit %d, taken %s.",
+        "%,d %s (%s) and %,d roots of database %016x at commit %d, taken %s.%s",
         contents.end().objects(),
         origin.isIncremental() ? "changes since commit " + origin.since() : "objects",
         Units.bytes(contents.end().bytes()),
         contents.end().roots().size(),
         contents.header().database(),
         contents.header().commitNumber(),
-        Moment.print(Instant.ofEpochMilli(contents.header().takenAtMillis())));
+        Moment.print(Instant.ofEpochMilli(contents.header().takenAtMillis())),
+        baselines == 0
+            ? ""
+            : " With %d baseline%s.".formatted(baselines, baselines == 1 ? "" : "s"));
   }
 
   static final class PartConverter implements ITypeConverter<Section.Part> {

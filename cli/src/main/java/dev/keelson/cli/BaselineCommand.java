@@ -43,10 +43,7 @@ final class BaselineCommand {
       try (Database database = connection.connect()) {
         History history = database.history();
         Baseline kept = at == null ? history.keep(name) : history.keep(name, at.commitIn(history));
-        out()
-            .printf(
-                "Commit %d is kept as \"%s\". Backups do not carry it.%n",
-                kept.commit(), printable(name));
+        out().printf("Commit %d is kept as \"%s\".%n", kept.commit(), printable(name));
       }
       return 0;
     }

@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Printable.printable;
+
 import dev.keelson.cli.backup.BackupFiles;
 import dev.keelson.cli.backup.BackupSet;
 import dev.keelson.cli.backup.Restore;
@@ -42,7 +44,12 @@ final class RestoreCommand extends Subcommand {
     }
     ClientOptions cluster = connection.clientOptions();
     Restore restore = Restore.of(files, someParts.scope(), progress().meter("Checked"));
-    Restore.Result result = restore.into(cluster, folder.get(), progress().meter("Restored"));
+    Restore.Result result =
+        restore.into(
+            cluster,
+            folder.get(),
+            progress().meter("Restored"),
+            note -> err().println(printable(note)));
     restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
     if (!result.partsToLoad().isEmpty()) {
       out()

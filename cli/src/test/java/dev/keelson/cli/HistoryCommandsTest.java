@@ -72,8 +72,8 @@ class HistoryCommandsTest {
     Path export = folder.resolve("3d.jsonl");
     keelson("export", export, "--at", "baseline:3d", cluster).succeeds();
     assertThat(Files.readString(export)).contains(":80", "Valve").doesNotContain(":100}");
-    assertThat(keelson("backup", folder.resolve("backup"), cluster).err())
-        .contains("does not carry baselines");
+    assertThat(keelson("backup", folder.resolve("backup"), cluster).succeeds())
+        .contains("With 2 baselines.");
 
     keelson("baseline", "drop", "3d", cluster).succeeds();
     keelson("baseline", "drop", "3d", cluster).failsWith("no baseline");

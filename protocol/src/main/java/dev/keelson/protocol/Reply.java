@@ -256,12 +256,25 @@ public sealed interface Reply {
      *
      * @param serial no other baseline ever has it
      * @param millis when it was named, or {@link CommitRecord#UNDATED}
-     * @param confirmed whether a majority of every shard's replicas have saved it
+     * @param rank orders baselines as they were named, which a restore does in another order
+     * @param confirmedAt the newest commit when a majority of every shard's replicas had saved it
      */
     public record Entry(
-        long serial, String name, long commit, String author, long millis, boolean confirmed) {
-      public Entry asConfirmed() {
-        return new Entry(serial, name, commit, author, millis, true);
+        long serial,
+        String name,
+        long commit,
+        String author,
+        long millis,
+        long rank,
+        long confirmedAt) {
+      public static final long UNCONFIRMED = Long.MAX_VALUE;
+
+      public boolean confirmed() {
+        return confirmedAt != UNCONFIRMED;
+      }
+
+      public Entry asConfirmedAt(long newest) {
+        return new Entry(serial, name, commit, author, millis, rank, newest);
       }
     }
   }

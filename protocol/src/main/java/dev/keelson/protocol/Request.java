@@ -653,6 +653,15 @@ public sealed interface Request {
     @Tag(84)
     record SkipTo(long commitNumber) implements Change {}
 
+    /**
+     * During a restore, does as {@link KeepBaseline} does for a baseline of the backup.
+     *
+     * @param rank negative, so that it is listed before those that are named after the restore
+     */
+    @Tag(127)
+    record RestoreBaseline(String name, long commit, String author, long millis, long rank)
+        implements Change {}
+
     @Tag(39)
     record EndRestore() implements Change {}
 

@@ -8,8 +8,9 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An interrupted run leaves a partial file. The next one goes on with it, at the same commit,
  * which the history still shows. An incremental backup needs no history: every stored version,
- * deletions included, carries its commit number.
+ * deletions included, carries its commit number. So each baseline is copied as an increment too.
  */
 public final class Backup {
-  private static final int SHARDS_PER_CONNECTION = 2;
-
   private final ClientOptions cluster;
   private final AdminClient admin;
   private final BackupWriter writer;
+  private final @Nullable Preamble base;
   private final long since;
   private final Section.Part part;
 
@@ -33,13 +33,14 @@ public final class Backup {
       ClientOptions cluster,
       AdminClient admin,
       BackupWriter writer,
-      long since,
+      @Nullable Preamble base,
       Section.Part part) {
     this.part = part;
     this.cluster = cluster;
     this.admin = admin;
     this.writer = writer;
-    this.since = since;
+    this.base = base;
+    since = sinceOf(base);
   }
 
   /**
@@ -52,17 +53,16 @@ public final class Backup {
       ClientOptions cluster, Path file, @Nullable Path base, Meter meter, Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
-      noteBaselines(admin, notes);
-      long since = base == null ? Request.Scan.LIVE_OBJECTS : commitOf(base, admin.describe());
+      Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       try (BackupWriter writer = BackupWriter.resumable(file, meter)) {
-        Backup backup = new Backup(cluster, admin, writer, since, Section.Part.WHOLE);
+        Backup backup = new Backup(cluster, admin, writer, earlier, Section.Part.WHOLE);
         Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null && backup.continues(begun, ledger)) {
           long commit = begun.header().commitNumber();
           try (Snapshot snapshot = admin.database().history().asOf(commit)) {
             notes.accept("Resuming the interrupted backup of commit " + commit + ".");
-            return backup.copy(snapshot, begun.header(), ledger);
+            return backup.copy(snapshot, begun, ledger);
           } catch (SnapshotTooOldException e) {
             notes.accept("The history no longer has commit " + commit + ". Starting again.");
           }
@@ -89,39 +89,67 @@ public final class Backup {
       Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
-      noteBaselines(admin, notes);
-      long since = base == null ? Request.Scan.LIVE_OBJECTS : commitOf(base, admin.describe());
+      Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
+      long since = sinceOf(earlier);
       if (since > commit) {
         throw new IOException(
             "%s is of commit %d, which comes after %d.".formatted(base, since, commit));
       }
       try (Snapshot snapshot = admin.database().history().asOf(commit);
           BackupWriter writer = BackupWriter.resumable(file, meter)) {
-        Backup backup = new Backup(cluster, admin, writer, since, part);
+        Backup backup = new Backup(cluster, admin, writer, earlier, part);
         Preamble begun = writer.resume();
         Reply.Described ledger = admin.describe();
         if (begun != null
             && begun.header().commitNumber() == commit
             && backup.continues(begun, ledger)) {
           notes.accept("Resuming the interrupted backup of commit " + commit + ".");
-          return backup.copy(snapshot, begun.header(), ledger);
+          return backup.copy(snapshot, begun, ledger);
         }
         return backup.start(snapshot);
       }
     }
   }
 
-  private static void noteBaselines(AdminClient admin, Consumer<String> notes) {
-    int baselines = admin.database().history().baselines().size();
-    if (baselines > 0) {
-      notes.accept(
-          "A backup does not carry baselines, and this database has %d. Save each with `keelson export --at baseline:NAME`."
-              .formatted(baselines));
-    }
+  private static long sinceOf(@Nullable Preamble base) {
+    return base == null ? Request.Scan.LIVE_OBJECTS : base.header().commitNumber();
   }
 
+  /** A run that was interrupted in a baseline cannot go on once that is dropped. */
   private boolean continues(Preamble begun, Reply.Described ledger) {
-    return begun.origin().since() == since && begun.part().equals(part) && begun.ledTo(ledger);
+    long stage = writer.stage();
+    return begun.origin().since() == since
+        && begun.part().equals(part)
+        && begun.ledTo(ledger)
+        && (stage < 0 || stage == Section.Stage.LAST || isBaseline(stage));
+  }
+
+  private boolean isBaseline(long commit) {
+    return admin.baselines().stream().anyMatch(baseline -> baseline.commit() == commit);
+  }
+
+  /** Those that were confirmed before the next commit was made. */
+  private List<Section.Baseline> baselinesAt(long commit) {
+    return admin.baselines().stream()
+        .filter(kept -> kept.confirmedAt() <= commit)
+        .map(
+            kept ->
+                new Section.Baseline(
+                    kept.serial(),
+                    kept.name(),
+                    kept.commit(),
+                    kept.author(),
+                    kept.millis(),
+                    kept.rank(),
+                    isInAllOfBase(kept)))
+        .toList();
+  }
+
+  /** One that was confirmed after the base's commit may have come too late for some parts. */
+  private boolean isInAllOfBase(Reply.Baselines.Entry baseline) {
+    return base != null
+        && base.lists(baseline.serial())
+        && (base.part().count() == 1 || baseline.confirmedAt() < since);
   }
 
   /** Parts must agree on it, whichever leader each of them meets. */
@@ -135,13 +163,13 @@ public final class Backup {
     return epoch;
   }
 
-  private static long commitOf(Path base, Reply.Described ledger) throws IOException {
+  private static Preamble preambleOf(Path base, Reply.Described ledger) throws IOException {
     try (BackupReader reader = BackupReader.open(base, (_, _) -> {})) {
       if (!reader.preamble().ledTo(ledger)) {
         throw new IOException(
             base + " is not a backup that this version took of this database. Take a full backup.");
       }
-      return reader.preamble().header().commitNumber();
+      return reader.preamble();
     }
   }
 
@@ -158,7 +186,7 @@ public final class Backup {
             System.currentTimeMillis(),
             ledger.nextPages());
     long epoch = epochOf(snapshot.commitNumber(), ledger);
-    writer.begin(
+    Preamble preamble =
         new Preamble(
             header,
             ledger.revoked(),
@@ -168,23 +196,56 @@ public final class Backup {
                 ledger.gateways(),
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
-            part));
-    return copy(snapshot, header, ledger);
+            part,
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
+    writer.begin(preamble);
+    return copy(snapshot, preamble, ledger);
   }
 
-  private Contents copy(Snapshot snapshot, Section.Header header, Reply.Described ledger)
+  private Contents copy(Snapshot snapshot, Preamble preamble, Reply.Described ledger)
       throws IOException {
     var roots = snapshot.roots();
-    int shards = header.nextPages().size();
-    Workers.run(
-        cluster,
-        ledger,
-        SHARDS_PER_CONNECTION,
-        IntStream.range(0, shards).filter(part::holds).boxed().toList(),
-        (worker, shard) ->
-            worker.scan(header.commitNumber(), writer.nextId(shard), since, writer::add));
+    StageCopier copier = new StageCopier(cluster, ledger, preamble, writer);
+    long previous = since;
+    for (long commit : stagesOf(preamble)) {
+      if (commit < writer.stage()) {
+        previous = writer.hasStage(commit) ? commit : previous;
+        continue;
+      }
+      Snapshot pinned = pin(commit);
+      if (pinned != null) {
+        try (pinned) {
+          writer.beginStage(commit, pinned.roots());
+          copier.copy(previous, pinned);
+        }
+        previous = commit;
+      }
+    }
+    writer.beginStage(Section.Stage.LAST, Map.of());
+    copier.copy(previous, snapshot);
     // A worker may have connected after the database went back in time, which keeps its identity.
     var _ = admin.describe();
     return writer.finish(roots);
+  }
+
+  private static long[] stagesOf(Preamble preamble) {
+    return preamble.past().baselines().stream()
+        .filter(baseline -> !baseline.inherited())
+        .mapToLong(Section.Baseline::commit)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns null for a baseline that has been dropped since the backup began. */
+  private @Nullable Snapshot pin(long baseline) {
+    try {
+      return admin.database().history().asOf(baseline);
+    } catch (SnapshotTooOldException e) {
+      if (isBaseline(baseline)) {
+        throw e;
+      }
+      return null;
+    }
   }
 }

@@ -77,7 +77,15 @@ public final class BackupFiles implements AutoCloseable {
     Section.Header base = last.preamble().header();
     Preamble preamble = next.preamble();
     if (preamble.header().database() == base.database()
-        && preamble.origin().since() == base.commitNumber()) {
+        && preamble.origin().since() == base.commitNumber()
+        && last.preamble().ledTo(preamble)) {
+      for (Section.Baseline baseline : preamble.past().baselines()) {
+        if (baseline.inherited() && !last.preamble().lists(baseline.serial())) {
+          throw new IOException(
+              "%s builds on another backup of commit %d, which has baselines that %s lacks."
+                  .formatted(next.file(), base.commitNumber(), last.file()));
+        }
+      }
       return;
     } else if (last.missingParts().isEmpty()) {
       throw new IOException(

@@ -80,15 +80,18 @@ public final class BackupReader implements AutoCloseable {
               List.of(),
               Section.Origin.UNKNOWN,
               Section.Members.UNKNOWN,
-              Section.Part.WHOLE);
+              Section.Part.WHOLE,
+              Section.Past.UNKNOWN);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
         && frames.next() instanceof Section.Origin origin
         && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
             instanceof Section.Members members
         && (format <= Section.FORMAT_3 ? Section.Part.WHOLE : frames.next())
             instanceof Section.Part part
-        && part.isValid()) {
-      preamble = new Preamble(first, names, origin, members, part);
+        && part.isValid()
+        && (format <= Section.FORMAT_3 ? Section.Past.UNKNOWN : frames.next())
+            instanceof Section.Past past) {
+      preamble = new Preamble(first, names, origin, members, part, past);
     } else {
       throw damaged("its header is incomplete");
     }
@@ -156,9 +159,19 @@ public final class BackupReader implements AutoCloseable {
     long offset = frames.offset();
     return switch (frames.next()) {
       case Section.Changes changes -> count(changes, offset);
+      case Section.Stage stage -> {
+        if (stage.number() != tally.stages() + 1 || stage.commit() <= tally.stage()) {
+          throw damaged("a baseline is out of order");
+        }
+        tally.begin(stage);
+        index.begin(offset, stage.commit());
+        yield new Section.Changes(List.of(), new long[0]);
+      }
       case Section.End last -> {
         if (last.objects() != tally.objects() || last.bytes() != tally.bytes()) {
           throw damaged("it holds %d objects of %d".formatted(tally.objects(), last.objects()));
+        } else if (tally.stages() > 0 && tally.stage() != Section.Stage.LAST) {
+          throw damaged("it ends with a baseline");
         } else if (frames.hasNext()) {
           throw damaged("something follows its end");
         }

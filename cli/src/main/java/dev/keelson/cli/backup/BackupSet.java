@@ -2,8 +2,10 @@ package dev.keelson.cli.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -76,6 +78,23 @@ public final class BackupSet {
             ends.stream().mapToLong(Section.End::objects).sum(),
             ends.stream().mapToLong(Section.End::bytes).sum(),
             ends.getFirst().roots()));
+  }
+
+  /** Those that all parts at hand list. Any other was named or dropped between their starts. */
+  List<Section.Baseline> baselines() {
+    List<Section.Baseline> common = new ArrayList<>(preamble().past().baselines());
+    for (BackupReader part : byPart.values()) {
+      Set<Long> serials =
+          part.preamble().past().baselines().stream()
+              .map(Section.Baseline::serial)
+              .collect(Collectors.toSet());
+      common.removeIf(baseline -> !serials.contains(baseline.serial()));
+    }
+    return common;
+  }
+
+  Collection<BackupReader> files() {
+    return byPart.values();
   }
 
   List<BackupIndex> indexes() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * its name ends in {@code .partial}.
  */
 public final class BackupWriter implements AutoCloseable {
-  private static final int BATCH_BYTES = 1 << 20;
+  static final int BATCH_BYTES = 1 << 20;
 
   /** What an object counts for beside its value, so that a batch of empty ones is bounded too. */
   private static final int ITEM_BYTES = 16;
@@ -59,7 +59,14 @@ public final class BackupWriter implements AutoCloseable {
       Path file, Section.Header header, List<String> revoked, Section.Members members, Meter meter)
       throws IOException {
     this(file, meter, false);
-    begin(new Preamble(header, revoked, Section.Origin.UNKNOWN, members, Section.Part.WHOLE));
+    begin(
+        new Preamble(
+            header,
+            revoked,
+            Section.Origin.UNKNOWN,
+            members,
+            Section.Part.WHOLE,
+            Section.Past.UNKNOWN));
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -109,6 +116,25 @@ public final class BackupWriter implements AutoCloseable {
     write(Frame.encode(first.origin()));
     write(Frame.encode(first.members()));
     write(Frame.encode(first.part()));
+    write(Frame.encode(first.past()));
+  }
+
+  /** The commit of the stage that has begun last, or -1. */
+  long stage() {
+    return tally.stage();
+  }
+
+  boolean hasStage(long commit) {
+    return tally.hasStage(commit);
+  }
+
+  /** Does nothing if an interrupted run has begun it. */
+  void beginStage(long commit, Map<String, Long> roots) throws IOException {
+    if (commit != tally.stage() && (commit != Section.Stage.LAST || tally.stages() > 0)) {
+      var stage = new Section.Stage(tally.stages() + 1, commit, Section.Root.listOf(roots));
+      write(Frame.encode(stage));
+      tally.begin(stage);
+    }
   }
 
   synchronized long nextId(int shard) {
@@ -143,13 +169,7 @@ public final class BackupWriter implements AutoCloseable {
   /** Ends the file and gives it its name. */
   public Contents finish(Map<String, Long> roots) throws IOException {
     flush();
-    Section.End end =
-        new Section.End(
-            tally.objects(),
-            tally.bytes(),
-            roots.entrySet().stream()
-                .map(root -> new Section.Root(root.getKey(), root.getValue()))
-                .toList());
+    Section.End end = new Section.End(tally.objects(), tally.bytes(), Section.Root.listOf(roots));
     write(Frame.encode(end));
     channel.force(true);
     Files.move(partial, file);
@@ -227,7 +247,8 @@ public final class BackupWriter implements AutoCloseable {
     batchBytes = 0;
   }
 
-  private void append(Section.Changes changes) {
+  /** As {@link #add(List)}. */
+  void append(Section.Changes changes) {
     if (changes.items().isEmpty() && changes.deleted().length == 0) {
       return;
     }

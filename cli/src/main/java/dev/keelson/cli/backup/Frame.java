@@ -18,11 +18,13 @@ record Frame(Path file, long offset, int checksum, byte[] body) {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
   /**
-   * The last section has all the roots, of which each slot of their page holds an object's worth.
+   * An end or a stage has all the roots, of which each slot of their page holds an object's worth.
    */
   private static final int MAX_END_BYTES = Ids.SLOTS * Limits.OBJECT_BYTES + Limits.FRAME_BYTES;
 
   private static final byte END_TAG = Section.CODEC.encode(new Section.End(0, 0, List.of()))[0];
+
+  private static final byte STAGE_TAG = Section.CODEC.encode(new Section.Stage(0, 0, List.of()))[0];
 
   static ByteBuffer encode(Section section) {
     Output out = new Output();
@@ -44,7 +46,8 @@ record Frame(Path file, long offset, int checksum, byte[] body) {
     }
     int length = head.getInt();
     int tag = in.read();
-    if (length < 1 || length > (tag == END_TAG ? MAX_END_BYTES : Limits.FRAME_BYTES)) {
+    if (length < 1
+        || length > (tag == END_TAG || tag == STAGE_TAG ? MAX_END_BYTES : Limits.FRAME_BYTES)) {
       throw damaged(file, offset, "a section has an impossible length");
     }
     // Past a message's size it grows with what the file has, since the length may be damaged.

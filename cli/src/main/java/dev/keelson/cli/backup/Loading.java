@@ -1,9 +1,14 @@
 package dev.keelson.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cli.backup.RestoreMark.Part;
+import dev.keelson.cli.backup.RestoreMark.State;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
@@ -14,16 +19,22 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * One run's loading of a restore's batches, many at a time, each as a transaction of blind writes.
- * Runs that have different parts work side by side, since no shard is in two parts.
+ * One run's loading of a restore's batches up to the next baseline or the end, many at a time, each
+ * as a transaction of blind writes. Runs that have different parts work side by side, since no
+ * shard is in two parts.
  *
  * <p>A run has a token: an object that each of its transactions reads. It is deleted when the run
- * ends, or when another takes over one of its parts. So nothing that a run still has in flight can
- * commit over a later file's values, or over what users write once the restore has ended.
+ * gets there, or when another takes over one of its parts. So nothing that a run still has in
+ * flight can commit over a later file's values, or over what users write once the restore has
+ * ended.
  */
 final class Loading {
   static final String TAKEN_OVER = "Another run of this restore has taken over.";
@@ -39,15 +50,16 @@ final class Loading {
 
   private static final int MAX_UNSAVED = 512;
 
-  private record Batch(BackupIndex.Entry entry, int backup) {
+  private record Batch(BackupIndex.Entry entry, Step step) {
     RestoreMark.Position end() {
-      return new RestoreMark.Position(backup, entry.lastId());
+      return new RestoreMark.Position(step, entry.lastId());
     }
   }
 
-  /** The parts that a run has taken, and its token, which is 0 if it found none to load. */
-  private record Share(RestoreMark mark, Set<Integer> parts, long token) {}
+  /** The parts that a run has taken, where it takes them, and its token, which is 0 with none. */
+  private record Share(RestoreMark mark, Set<Integer> parts, Step goal, long token) {}
 
+  private final Database database;
   private final List<BackupSet> chain;
   private final Share share;
   private final Meter meter;
@@ -57,38 +69,54 @@ final class Loading {
   private long objects;
   private long bytes;
 
-  /** Takes over the parts at hand that are not loaded yet. */
-  Loading(Database database, List<BackupSet> chain, Meter meter) {
+  /**
+   * Takes over the parts at hand that do not wait.
+   *
+   * @param stops the steps at which they are to wait
+   */
+  Loading(Database database, List<BackupSet> chain, NavigableSet<Step> stops, Meter meter) {
+    this.database = database;
     this.chain = chain;
     this.meter = meter;
-    share = database.update(transaction -> takeOver(transaction, chain));
+    share = database.update(transaction -> takeOver(transaction, chain, stops));
   }
 
-  private static Share takeOver(Transaction transaction, List<BackupSet> chain) {
+  private static Share takeOver(
+      Transaction transaction, List<BackupSet> chain, NavigableSet<Step> stops) {
     RestoreMark mark = RestoreMark.in(transaction, chain);
-    Set<Integer> parts = new HashSet<>(chain.getFirst().parts());
-    parts.retainAll(mark.partsToLoad());
-    if (parts.isEmpty()) {
-      return new Share(mark, parts, 0);
+    mark.noteStagesOf(chain);
+    NavigableMap<Step, Set<Integer>> byGoal = new TreeMap<>();
+    for (int number : chain.getFirst().parts()) {
+      Part part = requireNonNull(mark.parts().get(number));
+      if (part.state() != State.WAITING) {
+        Step goal = part.state() == State.LOADING ? part.step() : stops.higher(part.step());
+        byGoal.computeIfAbsent(requireNonNull(goal), _ -> new HashSet<>()).add(number);
+      }
     }
+    if (byGoal.isEmpty()) {
+      return new Share(mark, Set.of(), Step.START, 0);
+    }
+    Step goal = byGoal.firstKey();
+    Set<Integer> parts = requireNonNull(byGoal.get(goal));
     long token = transaction.createApart(new byte[0]);
     for (int part : parts) {
-      Long earlier = mark.runs().put(part, token);
-      if (earlier != null && transaction.get(earlier) != null) {
+      Part before = requireNonNull(mark.parts().get(part));
+      mark.parts().put(part, new Part(State.LOADING, before.loaded(), goal, token));
+      long earlier = before.token();
+      if (transaction.get(earlier) != null) {
         transaction.delete(earlier);
       }
     }
     mark.storeIn(transaction);
-    return new Share(mark, parts, token);
+    return new Share(mark, parts, goal, token);
   }
 
-  /** Loads this run's parts, and returns those that are then left for others. */
-  List<Integer> run(Database database, ClientOptions cluster, Reply.Described target)
-      throws IOException {
+  /** Loads this run's parts, and leaves them waiting. */
+  void run(ClientOptions cluster, Reply.Described target) throws IOException {
     if (share.parts.isEmpty()) {
-      return List.copyOf(share.mark.partsToLoad());
+      return;
     }
-    // A backup begins only when the one before it is loaded, since it may replace those values.
+    // A step begins only when the one before it is loaded, since it may replace those values.
     for (int end : plan(target.nodes().size())) {
       Workers.run(
           cluster,
@@ -97,29 +125,29 @@ final class Loading {
           IntStream.range(loaded.nextClearBit(0), end).boxed().toList(),
           this::load);
     }
-    return database.update(
+    database.write(
         transaction -> {
           checkToken(transaction);
           transaction.delete(share.token);
           RestoreMark mark = RestoreMark.in(transaction, chain);
-          mark.partsToLoad().removeAll(share.parts);
-          mark.runs().keySet().removeAll(share.parts);
+          share.parts.forEach(part -> mark.parts().put(part, Part.at(share.goal, State.WAITING)));
           mark.shards().keySet().removeIf(this::isOwn);
           mark.storeIn(transaction);
-          return List.copyOf(mark.partsToLoad());
         });
   }
 
-  /** Lists the batches that are left, and returns where those of each backup end. */
+  /** Lists the batches that are left, and returns where those of each step end. */
   private List<Integer> plan(int nodes) {
     int shardsAtOnce =
         Math.ceilDiv(SHARDS_PER_NODE * nodes * share.parts.size(), chain.getFirst().partCount());
     List<Integer> ends = new ArrayList<>();
-    for (int backup = 0; backup < chain.size(); backup++) {
+    for (Step step : steps().headSet(share.goal, true)) {
       for (BackupIndex.Entry entry :
-          BackupIndex.interleaved(chain.get(backup).indexes(), this::isOwn, shardsAtOnce)) {
-        Batch batch = new Batch(entry, backup);
-        if (share.mark.hasLoaded(entry.shard(), batch.end())) {
+          BackupIndex.interleaved(
+              chain.get(step.backup()).indexes(), step.commit(), this::isOwn, shardsAtOnce)) {
+        Batch batch = new Batch(entry, step);
+        if (share.mark.hasLoaded(
+            chain.getFirst().partOf(entry.shard()), entry.shard(), batch.end())) {
           count(entry);
         } else {
           batches.add(batch);
@@ -128,6 +156,20 @@ final class Loading {
       ends.add(batches.size());
     }
     return ends;
+  }
+
+  /** Those that any file at hand has. */
+  private NavigableSet<Step> steps() {
+    NavigableSet<Step> steps = new TreeSet<>();
+    for (int backup = 0; backup < chain.size(); backup++) {
+      for (BackupIndex file : chain.get(backup).indexes()) {
+        for (long commit : file.baselines()) {
+          steps.add(new Step(backup, commit));
+        }
+      }
+      steps.add(new Step(backup, Section.Stage.LAST));
+    }
+    return steps;
   }
 
   private boolean isOwn(int shard) {
@@ -151,17 +193,19 @@ final class Loading {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // The run's own connection must have seen the batch, and in the worker's history. Then it
+    // fails, and does not go on, if the nodes return with disks from before that commit.
+    var _ = database.read(View::commitNumber);
+    var _ = worker.describe();
     List<Batch> unsaved = onLoaded(batch);
     if (!unsaved.isEmpty()) {
-      worker
-          .database()
-          .write(
-              transaction -> {
-                checkToken(transaction);
-                RestoreMark mark = RestoreMark.in(transaction, chain);
-                unsaved.forEach(done -> mark.advance(done.entry.shard(), done.end()));
-                mark.storeIn(transaction);
-              });
+      database.write(
+          transaction -> {
+            checkToken(transaction);
+            RestoreMark mark = RestoreMark.in(transaction, chain);
+            unsaved.forEach(done -> mark.advance(done.entry.shard(), done.end()));
+            mark.storeIn(transaction);
+          });
     }
   }
 

@@ -11,7 +11,12 @@ public record Preamble(
     List<String> revoked,
     Section.Origin origin,
     Section.Members members,
-    Section.Part part) {
+    Section.Part part,
+    Section.Past past) {
+  boolean lists(long serial) {
+    return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
+  }
+
   /**
    * Tells one backup from another. Parts are taken apart from one another, and belong together if
    * they show the same commit of the same history.
@@ -39,17 +44,26 @@ public record Preamble(
    * are remembered is taken to be.
    */
   boolean ledTo(Reply.Described ledger) {
+    return ledTo(ledger.identity(), ledger.epochs());
+  }
+
+  /** The same for a later backup's database. Formats before 4 cannot tell, and are believed. */
+  boolean ledTo(Preamble later) {
+    return later.past.epochs().isEmpty() || ledTo(later.header.database(), later.past.epochs());
+  }
+
+  private boolean ledTo(long database, List<Reply.Described.Epoch> epochs) {
     long end = Long.MAX_VALUE;
-    for (Reply.Described.Epoch epoch : ledger.epochs().reversed()) {
+    for (Reply.Described.Epoch epoch : epochs.reversed()) {
       if (epoch.epoch() == origin.epoch()) {
-        return header.database() == ledger.identity() && header.commitNumber() <= end;
+        return header.database() == database && header.commitNumber() <= end;
       }
       end = epoch.startNumber();
     }
-    Reply.Described.Epoch oldest = ledger.epochs().getFirst();
-    return header.database() == ledger.identity()
+    Reply.Described.Epoch oldest = epochs.getFirst();
+    return header.database() == database
         && origin.epoch() != 0
-        && oldest.epoch() != ledger.identity()
+        && oldest.epoch() != database
         && header.commitNumber() <= oldest.startNumber();
   }
 }

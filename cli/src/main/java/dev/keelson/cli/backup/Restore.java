@@ -1,26 +1,28 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.Baseline;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.KeelsonException;
-import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,7 @@ public final class Restore {
   /** A restore's random leap is at most this fraction of the numbers that are left to skip. */
   private static final int LEAP_DIVISOR = 16;
 
-  /** With the longest names these take under 16 MiB, and so does the bucket that comes on top. */
-  private static final int BATCH_ROOTS = 16_384;
+  private static final Duration POLL = Duration.ofMillis(100);
 
   /**
    * How a run leaves the database.
@@ -95,11 +96,12 @@ public final class Restore {
 
   /** Restores the backups, or does what an earlier run has left undone. */
   public Result into(ClientOptions cluster, Meter meter) throws IOException {
-    return into(cluster, null, meter);
+    return into(cluster, null, meter, _ -> {});
   }
 
   /** Does the same, and first shuts out the names that the original's folder has revoked. */
-  public Result into(ClientOptions cluster, @Nullable ClusterFolder original, Meter meter)
+  public Result into(
+      ClientOptions cluster, @Nullable ClusterFolder original, Meter meter, Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       Database database = admin.database();
@@ -110,19 +112,88 @@ public final class Restore {
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         begin(admin);
         revocations.forEach(admin::revoke);
-        if (database.read(view -> view.root(UNFINISHED).isEmpty())) {
+        if (database.read(view -> !RestoreMark.isIn(view))) {
           provision(admin);
         }
-        Loading loading = new Loading(database, chain, meter);
+        database.write(
+            transaction -> {
+              if (!RestoreMark.isIn(transaction)) {
+                RestoreMark.in(transaction, chain).storeIn(transaction);
+              }
+            });
         leap(admin);
-        List<Integer> partsToLoad = loading.run(database, cluster.withRehearsal(true), target);
+        List<Integer> partsToLoad = load(admin, cluster.withRehearsal(true), meter, notes);
         if (!partsToLoad.isEmpty()) {
           return new Result(partsToLoad, true);
         }
-        finish(database);
       }
       admin.endRestore();
+      noteMissingBaselines(database, notes);
       return new Result(List.of(), admin.describe().rehearsal());
+    }
+  }
+
+  /** Takes the parts at hand to the end. Returns those that other runs have still to load. */
+  private List<Integer> load(
+      AdminClient admin, ClientOptions cluster, Meter meter, Consumer<String> notes)
+      throws IOException {
+    Database database = admin.database();
+    Stops stops = new Stops(admin, chain);
+    NavigableSet<Step> steps = stops.steps();
+    List<Integer> own = chain.getFirst().parts();
+    Step announced = Step.START;
+    for (RestoreMark mark; (mark = markIn(database).orElse(null)) != null; ) {
+      List<Integer> toLoad = mark.partsToLoad();
+      Step lowest = mark.lowestStep();
+      if (!Collections.disjoint(toLoad, own)) {
+        new Loading(database, chain, steps, meter).run(cluster, admin.describe());
+      } else if (mark.allWaitAt(steps.last())) {
+        stops.finish(steps.last());
+      } else if (toLoad.isEmpty() && (steps.contains(lowest) || !mark.allWaitAt(lowest))) {
+        stops.pass(lowest, mark);
+      } else if (toLoad.isEmpty()) {
+        throw new IOException(
+            "These files lack a baseline that this restore is keeping. Use those that it began with.");
+      } else if (Collections.disjoint(mark.partsNotAt(steps.last()), own)) {
+        return mark.partsNotAt(steps.last());
+      } else {
+        Step ownStep = Objects.requireNonNull(mark.parts().get(own.getFirst())).step();
+        if (!ownStep.equals(announced)) {
+          announced = ownStep;
+          notes.accept(
+              "Waiting at a baseline for the restore of %s, which must run now too."
+                  .formatted(BackupSet.nameParts(toLoad, chain.getFirst().partCount())));
+        }
+        pause();
+      }
+    }
+    return List.of();
+  }
+
+  private Optional<RestoreMark> markIn(Database database) {
+    return database.read(
+        view ->
+            RestoreMark.isIn(view) ? Optional.of(RestoreMark.in(view, chain)) : Optional.empty());
+  }
+
+  private static void pause() throws InterruptedIOException {
+    try {
+      Thread.sleep(POLL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted");
+    }
+  }
+
+  private void noteMissingBaselines(Database database, Consumer<String> notes) {
+    Set<String> kept =
+        database.history().baselines().stream().map(Baseline::name).collect(Collectors.toSet());
+    for (Section.Baseline baseline : chain.getLast().preamble().past().baselines()) {
+      if (!kept.contains(baseline.name())) {
+        notes.accept(
+            "The baseline \"%s\" is not restored. It was named or dropped while the backup was being taken."
+                .formatted(baseline.name()));
+      }
     }
   }
 
@@ -196,7 +267,7 @@ public final class Restore {
   private boolean isLoaded(View view, Reply.Described target) {
     return Original.isSameBackup(target.source(), source())
         && (target.restoring()
-            ? view.commitNumber() >= lowestLeap() && view.root(UNFINISHED).isEmpty()
+            ? view.commitNumber() >= lowestLeap() && !RestoreMark.isIn(view)
             : view.commitNumber() == target.restoredAt());
   }
 
@@ -206,45 +277,5 @@ public final class Restore {
     for (int shard = 0; shard < nextPages.size(); shard++) {
       admin.provision(shard, nextPages.get(shard));
     }
-  }
-
-  private static long markIn(Transaction transaction) {
-    return transaction.root(UNFINISHED).orElseThrow(() -> new KeelsonException(Loading.TAKEN_OVER));
-  }
-
-  /**
-   * Sets the roots by whole buckets, as many at a time as surely fit one transaction. The mark's
-   * bucket goes last, since it may have no room for the mark beside the backup's roots.
-   */
-  private void finish(Database database) {
-    Map<Long, List<Section.Root>> buckets =
-        new TreeMap<>(
-            contents().end().roots().stream()
-                .collect(Collectors.groupingBy(root -> Roots.bucketOf(root.name()))));
-    List<Section.Root> last =
-        Objects.requireNonNullElse(buckets.remove(Roots.bucketOf(UNFINISHED)), List.of());
-    List<Section.Root> batch = new ArrayList<>();
-    for (List<Section.Root> bucket : buckets.values()) {
-      batch.addAll(bucket);
-      if (batch.size() >= BATCH_ROOTS) {
-        database.write(
-            transaction -> {
-              var _ = markIn(transaction);
-              set(transaction, batch);
-            });
-        batch.clear();
-      }
-    }
-    batch.addAll(last);
-    database.write(
-        transaction -> {
-          transaction.delete(markIn(transaction));
-          transaction.removeRoot(UNFINISHED);
-          set(transaction, batch);
-        });
-  }
-
-  private static void set(Transaction transaction, List<Section.Root> roots) {
-    roots.forEach(root -> transaction.setRoot(root.name(), root.id()));
   }
 }

@@ -2,19 +2,22 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Tag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
- * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, any
- * number of {@link Changes} and one {@link End}. Each section is its length, the CRC-32C of its
- * bytes, and those bytes. Numbers outside sections are big-endian.
+ * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
+ * {@link Past}, any number of {@link Changes}, which {@link Stage} sections may divide, and one
+ * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
+ * outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
@@ -103,7 +106,44 @@ public sealed interface Section {
     }
   }
 
-  /** Objects and, in an incremental backup, deletions. Each shard's ids ascend through the file. */
+  /**
+   * What the database kept of its past.
+   *
+   * @param epochs its leaders' terms, which tell a backup of its past from one of a lost history
+   * @param baselines those that a restore which ends with this backup keeps
+   */
+  @Tag(9)
+  record Past(List<Reply.Described.Epoch> epochs, List<Baseline> baselines) implements Section {
+    static final Past UNKNOWN = new Past(List.of(), List.of());
+  }
+
+  /**
+   * A baseline, as in {@link Reply.Baselines.Entry}.
+   *
+   * @param inherited whether its stage is in the backups that this one builds on
+   */
+  record Baseline(
+      long serial,
+      String name,
+      long commit,
+      String author,
+      long millis,
+      long rank,
+      boolean inherited) {}
+
+  /**
+   * Begins the changes that lead from the stage before, or from the backup before, to a baseline's
+   * commit. Commits ascend, and end with {@link #LAST}. A file with no stages has only that one.
+   *
+   * @param number counts from 1, so that a missing section shows
+   */
+  @Tag(10)
+  record Stage(int number, long commit, List<Root> roots) implements Section {
+    /** Stands for the backup's own commit, whose roots are in the {@link End}. */
+    static final long LAST = Long.MAX_VALUE;
+  }
+
+  /** Objects and deletions. Each shard's ids ascend through a stage. */
   @Tag(6)
   record Changes(List<Item> items, long[] deleted) implements Section {
     /** All its ids. Those of its items are in their own order unless there are deletions. */
@@ -126,5 +166,11 @@ public sealed interface Section {
 
   record Item(long id, byte[] value) {}
 
-  record Root(String name, long id) {}
+  record Root(String name, long id) {
+    static List<Root> listOf(Map<String, Long> roots) {
+      return roots.entrySet().stream()
+          .map(root -> new Root(root.getKey(), root.getValue()))
+          .toList();
+    }
+  }
 }

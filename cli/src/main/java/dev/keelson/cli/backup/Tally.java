@@ -2,13 +2,37 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Ids;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What the batches of a backup file add up to so far. */
 final class Tally {
   private final Map<Integer, Long> nextIds = new HashMap<>();
   private long objects;
   private long bytes;
+  private final Set<Long> stages = new HashSet<>();
+  private long stage = -1;
+
+  /** How many stages have a section. */
+  int stages() {
+    return stages.size();
+  }
+
+  boolean hasStage(long commit) {
+    return stages.contains(commit);
+  }
+
+  /** The commit of the stage that has begun last, or -1. */
+  long stage() {
+    return stage;
+  }
+
+  void begin(Section.Stage next) {
+    stages.add(next.commit());
+    stage = next.commit();
+    nextIds.clear();
+  }
 
   /** Deletions count too. */
   long objects() {
@@ -25,6 +49,7 @@ final class Tally {
   }
 
   void add(Section.Changes changes) {
+    stage = stages.isEmpty() ? Section.Stage.LAST : stage;
     for (Section.Item item : changes.items()) {
       bytes += item.value().length;
     }

@@ -15,7 +15,7 @@ class BackupIndexTest {
     for (int offset = 0; offset < shards.length; offset++) {
       index.add(offset, new long[] {Ids.firstOf(shards[offset]) + offset}, 1);
     }
-    assertThat(BackupIndex.interleaved(List.of(index), _ -> true, 2))
+    assertThat(BackupIndex.interleaved(List.of(index), Section.Stage.LAST, _ -> true, 2))
         .map(BackupIndex.Entry::offset)
         .containsExactly(0L, 4L, 1L, 2L, 5L, 3L, 6L);
   }

@@ -27,7 +27,8 @@ class PreambleTest {
         List.of(),
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
-        Section.Part.WHOLE);
+        Section.Part.WHOLE,
+        Section.Past.UNKNOWN);
   }
 
   private static Described withEpochs(Epoch... epochs) {

@@ -311,6 +311,17 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.SkipTo(commitNumber));
   }
 
+  /** The ledger's baselines, confirmed or not. */
+  public List<Reply.Baselines.Entry> baselines() {
+    client.history().newest(); // The gateway then knows every one that was logged.
+    return call(new Request.Baselines(""), Reply.Baselines.class).baselines();
+  }
+
+  /** Returns once it is logged. Keeping the same name and commit then waits until it is saved. */
+  public void restoreBaseline(Request.Admin.RestoreBaseline baseline) {
+    change(baseline);
+  }
+
   public void endRestore() {
     change(new Request.Admin.EndRestore());
   }

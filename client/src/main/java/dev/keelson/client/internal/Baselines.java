@@ -11,6 +11,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Baselines.Entry;
 import dev.keelson.protocol.Request;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -59,7 +60,11 @@ record Baselines(PastReads reads) {
   }
 
   List<Baseline> all() {
-    return ask("").filter(Entry::confirmed).map(Baselines::baselineOf).toList();
+    return ask("")
+        .filter(Entry::confirmed)
+        .sorted(Comparator.comparingLong(Entry::rank))
+        .map(Baselines::baselineOf)
+        .toList();
   }
 
   Optional<Baseline> named(String name) {

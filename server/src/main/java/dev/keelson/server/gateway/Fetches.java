@@ -74,7 +74,7 @@ final class Fetches {
     } else if (!isKnown(request.snapshot()) || !areValid(request.queries())) {
       sessions.refuse(
           session, call, Reason.INVALID, "The fetch names a page or a commit that cannot exist");
-    } else if (request.snapshot() < feed.ledger().restoredAt()) {
+    } else if (feed.ledger().isHalfRestoredAt(request.snapshot())) {
       sessions.answer(session, call, LogReads.BEFORE_RESTORE);
     } else if (request.guess() && credits.holdsUpOthersThan(session)) {
       sessions.answer(session, call, NO_ROOM_FOR_GUESS);
@@ -88,7 +88,7 @@ final class Fetches {
     if (!isKnown(request.snapshot()) || (request.fromId() != 0 && !Ids.isValid(request.fromId()))) {
       sessions.refuse(
           session, call, Reason.INVALID, "The scan names an object or a commit that cannot exist");
-    } else if (request.snapshot() < feed.ledger().restoredAt()) {
+    } else if (feed.ledger().isHalfRestoredAt(request.snapshot())) {
       sessions.answer(session, call, LogReads.BEFORE_RESTORE);
     } else if (!feed.ledger().topology().hasShard(shard)) {
       sessions.answer(session, call, new Reply.Scanned(List.of(), 0));

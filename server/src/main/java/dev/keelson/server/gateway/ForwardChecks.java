@@ -76,6 +76,9 @@ final class ForwardChecks {
           limit("Too many pinned snapshots");
       case Request.KeepBaseline keep when keep.name().isBlank() || isLong(keep.name()) ->
           invalid("A baseline needs a name of up to " + Limits.NAME_CHARS + " characters");
+      case Admin.RestoreBaseline kept
+          when kept.name().isBlank() || isLong(kept.name()) || isLong(kept.author()) ->
+          invalid("No baseline has such a name or author");
       case Request.DropBaseline drop when isLong(drop.name()) ->
           invalid("No baseline has so long a name");
       case Admin.MoveNodes(List<Admin.Address> nodes)

@@ -83,7 +83,11 @@ public final class KeptHistory {
   }
 
   public boolean keeps(long commit) {
-    return commit >= horizon || Arrays.binarySearch(pins(), commit) >= 0;
+    return commit >= horizon || isPinned(commit);
+  }
+
+  boolean isPinned(long commit) {
+    return Arrays.binarySearch(pins(), commit) >= 0;
   }
 
   /** The commits of all snapshots and baselines, in ascending order. Do not change the array. */

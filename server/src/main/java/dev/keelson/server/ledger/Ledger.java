@@ -262,6 +262,11 @@ public final class Ledger {
     return restoredAt;
   }
 
+  /** Of the commits before a restore's last, only its baselines show a whole database. */
+  public boolean isHalfRestoredAt(long commit) {
+    return commit < restoredAt && !history.isPinned(commit);
+  }
+
   public KeptHistory history() {
     return history;
   }

@@ -39,11 +39,32 @@ final class BaselineRules {
   }
 
   Reply keep(String author, Request.KeepBaseline request) {
-    String name = request.name();
-    long commit = request.commit();
-    if (kept.baseline(name) instanceof Entry taken) {
+    long millis = speculative.now(new Request.Now(Long.MAX_VALUE)).presentMillis();
+    long serial = kept.lastSerial() + 1;
+    return add(
+        new Entry(
+            serial, request.name(), request.commit(), author, millis, serial, Entry.UNCONFIRMED),
+        false);
+  }
+
+  Reply restore(Request.Admin.RestoreBaseline from) {
+    Entry baseline =
+        new Entry(
+            kept.lastSerial() + 1,
+            from.name(),
+            from.commit(),
+            from.author(),
+            from.millis(),
+            from.rank(),
+            Entry.UNCONFIRMED);
+    return add(baseline, true) instanceof Refused refusal ? refusal : Reply.DONE;
+  }
+
+  private Reply add(Entry baseline, boolean isOfARestore) {
+    long commit = baseline.commit();
+    if (kept.baseline(baseline.name()) instanceof Entry taken) {
       return new Reply.Baselines(List.of(taken));
-    } else if (commit > ledger.commitNumber() || ledger.isRestoring()) {
+    } else if (commit > ledger.commitNumber() || ledger.isRestoring() != isOfARestore) {
       return new Refused(Reason.INVALID, "There is no commit " + commit + " to keep");
     } else if (!kept.keeps(commit)) {
       return PinRules.tooOld(kept, commit);
@@ -54,8 +75,6 @@ final class BaselineRules {
     } else if (!kept.hasHorizon() || kept.unconfirmed().size() >= PinLimits.MAX_UNCONFIRMED) {
       return new Refused(Reason.OVERLOADED, "The nodes are still saving other history");
     }
-    long millis = speculative.now(new Request.Now(Long.MAX_VALUE)).presentMillis();
-    Entry baseline = new Entry(kept.lastSerial() + 1, name, commit, author, millis, false);
     speculative.log(new Command.KeepBaseline(baseline));
     return new Reply.Baselines(List.of(baseline));
   }
@@ -78,7 +97,7 @@ final class BaselineRules {
     seenMicros.keySet().retainAll(waiting.stream().map(Entry::serial).toList());
     for (Entry baseline : waiting) {
       if (isSaved(baseline, reports)) {
-        speculative.log(new Command.KeepBaseline(baseline.asConfirmed()));
+        speculative.log(new Command.KeepBaseline(baseline.asConfirmedAt(ledger.commitNumber())));
       } else if (context.now() - seenMicros.computeIfAbsent(baseline.serial(), _ -> context.now())
           > PinLimits.CONFIRMATION_MICROS) {
         speculative.log(new Command.DropBaseline(baseline.name()));

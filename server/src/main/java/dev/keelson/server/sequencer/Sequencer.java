@@ -399,6 +399,7 @@ final class Sequencer {
       case Request.Pin pin -> history.pins.pin(name, pin);
       case Admin.DropPins(long holder) -> history.pins.drop(holder);
       case Request.KeepBaseline keep -> history.baselines.keep(name, keep);
+      case Admin.RestoreBaseline baseline -> history.baselines.restore(baseline);
       case Request.DropBaseline drop -> history.baselines.drop(forward.principal(), drop);
       case Request.Allocate allocate -> placer.allocate(allocate);
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());

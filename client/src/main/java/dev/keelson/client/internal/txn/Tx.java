@@ -334,9 +334,9 @@ public sealed class Tx extends Attempt
     changeRoot(name, id);
   }
 
-  /** Sets the root that {@link #setRoot} refuses. */
-  public void markUnfinishedRestore(long id) {
-    changeRoot(Roots.UNFINISHED_RESTORE, id);
+  /** Sets or, given null, removes any root, including those that an application must not. */
+  public void restoreRoot(String name, @Nullable Long id) {
+    changeRoot(name, id);
   }
 
   @Override

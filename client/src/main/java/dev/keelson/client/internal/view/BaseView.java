@@ -171,13 +171,20 @@ public abstract class BaseView implements View {
 
   @Override
   public final Map<String, Long> roots() {
+    Map<String, Long> roots = allRoots();
+    roots.keySet().removeIf(Roots::isHidden);
+    return Collections.unmodifiableMap(roots);
+  }
+
+  /** A new map that has the {@linkplain Roots#HIDDEN hidden} roots too. */
+  public final Map<String, Long> allRoots() {
     long outer = viewLock.acquire();
     try {
       Map<String, Long> roots = new TreeMap<>();
       for (int slot = 0; slot < Ids.SLOTS; slot++) {
         roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
       }
-      return Collections.unmodifiableMap(roots);
+      return roots;
     } finally {
       viewLock.holder = outer;
     }

@@ -22,9 +22,19 @@ public final class Roots {
   /** A root while a restore is under way, or after it was interrupted. */
   public static final String UNFINISHED_RESTORE = "keelson.unfinished-restore";
 
+  /**
+   * Begins a name that is too long for an application's root, and that no list of roots shows. A
+   * restore keeps its progress in one, in each commit that becomes a baseline.
+   */
+  public static final String HIDDEN = "*".repeat(Limits.NAME_CHARS + 1);
+
   public static final Decoder<Map<String, Long>> DECODER = Roots::decode;
 
   private Roots() {}
+
+  public static boolean isHidden(String name) {
+    return name.startsWith(HIDDEN);
+  }
 
   public static long bucketOf(String name) {
     return Ids.of(Ids.ROOT_PAGE, (name.hashCode() * 0x9E3779B9) >>> 26);
