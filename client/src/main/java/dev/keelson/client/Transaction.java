@@ -22,7 +22,8 @@ public interface Transaction extends View {
   void put(long id, byte[] value);
 
   /**
-   * Replaces an object blindly: the last writer wins, and only a deletion conflicts.
+   * Replaces an object blindly: the last writer wins, and only a deletion conflicts. In a database
+   * that has tables, it conflicts as {@link #put} does. To tell, it reads one root.
    *
    * @throws NoSuchObjectException if it does not exist
    */

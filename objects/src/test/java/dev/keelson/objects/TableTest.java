@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.keelson.client.ConflictException;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.Database;
 import dev.keelson.client.DuplicateKeyException;
@@ -45,6 +44,20 @@ class TableTest {
   final Yard yard = ann.update(Yard::create);
   final Table<Part> parts = yard.parts();
   final Ref<Part> plate = ann.update(tx -> yard.add(tx, "plate"));
+
+  @Test
+  void aBlindWriteOfPlainBytesIsRefusedIfItsObjectHasBecomeAMember() {
+    record Note(String text) {}
+    Table<Note> notes = ann.update(tx -> tx.createTable(Note.class));
+    Ref<Note> note = ann.update(tx -> notes.create(tx, new Note("a")));
+    long plain = ann.raw().update(tx -> tx.create(new byte[] {1}));
+    try (var blind = ann.raw().begin()) {
+      blind.overwrite(plain, new byte[] {2});
+      bob.raw().write(tx -> tx.put(plain, Objects.requireNonNull(tx.get(note.id()))));
+      assertThatThrownBy(blind::commit).hasMessageContaining("is a member of");
+    }
+    assertThat(ann.<Long>read(view -> notes.all(view).count())).isEqualTo(2);
+  }
 
   @Test
   void aDeletionOrUndoThatWouldLeaveAReferenceDanglingNamesTheUsers() {

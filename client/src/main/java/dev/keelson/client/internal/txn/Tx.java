@@ -544,12 +544,10 @@ public sealed class Tx extends Attempt
         .orElse(null);
   }
 
-  /** A typed object that is not read may have joined a table by the time of the commit. */
+  /** An object that is not read may have joined a table by the time of the commit. */
   private Replaced replacedAtCursor(boolean isBlind) {
     if (at.length == Cursor.WITHHELD) {
       return Replaced.UNSEEN;
-    } else if (!Membership.isTyped(at.bytes, at.offset, at.offset + at.length)) {
-      return Replaced.ORDINARY;
     } else if (Membership.concernsTables(at.bytes, at.offset, at.offset + at.length)) {
       return Replaced.OF_A_TABLE;
     }
