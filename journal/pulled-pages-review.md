@@ -36,12 +36,13 @@ A torture run had no violation and 51 call errors, all of them in calls that ove
 
 | a page of 26.6 KB, half of which repeats | µs to compress | to expand | for the client |
 |---|---|---|---|
-| lz4-java: native, and expanding in plain Java (chosen) | 11 | 9 | 840 KB, and an automatic module, which `jlink` cannot link |
+| lz4-java: native, and expanding in plain Java | 11 | 9 | 840 KB, and an automatic module, which `jlink` cannot link |
 | compress-lzf | 112 to 150 | 3 | A named module |
 | The JDK's zlib, level 1 | 175 | not measured | Nothing to add |
 
 LZ4 is 5% of the servers' samples in `swarm`, so the others would add half again or more. Dropping compression was not measured as a whole, but without that of changes alone `swarm` misses its 1.5 bytes for each needed one.
-So the client has its first library, and programs that linked Keelson's modules into an image have an upgrade step. Relocating the library into the client's jar would spare them that, and was not tried.
+The library's decoder went into the client (`f8b3611a`) and came out again. It broke programs that link Keelson's modules with `jlink`, which 0.4.0's guide allows, and users gained nothing by it. So nodes compress with the library, and the client keeps a decoder of fifty lines.
+Relocating the library into the client's jar was not tried.
 
 `FlowControlTest`'s slow link and a bound on fetched bytes in `KeelsonTest` had values of one repeated byte, so compression had left them next to nothing to check. Their values are now random.
 

@@ -13,14 +13,6 @@
     <maven.compiler.release>${workstation.release}</maven.compiler.release>
   </properties>
 
-  <dependencies>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.14.1</version>
-    </dependency>
-  </dependencies>
-
   <build>
     <resources>
       <resource>

@@ -22,7 +22,6 @@
         <include>dev.keelson:keelson-objects</include>
         <include>dev.keelson:keelson-bridge</include>
         <include>org.jspecify:jspecify</include>
-        <include>at.yawk.lz4:lz4-java</include>
         <include>com.fasterxml.jackson.core:*</include>
         <include>com.fasterxml.jackson.dataformat:jackson-dataformat-cbor</include>
       </includes>

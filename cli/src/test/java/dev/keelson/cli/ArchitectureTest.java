@@ -116,14 +116,13 @@ class ArchitectureTest {
   }
 
   @Test
-  void theClientNeedsOnlyTheJdkAndLz4() {
+  void theClientNeedsOnlyTheJdk() {
     classes()
         .that()
         .resideInAnyPackage(packages("", "protocol client"))
         .should()
         .onlyDependOnClassesThat()
-        .resideInAnyPackage(
-            "dev.keelson..", "java..", "javax..", "org.jspecify..", "net.jpountz.lz4")
+        .resideInAnyPackage("dev.keelson..", "java..", "javax..", "org.jspecify..")
         .check(PRODUCT);
   }
 

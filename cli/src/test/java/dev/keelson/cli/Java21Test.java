@@ -57,9 +57,7 @@ class Java21Test {
   private static String clientLibraries() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(
-            entry ->
-                entry.matches(
-                    ".*(jackson|jspecify|lz4-java|(protocol|client|objects).target)[^:;]*"))
+            entry -> entry.matches(".*(jackson|jspecify|(protocol|client|objects).target)[^:;]*"))
         .collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -40,9 +40,7 @@ class NamedModuleTest {
 
   private static String libraries() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-        .filter(
-            entry ->
-                entry.matches(".*(jackson|jspecify|lz4-java|(protocol|client|objects).target).*"))
+        .filter(entry -> entry.matches(".*(jackson|jspecify|(protocol|client|objects).target).*"))
         .filter(entry -> !entry.endsWith("test-classes"))
         .collect(Collectors.joining(File.pathSeparator));
   }
