@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
  *
  * <p>Only an object whose readers overlap has one. With fewer readers most changes would wait for
  * nobody, and reservations cost less.
+ *
+ * <p>Nor has an object whose readers are slow. A quick reader waits out the whole grace, and the
+ * longer that is, the more of them lose to their neighbours, which makes readers slower still.
  */
 final class Graces {
   static final long LONGEST_MICROS = 250_000;
@@ -24,6 +27,10 @@ final class Graces {
   // The mean number of readers under way at which graces begin, and that at which they end.
   private static final double READERS_TO_BEGIN = 3;
   private static final double READERS_TO_END = 1;
+
+  // Graces begin only if they would be this short, and end once they are this long.
+  private static final long MICROS_TO_BEGIN = 40_000;
+  private static final long MICROS_TO_END = 60_000;
 
   private static final double GAP_WEIGHT = 1.0 / 32;
 
@@ -39,7 +46,7 @@ final class Graces {
     /** The mean time from one reader to the next. */
     double gapMicros;
 
-    boolean overlap;
+    boolean hasGrace;
 
     Readers(long lengthMicros, long now) {
       gapMicros = lengthMicros / 2.0;
@@ -50,7 +57,9 @@ final class Graces {
       micros.add(lengthMicros);
       gapMicros += GAP_WEIGHT * (now - lastMicros - gapMicros);
       lastMicros = now;
-      overlap = micros.value() >= gapMicros * (overlap ? READERS_TO_END : READERS_TO_BEGIN);
+      hasGrace =
+          micros.value() >= gapMicros * (hasGrace ? READERS_TO_END : READERS_TO_BEGIN)
+              && micros.value() <= (hasGrace ? MICROS_TO_END : MICROS_TO_BEGIN);
     }
 
     boolean areGone(long now) {
@@ -81,7 +90,7 @@ final class Graces {
 
   /** The grace of a change to this object, or 0. */
   long microsFor(long id, long now) {
-    return byObject.get(id) instanceof Readers readers && readers.overlap && !readers.areGone(now)
+    return byObject.get(id) instanceof Readers readers && readers.hasGrace && !readers.areGone(now)
         ? readers.micros.value()
         : 0;
   }
