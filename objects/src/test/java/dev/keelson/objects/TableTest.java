@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.Database;
 import dev.keelson.client.DuplicateKeyException;
