@@ -296,6 +296,10 @@ public final class Ledger {
     return List.copyOf(deferred.values());
   }
 
+  public boolean isDeferred(long stageKey) {
+    return deferred.containsKey(stageKey);
+  }
+
   public ClientOutcomes clients() {
     checkIsWhole();
     return clients;

@@ -156,7 +156,7 @@ final class Commit {
     expiryMillis = feed.ledger().timeMillis() + path.patience().lifeMillis();
 
     if (isInWindow()) {
-      intent = path.intents().new Intent(request.writes());
+      intent = path.intents().new Intent(key, request.writes());
     }
     if (path.route().goesInLog(request.writes(), weight, queuedAsHot)) {
       path.route().onSentToLog(key, weight);
@@ -170,11 +170,16 @@ final class Commit {
     }
   }
 
-  /** One with a reservation does not wait, since the other may be waiting for it. */
+  /**
+   * One with a reservation does not wait, since the other may be waiting for it. Nor is a deferred
+   * commit waited for: that lasts as long as its readers, and the next writer can follow it at
+   * once.
+   */
   private boolean waitsForWinner() {
     if (request.reservation() == 0
         && context.now() < arrivedMicros + RESEND_MICROS
-        && path.intents().writing(request.reads()) instanceof Intents.Intent winner) {
+        && path.intents().writing(request.reads()) instanceof Intents.Intent winner
+        && !feed.ledger().isDeferred(winner.stageKey)) {
       winner.whenEnded(this::stopWaiting);
       context.count(Counter.COMMITS_WAITED);
       return true;

@@ -30,11 +30,13 @@ final class Intents {
 
   /** One commit's writes. It must be ended, once. */
   final class Intent {
+    final long stageKey;
     private final List<Entry> entries = new ArrayList<>();
     private final List<Runnable> waiters = new ArrayList<>(0);
 
     /** The writes ascend by id. */
-    Intent(List<Write> writes) {
+    Intent(long stageKey, List<Write> writes) {
+      this.stageKey = stageKey;
       Entry entry = null;
       for (Write write : writes) {
         if (entry == null || entry.page != Ids.page(write.id())) {
