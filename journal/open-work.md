@@ -1,32 +1,34 @@
 # Open work
 
-What 0.5.0 still lacks, and what the next change should know. Each entry linked here has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
+What 0.5.0 still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
 
-| area | done | not begun |
+| area | built | missed, or not begun |
 |---|---|---|
-| Wrong answers | [The typed rule](typed-rule.md), [doubts and redo](a-doubt-ends-when-asked.md), [dates](undated-commits.md), [leases](leases-run-from-a-stamp.md), [the cache file](cache-file-rules.md), [TLS](sockets-that-move.md), [promotion](retiring-the-original.md) | Separating the API of `objects` from its codec |
-| The peak | [The collapse as a test](simulated-collapse.md), Valkey as a peer, overload and recovery in the benchmark | The whole redesign of the commit path. Dialling several nodes at once, backing off when refused, and herds |
-| Changes and hot objects | [`swarm` and needed bytes](swarm-and-distance.md) | Pulled pages, steady deferral, the gateway's table, the three cliffs |
-| Size | [The stall](store-manifest.md), [indexes read in parts](index-summaries.md), [commit ids](commit-log-ids.md), homes spread over a large ship | The history, full disks, rebuilds, parallel import, backup in parts, followers, idle shards, an hour's run, and both trials |
-| Distant offices | `--far-share` and `--far-round-trip-ms` | All of the product's side, and site nodes |
-| Tools | [Clashes by entry, sums and sets](clashes-by-entry.md) | Sessions in files, alternatives, maintained indexes, baselines, copying, and the `tool` workload |
-| Fleet | [Rolling upgrades](rolling-upgrades.md), [supervised nodes](supervised-nodes.md), [export of a root or a type, and CSV](export-selections-and-mappings.md), help texts of metrics, warnings before a certificate expires | `keelson sessions`, contention and browsing on the status page, listing pins, new addresses, other languages, export of a baseline |
-| Manual | One topic a page, and this journal's index | The rewrite and the page of concepts. The pages on performance and design still quote old commits |
+| The peak | [A sequencer of its own](a-leader-that-only-orders.md), two-way links, staged batches, even load, [the window](commit-window.md), [fail-over](quick-fail-over.md), [dialling](dialling-and-waking.md) | No figure of the goal is met: [six servers](six-servers.md) says what is next. The leader takes 17 µs a decision. Twelve and 24 servers, simpler bulk commits |
+| Changes and hot objects | [Pulled and shared pages](pulled-pages.md), [graces](graces-and-slow-rounds.md), the gateway's table, the three cliffs | `swarm` at 40,000. Bytes are 1.5 to 1.9 times the needed. A pulled read takes two round trips. Pulling saved no CPU. There are more mechanisms than before |
+| Size | The history's horizon and pins in the ledger, shared tables, backups in parts, [parallel import](parallel-import.md), maintenance, idle shards | Import does 310,000 objects a second, a rebuild 365 to 410 MB/s, a restore 150 MB/s whatever the nodes (on one machine), a follower 30,000 commits. Full disks, the hour's run, both trials, sizing |
+| Distant offices | Bounded rounds for distant readers, and saves in one round trip at the median | Site nodes, `--site-node`, their page and their trial. The p99 is three to four round trips. Measured almost only in the simulation |
+| Tools | [Clashes by entry](clashes-by-entry.md), [work that lasts](work-that-lasts.md), [tables and copies](tables.md), baselines, also in backups | `tool` misses the limits, and its CPU was not measured under load. Writers of one value lose up to a tenth of their attempts. `bench features TABLE` times out |
+| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins | The bridge cannot query a table. From the archives, an upgrade between two builds, the clients' floor, dropping pins, read-only settings and systemd were not tried |
+| Manual and code | One topic a page, and this journal's index | The audit, one commit's figures, the rewrite, and separating the API of `objects` from its codec |
+
+The first trial of size loads so, from several machines. A failed load needs a new `--seed`, and `peak-a` needs a ship of its own.
+
+    keelson init --shards 200 ADDRESSES
+    size="--objects 3500000000 --load-small --workstations 3000 --workload drift"
+    ./keelson bench load $cluster $size --slice $I/$N
+    ./keelson bench join $cluster $size --name size --slice $I/$N --full-caches 10 --rate 40000
 
 ## Leads
 
-- **The simulation's seeds shift with every change to a client or node.** Three of seven sets of 4,000 had one failing seed each, and each led to a fix
-  ([addresses](outdated-addresses-were-asked-in-turn.md), [added nodes](undated-commits.md#added-nodes)). Run all 4,000 well before a commit has to pass, and diagnose a seed at the commit where it failed.
-- On `swarm`, Valkey does three times Keelson's work per server core, and from 600 workstations up their own cores fill first. A typed transaction of `drift` still costs a workstation 3 ms.
-- Large saves and displays of indexes take about twice as long as in 0.4.0, in single runs. One hot `Sum` takes 200 to 320 commits a second.
-- A lock holder now dials other nodes once a heartbeat has waited 0.75 s, where it took 2.5 s. Under overload that may bring a burst of handshakes. It was not measured.
-- Three calls timed out in one torture run on shared cores, while the leader's disk was rolled back ([the review](store-review.md)). A run of that seed on free cores was clean, which does not clear it.
-- [The record check](record-check-of-0.5.0.md) does not cover sums, sets, sessions on indexes, upgrades or promotion. The simulation runs one build, never retires a node, and has sums and sets only in one script.
+- **The capacity simulation misleads unless its delays are uneven.** It promised 44,000 where real machines carried 30,000. Try a change to the plan or the window on real machines before building on it.
+- **The simulation's seeds shift with every change to a client or node,** and about every other set of 4,000 has one that fails. Run all 4,000 well before a commit has to pass, and diagnose a seed at the commit where it failed.
+- **A scripted test has one seed.** `DeferredValuesTest` passed for an hour beside a fault that three seeds of twelve showed: a commit waited before staging for a deferred one.
+  `DeckPlanTest.distantReadersGoInRounds` fails on two other seeds of eight, and `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` on one of 17.
+- Three torture runs lost history after `small-disks`, before one node could no longer raise the horizon alone. Only one of their seeds was run again after that (959749; not 811).
+  Several runs on overloaded cores had calls time out after 4 s, and none was traced.
+- Seed 83715 lost history to three faults at once, which is a known issue.
+- No independent review has read: baselines in backups, the bound on graces, blind writes beside tables, the last changes to the window, two changes to the simulation's `Clocks`,
+  and `SixServersTest` allowing 3 s for recovery where it allowed 1.5. `Replica.saveBeforeCounting` has no test that needs it. Stored differences, and the replay of older logs beside staged batches, were not reviewed.
+- [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
 - A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
-- `IdentityProbe`, the last two changes to `ClusterClock`, the export of selections, the help texts and the certificate warnings have had no independent review.
-- No command renews a node's certificate or the authority in place.
-
-## The last checks
-
-At `498b1456`, `./keelson torture --faults all --nodes 5 --seconds 300` acknowledged 363,380 transactions under 34 faults, with no violation, no lost commit and a longest pause of 658 ms.
-The power cuts are in [the store's review](store-review.md), and the independent record check in [its own entry](record-check-of-0.5.0.md). Both ran before the last changes to the clocks.

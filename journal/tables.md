@@ -90,3 +90,5 @@ In the torture run, one index of the clerks has a table with the same entries be
   Each would then read `keelson.tables`, against the promise that the byte layer's `overwrite` reads nothing. It was not tried.
 - By hand, on one node with 40,000 members, before those fixes: `keelson check` found no fault after a backup and restore, nor after an import that was killed at its indexes and resumed.
 - Only read, with no fault found: `Upkeep`, the tombstones, `checkUnused`, undo and `QueryWatch`. Not checked: sessions' own code, renamed fields, and why `bench features TABLE` times out. That step now comes last.
+
+The blind write of plain bytes was closed afterwards, by the rule that no blind write trusts its cached value. It costs every `overwrite` the read of one root.
