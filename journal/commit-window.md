@@ -77,6 +77,22 @@ Refusals now wait for 3 s of unbroken backlogs, the time that a fail-over may ta
 Holding answers "in vain" was first judged by the rate alone. It then took a draining queue for a slower cluster, and the plan fell to 11 changes a second in `OverloadTest`. It now takes five samples, in which the threads' lag does not explain the time.
 Disks that become 4 to 40 times slower no longer bring refusals in `CommitWindowTest`.
 
+## A flood raised the usual time
+
+In `OverloadTest` with full cores, a young gateway's median rose from 3.6 to 11.6 ms before any answer was held. While answers are held and threads queue, the lower quartile now stands in for it.
+The times at which graces begin and end matter too. One seed each:
+
+| graces, ms | usual time | `OverloadTest`: the plan's changes | `SixServersTest` in overload: the plan's p99, and refusals |
+|---|---|---|---|
+| 40/60 | median | 19 | 1,059 ms, 0 |
+| 60/90 | median | 26 | 176 ms, 20,443 |
+| 80/120 | median | 26 | 327 ms, 0 |
+| 60/90 | always the quartile | 44 | 160 ms, 19,515 |
+| **60/90** | **the quartile while threads queue** | 43 | 176 ms, 20,443 |
+
+At 40/60, applying the window after 100 ms gave 29 changes, as did leaving out the samples with backlogs.
+The overload in `SixServersTest` lasts 3.5 s and refusals wait for 3, so small changes decide whether it sees any.
+
 ## Left to do
 
 - This version has not run on separate machines.

@@ -29,8 +29,8 @@ final class Graces {
   private static final double READERS_TO_END = 1;
 
   // Graces begin only if they would be this short, and end once they are this long.
-  private static final long MICROS_TO_BEGIN = 40_000;
-  private static final long MICROS_TO_END = 60_000;
+  private static final long MICROS_TO_BEGIN = 60_000;
+  private static final long MICROS_TO_END = 90_000;
 
   private static final double GAP_WEIGHT = 1.0 / 32;
 

@@ -146,7 +146,8 @@ final class WindowSize {
     long[] known = Arrays.stream(times).filter(time -> time > 0).sorted().toArray();
     if (known.length > 0) {
       seesQueue = meanMicros + lagMicros.getAverage() > 2 * known[0];
-      long usualMicros = known[known.length / 2];
+      // A flood at the threads has raised the median by the time that answers are held.
+      long usualMicros = known[known.length / (holdsAnswers && threadsQueue ? 4 : 2)];
       targetMicros = Math.clamp(2 * usualMicros, batchingMicros, GatewayLimits.STAGING_MICROS);
     }
   }
