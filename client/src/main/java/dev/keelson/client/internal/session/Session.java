@@ -757,6 +757,10 @@ public final class Session {
         succession
             .untried()
             .forEach(at -> probes.add(new IdentityProbe(this, succession, hello, at)));
+        if (!probes.isEmpty() && cache.identity() == 0) {
+          gateways.turnTo(from.address); // Asking again while they run saves a round trip.
+          dials.reset(); // An earlier dial that took over would cost one.
+        }
       }
       drop(from, objection, false);
       return;
