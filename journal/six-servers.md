@@ -56,6 +56,7 @@ The simulation had promised 44,000. It had even delays, and three things depend 
 
 **Long graces fed on themselves.** A grace follows the slowest tenth of the readers, and reached 150 to 250 ms. Every quick reader waited it out at the leader, a fifth of all decisions lost, and the losers' reservations slowed the next readers.
 So an object whose readers are slow now has no grace. The slots of `42f069d4` also had the worst network, so they overstate the gain; those of `6db09d0b` are the fair comparison.
+The bounds were then raised to 60 and 90 ms, since the simulated overload [failed its test](commit-window.md#a-flood-raised-the-usual-time) at 40 and 60, and again at 80 and 120. So they fit one seed, and have not run on separate machines.
 
 The last build also ran `peak-a`, for 15 s: all of 40,000 on 5.6 cores, with reads at 19/217 while the bare round trip was 11/49. Offered 80,000 it committed 84,205, working off a backlog, with reads at 24/6,259.
 
