@@ -33,3 +33,7 @@ The first trial of size loads so, from several machines. A failed load needs a n
   and `SixServersTest` allowing 3 s for recovery where it allowed 1.5. `Replica.saveBeforeCounting` has no test that needs it. Stored differences, and the replay of older logs beside staged batches, were not reviewed.
 - [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
 - A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
+- Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s, and one had lost to the other once.
+  A client with such a load now gets 36 ms more for each of its objects. All others keep the 60 s.
+  An independent model review found that too lax, since a stall could hide in it. So the time counts only while all busy threads are in such loads, and each gets past an object every second. A second review added the limits for each load, on its time and its reruns (`BulkLoad`).
+- `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.

@@ -31,6 +31,7 @@ final class Body {
   private final Workstation workstation;
   private final Run run;
   private boolean hurried;
+  private Runnable stepListener = () -> {};
 
   Body(World world, Catalogue catalogue, Workstation workstation, Run run) {
     this.world = world;
@@ -278,7 +279,14 @@ final class Body {
         id, length < 0 ? null : length > into.length ? view.get(id) : Arrays.copyOf(into, length));
   }
 
+  /** Runs this after each object that the body has read or changed. */
+  Body onStep(Runnable listener) {
+    stepListener = listener;
+    return this;
+  }
+
   private void think() {
+    stepListener.run();
     if (!hurried && world.chance(0.25)) {
       workstation.sleep(world.spread(10, 30 * World.MILLIS));
     }

@@ -28,7 +28,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an application: a real client, and threads that use it at random. */
@@ -76,6 +78,7 @@ final class Seat {
   private long lastCommit;
   private long countedPulls;
   private int busyThreads;
+  private final List<BulkLoad> loads = new ArrayList<>();
   private boolean leaving;
 
   /** One that keeps the index does nothing else, so that no other object shares a page with it. */
@@ -210,13 +213,17 @@ final class Seat {
   }
 
   Optional<KeelsonException> read(long[] ids) {
+    return read(ids, body -> body);
+  }
+
+  private Optional<KeelsonException> read(long[] ids, UnaryOperator<Body> watch) {
     return transact(
         Kind.READ,
         operation -> {
           database()
               .read(
                   view -> {
-                    Body body = body(operation);
+                    Body body = watch.apply(body(operation));
                     body.read(view, ids);
                     return body.finish(view);
                   });
@@ -271,6 +278,11 @@ final class Seat {
     }
   }
 
+  /** Whether every busy thread is in a bulk load that meets this condition. */
+  boolean onlyLoads(Predicate<BulkLoad> condition) {
+    return !loads.isEmpty() && loads.size() == busyThreads && loads.stream().allMatch(condition);
+  }
+
   private void perform(Task task) {
     switch (task) {
       case READ -> read(catalogue.some(6));
@@ -286,8 +298,11 @@ final class Seat {
       case GLANCE -> glance();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
-        write((body, tx) -> body.load(tx, ids));
-        read(ids);
+        BulkLoad load = new BulkLoad(world, ids.length);
+        loads.add(load);
+        write((body, tx) -> load.watch(body).load(tx, ids));
+        read(ids, load::watch);
+        loads.remove(load);
       }
       case EXPLICIT -> transact(Kind.UPDATE, this::explicit);
       case SNAPSHOT -> {

@@ -178,8 +178,8 @@ public final class Simulation {
     nemesis.awaitOrders();
     audit.awaitHealth();
     workload.redirect(audit.members());
-    workload.awaitRest();
-    audit.checkClients(healedMicros);
+    long loadingMicros = workload.awaitRest();
+    audit.checkClients(healedMicros + loadingMicros);
   }
 
   /**

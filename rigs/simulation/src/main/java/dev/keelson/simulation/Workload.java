@@ -8,6 +8,7 @@ import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.nio.file.Path;
@@ -164,17 +165,46 @@ final class Workload implements AutoCloseable {
     holdsTransactionsOpen = holdOpen;
   }
 
-  /** Waits until no client is committing. */
-  void awaitRest() {
+  /**
+   * Waits until no client is committing. Returns for how long only bulk loads were under way, and
+   * advancing.
+   */
+  long awaitRest() {
     // Naming the author of an index clash takes hundreds of round trips without a cache. That is a
     // known issue, and a few such clashes would outlast the wait.
     seats.stream()
         .filter(seat -> seat.keepsIndex() && seat.options().cacheBytes() < ROOMY_CACHE_BYTES)
         .forEach(seat -> cluster.moveAway(seat.workstation(), 0));
+    long start = world.nowMicros();
+    long[] lastMicros = {start};
+    long[] loadingMicros = {0};
     world.await(
-        Cluster.PATIENCE_MICROS,
-        () -> seats.stream().allMatch(Seat::isIdle),
-        () -> "a client's call never ends. " + cluster.describe());
+        Long.MAX_VALUE,
+        () -> {
+          long now = world.nowMicros();
+          long overMicros = now - start - Cluster.PATIENCE_MICROS;
+          if (seats.stream().allMatch(Seat::isIdle)) {
+            return true;
+          } else if (overMicros > 0 && !onlyLoadsAllowed(overMicros)) {
+            throw new Violation("progress", "a client's call never ends. " + cluster.describe());
+          } else if (onlyLoadsAllowed(loadingMicros[0] + now - lastMicros[0])) {
+            loadingMicros[0] += now - lastMicros[0];
+          }
+          lastMicros[0] = now;
+          return false;
+        },
+        cluster::describe);
+    return loadingMicros[0];
+  }
+
+  /** Whether all calls are advancing bulk loads with no cache, and each is allowed this long. */
+  private boolean onlyLoadsAllowed(long micros) {
+    return seats.stream()
+        .filter(seat -> !seat.isIdle())
+        .allMatch(
+            seat ->
+                seat.options().cacheBytes() < ROOMY_CACHE_BYTES
+                    && seat.onlyLoads(load -> load.isAdvancing() && micros <= load.allowedMicros));
   }
 
   void resume() {
