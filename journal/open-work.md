@@ -2,6 +2,22 @@
 
 What 0.5.0 still lacks, and what the next change should know. Each entry linked here has its own list of what is left. Bugs are in the [known issues](../docs/known-issues.md).
 
+## Land this first
+
+`unlanded.bundle` holds the commits from `83e87552` to `6e5d5b0c`: the new commit path, pulled pages, the new history, baselines, tables, lasting sessions, the bridge and Python, with their journal. The table below does not count them.
+
+    git fetch journal/unlanded.bundle lead:unlanded
+
+Its `e96bb9c5` passed all of `.ci/run` but simulation seed 2550. That check is wrong: a bulk load with no cache is still advancing after its 60 s.
+The last commit replaces the check, but an independent model review found it less strict in two ways, and it has had no whole run of `.ci/run`:
+
+- Time spent on such a load is credited to every client's recovery. Probe the idle clients within the minute instead.
+- A load counts as advancing at one object a second. Hold it to the round trip.
+
+Fix those, have that checked, merge, and delete the bundle and this section.
+
+## The rest
+
 | area | done | not begun |
 |---|---|---|
 | Wrong answers | [The typed rule](typed-rule.md), [doubts and redo](a-doubt-ends-when-asked.md), [dates](undated-commits.md), [leases](leases-run-from-a-stamp.md), [the cache file](cache-file-rules.md), [TLS](sockets-that-move.md), [promotion](retiring-the-original.md) | Separating the API of `objects` from its codec |
