@@ -117,7 +117,9 @@ class RecoveryTest {
       assertThrownWithin(Duration.ofSeconds(2), () -> early.read(View::roots))
           .isInstanceOf(UnavailableException.class);
       assertThat(keelson("status", at(fresh)).succeeds()).contains("serves nobody");
-      assertThat(everything(operator.database()).size()).isBetween(2, objects.size());
+      assertThat(everything(operator.database()).keySet())
+          .filteredOn(objects::containsKey)
+          .hasSizeBetween(1, objects.size() - 1);
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
       keelson("promote", GONE, at(fresh)).failsWith("unfinished");
       keelson("backup", "--rehearsal", scratch.resolve("partial"), at(fresh))
