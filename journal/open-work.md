@@ -6,6 +6,10 @@ What 0.5.0 still lacks, and what the next change should know. Each entry linked 
 
 `unlanded.bundle` holds the commits from `83e87552` to `6e5d5b0c`: the new commit path, pulled pages, the new history, baselines, tables, lasting sessions, the bridge and Python, with their journal. The table below does not count them.
 
+`unlanded.diff` is the same change as text. Its entries under `journal/` have the trials, the failed ones too, and what is left of each; begin with `six-servers.md` and `open-work.md`.
+Those commits also fix the known issues about backups after a rollback, outdated addresses, full links and a timeout's reason. They hold the reviews of backups in parts and of the sequencer's agent,
+which restore a check that `ReliefTest` lost.
+
     git fetch journal/unlanded.bundle lead:unlanded
 
 Its `e96bb9c5` passed all of `.ci/run` but simulation seed 2550. That check is wrong: a bulk load with no cache is still advancing after its 60 s.
@@ -14,7 +18,7 @@ The last commit replaces the check, but an independent model review found it les
 - Time spent on such a load is credited to every client's recovery. Probe the idle clients within the minute instead.
 - A load counts as advancing at one object a second. Hold it to the round trip.
 
-Fix those, have that checked, merge, and delete the bundle and this section.
+Fix those, have that checked, merge, and delete the bundle, the diff and this section.
 
 ## The rest
 
