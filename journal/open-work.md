@@ -34,6 +34,6 @@ The first trial of size loads so, from several machines. A failed load needs a n
 - [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
 - A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s, and one had lost to the other once.
-  A client with such a load now gets 36 ms more for each of its objects. All others keep the 60 s.
-  An independent model review found that too lax, since a stall could hide in it. So the time counts only while all busy threads are in such loads, and each gets past an object every second. A second review added the limits for each load, on its time and its reruns (`BulkLoad`).
+  Two replacements were found too lax by independent model reviews: they credited the load's time to every client, and took one object a second for progress.
+  Now every client, the loading ones too, must still read and commit within the minute, and a load that outlasts it must keep to one object for each round trip (`BulkLoad`).
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.

@@ -120,6 +120,10 @@ class RecoveryTest {
       assertThat(everything(operator.database()).keySet())
           .filteredOn(objects::containsKey)
           .hasSizeBetween(1, objects.size() - 1);
+      assertThat(everything(operator.database()).keySet())
+          .as("the restore's own mark and token")
+          .filteredOn(id -> !objects.containsKey(id))
+          .hasSizeBetween(1, 2);
       assertThat(operator.database().read(View::roots)).containsOnlyKeys(Restore.UNFINISHED);
       keelson("promote", GONE, at(fresh)).failsWith("unfinished");
       keelson("backup", "--rehearsal", scratch.resolve("partial"), at(fresh))

@@ -91,11 +91,12 @@ final class Audit {
    * all that was committed and nothing else, and the whole record satisfies the oracle.
    */
   void checkClients() {
-    checkClients(world.nowMicros());
+    checkRecovery(world.nowMicros());
+    checkRecord();
   }
 
-  /** The same after faults, which all ended at this time. One minute covers the whole recovery. */
-  void checkClients(long healedMicros) {
+  /** Every client reads and commits within a minute of this time, at which all faults ended. */
+  void checkRecovery(long healedMicros) {
     awaitHealth();
     resolveDoubts();
     Catalogue catalogue = workload.catalogue();
@@ -106,6 +107,10 @@ final class Audit {
     if (world.nowMicros() - healedMicros > PATIENCE_MICROS) {
       throw new Violation("progress", "the recovery takes over a minute. " + cluster.describe());
     }
+  }
+
+  /** The rest of {@link #checkClients}, once all are idle. */
+  void checkRecord() {
     resolveDoubts();
     Seat visitor = workload.newVisitor();
     demand(visitor, visitor::scan);

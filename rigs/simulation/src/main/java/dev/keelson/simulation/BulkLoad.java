@@ -5,29 +5,39 @@ import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.simulation.world.World;
 
-/** The progress of one thread that changes many objects and reads them back. */
+/**
+ * The progress of one thread that changes many objects and reads them back. With no cache that
+ * takes a round trip for each, so it is held to that pace and not to a total time.
+ */
 final class BulkLoad {
   /** The update and the read may each run again once. */
   private static final int MOST_RUNS = 4;
 
-  /** Three fetches for each object, at the longest round trip of a calm network. */
-  final long allowedMicros;
+  /** The longest round trip of a calm network. */
+  private static final long STEP_MICROS = 12 * MILLIS;
+
+  /** How far it may fall behind that pace, as it does while it commits. */
+  private static final long SLACK_MICROS = SECONDS;
 
   private final World world;
-  private long steppedMicros;
+  private long dueMicros;
   private int runs;
 
-  BulkLoad(World world, int objects) {
+  BulkLoad(World world) {
     this.world = world;
-    allowedMicros = 3L * objects * 12 * MILLIS;
   }
 
   Body watch(Body body) {
     runs++;
-    return body.onStep(() -> steppedMicros = world.nowMicros());
+    return body.onStep(
+        () -> dueMicros = Math.min(dueMicros + STEP_MICROS, world.nowMicros() + SLACK_MICROS));
   }
 
-  boolean isAdvancing() {
-    return runs <= MOST_RUNS && world.nowMicros() - steppedMicros < SECONDS;
+  void startPacing() {
+    dueMicros = world.nowMicros() + SLACK_MICROS;
+  }
+
+  boolean keepsPace() {
+    return runs <= MOST_RUNS && world.nowMicros() <= dueMicros;
   }
 }

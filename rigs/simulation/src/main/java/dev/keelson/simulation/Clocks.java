@@ -13,6 +13,7 @@ import dev.keelson.simulation.world.World;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,12 @@ final class Clocks implements Tap {
     final Map<Integer, Long> askedMicros = new HashMap<>();
 
     final Map<Integer, Long> answeredMicros = new HashMap<>();
+
+    /** By the time of day in a question of this round, when it was truly asked. */
+    final Map<Long, Long> questions = new HashMap<>();
+
     long round;
+    long roundMicros;
     long lastAskMicros;
 
     /** When it last heard most clocks, or began to ask. */
@@ -135,11 +141,12 @@ final class Clocks implements Tap {
     Machine leader = cluster.machine(to);
     if (message instanceof PeerMessage.TellTime answer
         && askers.get(leader.program()) instanceof Asker asker
-        && answer.round() == asker.round) {
+        && answer.round() == asker.round
+        && asker.questions.get(answer.askedMillis()) instanceof Long askedMicros) {
       if (wrongAnswers.remove(answer) instanceof Long error) {
         noteWrong(from, error);
       }
-      long roundTripMillis = Math.abs(leader.wallMillis() - answer.askedMillis());
+      long roundTripMillis = (world.nowMicros() - askedMicros) / MILLIS;
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
       }
@@ -158,8 +165,11 @@ final class Clocks implements Tap {
         asker.heardMostMicros = now;
       }
       asker.round = ask.round();
+      asker.roundMicros = now;
       asker.answeredMicros.clear();
+      asker.questions.clear();
     }
+    asker.questions.put(ask.askedMillis(), now);
     lastAsker = asker;
     if (now != asker.lastAskMicros) {
       // All are asked at once, so one that was passed over has left, and its clock does not count.
@@ -180,11 +190,22 @@ final class Clocks implements Tap {
           }
         });
     int half = (1 + asker.askedMicros.size()) / 2;
-    if (heard.stream().filter(node -> latelyErrorOf(node) == 0).count() > half) {
+    // A leader that waits gives up early only if most of all clocks cannot agree. One that does not
+    // wait does so if a wrong clock is among those that it hears.
+    boolean waits = asker.heardMostMicros == asker.roundMicros;
+    boolean mayDisagree =
+        waits
+            ? rightAmong(asker.askedMicros.keySet()) + rightAmong(List.of(from)) <= half
+            : heard.size() > rightAmong(heard);
+    if (rightAmong(heard) > half) {
       asker.heardMostMicros = now;
-    } else if (isWatching || now - asker.heardMostMicros >= PATIENCE_MICROS) {
+    } else if (mayDisagree || now - asker.heardMostMicros >= PATIENCE_MICROS) {
       undating.add(new Spell(now - SECONDS / 2, now + SECONDS / 2, 0));
     }
+  }
+
+  private long rightAmong(Collection<Integer> nodes) {
+    return nodes.stream().filter(node -> latelyErrorOf(node) == 0).count();
   }
 
   private void set(Machine machine, long errorMillis) {

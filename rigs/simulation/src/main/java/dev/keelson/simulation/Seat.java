@@ -28,7 +28,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -278,9 +277,9 @@ final class Seat {
     }
   }
 
-  /** Whether every busy thread is in a bulk load that meets this condition. */
-  boolean onlyLoads(Predicate<BulkLoad> condition) {
-    return !loads.isEmpty() && loads.size() == busyThreads && loads.stream().allMatch(condition);
+  /** The bulk loads under way, if no thread is busy with anything else. Otherwise none. */
+  List<BulkLoad> soleLoads() {
+    return loads.size() == busyThreads && !leaving ? List.copyOf(loads) : List.of();
   }
 
   private void perform(Task task) {
@@ -298,7 +297,7 @@ final class Seat {
       case GLANCE -> glance();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
-        BulkLoad load = new BulkLoad(world, ids.length);
+        BulkLoad load = new BulkLoad(world);
         loads.add(load);
         write((body, tx) -> load.watch(body).load(tx, ids));
         read(ids, load::watch);

@@ -178,8 +178,12 @@ public final class Simulation {
     nemesis.awaitOrders();
     audit.awaitHealth();
     workload.redirect(audit.members());
-    long loadingMicros = workload.awaitRest();
-    audit.checkClients(healedMicros + loadingMicros);
+    if (workload.awaitRest(healedMicros)) {
+      audit.checkRecovery(healedMicros);
+    } else {
+      workload.awaitLoads(() -> audit.checkRecovery(healedMicros));
+    }
+    audit.checkRecord();
   }
 
   /**

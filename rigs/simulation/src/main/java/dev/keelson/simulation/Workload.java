@@ -30,6 +30,7 @@ final class Workload implements AutoCloseable {
   record Doubt(Operation operation, String transactionId) {}
 
   private static final long ROOMY_CACHE_BYTES = 4 << 20;
+  private static final long LATE_MICROS = 55 * SECONDS;
 
   private final World world;
   private final Cluster cluster;
@@ -166,45 +167,56 @@ final class Workload implements AutoCloseable {
   }
 
   /**
-   * Waits until no client is committing. Returns for how long only bulk loads were under way, and
-   * advancing.
+   * Waits until no client is committing. Late in the minute after the faults, it returns false if
+   * all that is left are bulk loads of clients with no cache.
    */
-  long awaitRest() {
+  boolean awaitRest(long healedMicros) {
     // Naming the author of an index clash takes hundreds of round trips without a cache. That is a
     // known issue, and a few such clashes would outlast the wait.
     seats.stream()
         .filter(seat -> seat.keepsIndex() && seat.options().cacheBytes() < ROOMY_CACHE_BYTES)
         .forEach(seat -> cluster.moveAway(seat.workstation(), 0));
-    long start = world.nowMicros();
-    long[] lastMicros = {start};
-    long[] loadingMicros = {0};
     world.await(
-        Long.MAX_VALUE,
-        () -> {
-          long now = world.nowMicros();
-          long overMicros = now - start - Cluster.PATIENCE_MICROS;
-          if (seats.stream().allMatch(Seat::isIdle)) {
-            return true;
-          } else if (overMicros > 0 && !onlyLoadsAllowed(overMicros)) {
-            throw new Violation("progress", "a client's call never ends. " + cluster.describe());
-          } else if (onlyLoadsAllowed(loadingMicros[0] + now - lastMicros[0])) {
-            loadingMicros[0] += now - lastMicros[0];
-          }
-          lastMicros[0] = now;
-          return false;
-        },
-        cluster::describe);
-    return loadingMicros[0];
+        Cluster.PATIENCE_MICROS,
+        () -> isIdle() || (world.nowMicros() - healedMicros > LATE_MICROS && onlyLoadsAreLeft()),
+        () -> "a client's call never ends. " + cluster.describe());
+    return isIdle();
   }
 
-  /** Whether all calls are advancing bulk loads with no cache, and each is allowed this long. */
-  private boolean onlyLoadsAllowed(long micros) {
+  /** Waits until no client is committing, for a minute at most. */
+  void awaitRest() {
+    awaitRest(Long.MAX_VALUE);
+  }
+
+  /** Runs these probes, and waits for the bulk loads. All the while, those must keep their pace. */
+  void awaitLoads(Runnable probes) {
+    seats.forEach(seat -> seat.soleLoads().forEach(BulkLoad::startPacing));
+    checkPace();
+    probes.run();
+    world.await(Long.MAX_VALUE, this::isIdle, cluster::describe);
+  }
+
+  private void checkPace() {
+    if (!onlyLoadsAreLeft()
+        || !seats.stream()
+            .flatMap(seat -> seat.soleLoads().stream())
+            .allMatch(BulkLoad::keepsPace)) {
+      throw new Violation(
+          "progress", "a bulk load falls behind its round trips. " + cluster.describe());
+    } else if (!isIdle()) {
+      world.after(10 * MILLIS, this::checkPace);
+    }
+  }
+
+  private boolean isIdle() {
+    return seats.stream().allMatch(Seat::isIdle);
+  }
+
+  private boolean onlyLoadsAreLeft() {
     return seats.stream()
         .filter(seat -> !seat.isIdle())
         .allMatch(
-            seat ->
-                seat.options().cacheBytes() < ROOMY_CACHE_BYTES
-                    && seat.onlyLoads(load -> load.isAdvancing() && micros <= load.allowedMicros));
+            seat -> seat.options().cacheBytes() < ROOMY_CACHE_BYTES && !seat.soleLoads().isEmpty());
   }
 
   void resume() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,53 @@ class ClocksTest {
     truth.putAll(work());
     truth.forEach(this::assertGives);
     assertGives(now(), user.call(db -> db.history().newest()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, false", "-3600000, false", "3600000, true", "-3600000, true"})
+  void oneWrongClockMisdatesNothingWhileItsPeersTimesStayAway(long error, boolean losesQuestions) {
+    scene.world.run(SECONDS);
+    scene.leader().setClockError(error);
+    NavigableMap<Instant, Long> truth = work();
+    User patient = scene.connect(scene.leader(), Duration.ofMinutes(1));
+    Runnable mend = lose(losesQuestions ? PeerMessage.AskTime.class : PeerMessage.TellTime.class);
+    for (int i = 0; i < 12; i++) {
+      long number = patient.increment(counter);
+      scene.world.run(SECONDS / 4);
+      truth.put(now(), number);
+      scene.world.run(SECONDS / 4);
+    }
+    assertUndated(truth.lastEntry().getValue());
+    mend.run();
+    scene.world.run(SECONDS);
+    assertDatesRightly();
+
+    // A time follows its commit, so it is known only if the next commit is dated too.
+    truth.forEach(
+        (time, number) -> {
+          if (user.<Boolean>call(
+              db ->
+                  db.history().commit(number + 1).isDated()
+                      && db.history().commit(number).isDated())) {
+            assertGives(time, number);
+          } else {
+            assertRefused(time, "undated");
+          }
+        });
+    assertGives(truth.firstKey(), truth.firstEntry().getValue());
+  }
+
+  /** Drops these messages until the result is run. */
+  private Runnable lose(Class<? extends PeerMessage> kind) {
+    AtomicBoolean isMended = new AtomicBoolean();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return isMended.get() || !kind.isInstance(message);
+          }
+        });
+    return () -> isMended.set(true);
   }
 
   @ParameterizedTest
@@ -515,6 +563,17 @@ class ClocksTest {
     assertThat(user.<Long>call(db -> db.history().oldest())).isBetween(7L, lastMisdated - 1);
     assertThatThrownBy(() -> user.call(db -> db.history().commitAt(dropped)))
         .isInstanceOf(SnapshotTooOldException.class);
+  }
+
+  @Test
+  void aSmallLeapOfTheLeadersMonotonicClockDatesNothingWhileNoPeerIsHeard() {
+    scene.followers().forEach(machine -> machine.setClockError(150));
+    work();
+    User patient = scene.connect(scene.leader(), Duration.ofMinutes(1));
+    var _ = lose(PeerMessage.TellTime.class);
+    scene.world.run(SECONDS / 10);
+    scene.leader().program().jumpClock(400_000);
+    assertUndated(patient.increment(counter));
   }
 
   @Test
