@@ -51,7 +51,7 @@ final class FleetSize {
   /** A ship that was found in a cluster, if it is stored as these options ask. */
   Ship checked(Ship found) {
     Require.that(
-        found.layout() == workload.layout()
+        workload.runsOn(found.layout())
             && found.typed() == storesRecords()
             && found.compressible() == (workload == Workload.SWARM),
         "The ship of seed "

@@ -278,7 +278,7 @@ final class TrafficOptions {
         workload.reviewRate() > 0 || workload == Workload.SWARM
             ? Require.within("--review-rate", reviews, 0, 100_000)
             : 0,
-        share("--rewrite-share", rewriteShare),
+        workload.isLinked() ? share("--rewrite-share", rewriteShare) : 1,
         workload == Workload.CROWD ? crowd(size.workstations()) : Crowd.NONE,
         workload == Workload.SWARM ? swarmOptions.swarm() : Swarm.NONE,
         Require.within("--watchers", watchers, 0, size.workstations()),

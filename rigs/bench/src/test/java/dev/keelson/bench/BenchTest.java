@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.client.Database;
+import dev.keelson.client.View;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,27 @@ class BenchTest {
     assertThat(result.get("fault_at_s").asInt()).isEqualTo(1);
     assertThat(result.get("refused").asInt()).isZero();
     assertThat(result.at("/server_counters/sessions_opened").asInt()).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void oneLoadServesDriftAndThePeakAndIsNotRepeated() throws IOException {
+    try (TestDatabase database = TestDatabase.start()) {
+      String cluster = " --json --cluster " + String.join(",", database.addresses());
+      String load = "bench load --objects 8000 --load-small --workload drift" + cluster;
+      assertThat(keelson(load + " --slice 1/2").status).isZero();
+      try (Database reader = database.connect()) {
+        long loaded = reader.read(View::commitNumber);
+        assertThat(keelson(load + " --slice 1/2").status).isZero();
+        assertThat((long) reader.read(View::commitNumber)).isEqualTo(loaded);
+      }
+      assertThat(keelson(load + " --slice 0/2").status).isZero();
+      for (String workload : List.of("drift", "peak-b")) {
+        String run = "bench --seconds 1 --update-share 1 --workload " + workload;
+        JsonNode result = keelson(run + cluster + SMALL).json();
+        assertThat(result.get("correct").asBoolean()).isTrue();
+        assertThat(result.get("audited_writes").asLong()).isPositive();
+      }
+    }
   }
 
   @ParameterizedTest

@@ -63,11 +63,9 @@ record Catalog(Ship ship, long[] starts, long[] offsets, int[] borders) {
       }
     }
 
-    void save(Database database) {
-      long[] all = words.build().toArray();
-      ByteBuffer bytes = ByteBuffer.allocate(all.length * Long.BYTES);
-      bytes.asLongBuffer().put(all);
-      database.write(tx -> tx.setRoot(root, tx.create(bytes.array())));
+    /** Ends the piece. */
+    Note note() {
+      return new Note(root, words.build().toArray());
     }
   }
 

@@ -55,7 +55,7 @@ final class GraphLoader {
         int end = Math.min(to, first + PIECE_ASSEMBLIES);
         var piece = new Catalog.Piece(ship, first, end);
         IntStream.range(first, end).forEach(at -> piece.add(Ship.object(at, 0), id(at, 0)));
-        piece.save(database);
+        piece.note().save(database);
       }
     }
   }

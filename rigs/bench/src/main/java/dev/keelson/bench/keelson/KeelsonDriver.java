@@ -64,7 +64,7 @@ final class KeelsonDriver implements Driver {
   }
 
   private void join() {
-    try (Database database = Database.connect(options)) {
+    try (Database database = Database.connect(options.withTimeout(PageLoader.TIMEOUT))) {
       GraphLoader.join(database, catalog());
       if (ship.layout() == Layout.INDEXED) {
         ToolModel.addIndexes(database, ship);
@@ -135,7 +135,7 @@ final class KeelsonDriver implements Driver {
           }
         }
       }
-      piece.save(database);
+      piece.note().save(database);
     }
   }
 

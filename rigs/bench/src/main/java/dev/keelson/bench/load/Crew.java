@@ -59,6 +59,9 @@ public final class Crew implements AutoCloseable {
     this.ledger = ledger;
     ship = assignment.ship();
     traffic = assignment.traffic();
+    if (ship.hasHeads() && traffic.reports() > 0) {
+      throw new IllegalArgumentException("--reports needs a ship without heads");
+    }
     office = assignment.far() ? traffic.farOffice() : FarOffice.NONE;
     freezer = new Freezer(assignment.freezeMillis());
     seeds = new SplittableRandom(Part.weight(ship.seed()) + assignment.workstations().hashCode());
@@ -177,8 +180,7 @@ public final class Crew implements AutoCloseable {
   }
 
   private Role engineerRole(int number) {
-    if (!traffic.workload().isLinked()) {
-
+    if (!ship.hasHeads()) {
       return Role.scripted((script, random) -> scripts.engineer(script, number, random));
     }
     var model = new ModelCache(ship, assignment.caches().bytesOf(number));

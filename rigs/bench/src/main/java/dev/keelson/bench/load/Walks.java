@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Homes;
 import dev.keelson.bench.ship.Ship;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,6 +32,13 @@ final class Walks {
   private final Crowd crowd;
   private final Zipf counter;
   private final boolean swarms;
+
+  /** A peak visits its home at random, and neither adds nor deletes parts. */
+  private final boolean peak;
+
+  /** Whether homes slide, and assemblies may come under review. */
+  private final boolean drifts;
+
   private final BusyArea busyArea;
 
   private final Homes homes;
@@ -59,6 +67,8 @@ final class Walks {
     this.traffic = traffic;
     graph = new Graph(ship);
     swarms = traffic.workload() == Workload.SWARM;
+    peak = !traffic.workload().isLinked();
+    drifts = !swarms && !peak;
     busyArea = new BusyArea(ship, traffic.swarm());
     catalogue = new Zipf(ship.catalogue(), traffic.catalogueSkew());
     home = new Zipf(ship.homeSize(), traffic.homeSkew());
@@ -152,7 +162,7 @@ final class Walks {
         crowd.zone() > 0
             ? IntStream.range(0, workstation < crowd.holders() ? crowd.zone() : 0)
                 .map(this::commonZone)
-            : IntStream.range(0, swarms ? 0 : UNDER_REVIEW).map(rank -> underReview(rank, 0));
+            : IntStream.range(0, drifts ? UNDER_REVIEW : 0).map(rank -> underReview(rank, 0));
     IntStream others =
         traffic.anywhereShare() > 0 && !swarms
             ? IntStream.range(0, ship.catalogue() + ship.zones()).map(this::popular)
@@ -185,7 +195,7 @@ final class Walks {
 
   /** The place at which a home starts. One that slides off the stern comes in at the bow. */
   private int homeStart(int workstation, double seconds) {
-    long slid = swarms ? 0 : (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize());
+    long slid = drifts ? (long) (seconds * HOME_SLIDE_A_SECOND * ship.homeSize()) : 0;
     return (int) ((homes.start(workstation) + slid) % homes.places());
   }
 
@@ -265,7 +275,7 @@ final class Walks {
     double where = random.nextDouble();
     if (where < traffic.anywhereShare()) {
       walk.visit(popular(anywhere.draw(random)), mask, Walk.NO_LINK);
-    } else if (crowd.zone() == 0 && where < traffic.anywhereShare() + REVIEW_SHARE) {
+    } else if (drifts && crowd.zone() == 0 && where < traffic.anywhereShare() + REVIEW_SHARE) {
       walk.visit(underReview(review.draw(random), seconds), mask, Walk.NO_LINK);
     } else if (random.nextDouble() < traffic.catalogueShare()) {
       walk.visit(ship.firstOfCatalogue() + catalogue.draw(random), mask, Walk.NO_LINK);
@@ -276,7 +286,7 @@ final class Walks {
 
   /** Goes depth first to a neighbour at home that has not been visited, or else starts afresh. */
   private void visitHome(Walk walk, long mask, int homeStart, RandomGenerator random) {
-    for (int from : walk.writable.reversed()) {
+    for (int from : peak ? List.<Integer>of() : walk.writable.reversed()) {
       int first = random.nextInt(Graph.NEIGHBOURS);
       for (int turn = 0; turn < Graph.NEIGHBOURS; turn++) {
         int direction = (first + turn) % Graph.NEIGHBOURS;
@@ -294,7 +304,7 @@ final class Walks {
   private void write(Walk walk, int parts, RandomGenerator random) {
     walk.writes = parts;
 
-    walk.addsOrDeletes = random.nextDouble() < ADD_OR_DELETE_SHARE;
+    walk.addsOrDeletes = !peak && random.nextDouble() < ADD_OR_DELETE_SHARE;
     walk.seed = random.nextLong();
   }
 }

@@ -16,10 +16,7 @@ record WarmUp(Ship ship, Traffic traffic, Caches caches, Walks walks) {
   /** Fills a cache, and returns the bytes of the objects fetched. */
   long fill(Client client, int number) {
     long bytes = fetch(client, filler(client, number)) + fetch(client, coldPages(number));
-    bytes +=
-        traffic.workload().isLinked()
-            ? fetchLinked(client, number)
-            : fetch(client, favourites(number));
+    bytes += ship.hasHeads() ? fetchLinked(client, number) : fetch(client, favourites(number));
     return bytes + fetch(client, IntStream.range(0, ship.plans()));
   }
 
@@ -34,7 +31,7 @@ record WarmUp(Ship ship, Traffic traffic, Caches caches, Walks walks) {
    */
   IntStream favourites(int number) {
     int room = caches.warm() && number < traffic.working() ? caches.assemblies(ship) : 0;
-    if (traffic.workload().isLinked()) {
+    if (ship.hasHeads()) {
       return walks.favourites(number).limit(room);
     }
     int home = Math.min(room, ship.homeSize());

@@ -80,7 +80,12 @@ public enum Workload {
     };
   }
 
-  /** Whether its tool follows references. */
+  /** The peaks also run on the ship of {@code drift}, so that a huge one is loaded only once. */
+  public boolean runsOn(Layout found) {
+    return found == layout() || (found == Layout.LINKED && (this == PEAK_A || this == PEAK_B));
+  }
+
+  /** Whether its tool follows references from one assembly to the next, on a ship that moves. */
   public boolean isLinked() {
     return layout() != Layout.FLAT;
   }

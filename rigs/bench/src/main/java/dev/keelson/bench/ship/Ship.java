@@ -87,9 +87,14 @@ public record Ship(
         typed);
   }
 
+  /** Whether its parts are found through heads. */
+  public boolean hasHeads() {
+    return layout != Layout.FLAT;
+  }
+
   /** Whether this is an assembly with a head, as {@link Graph} describes. */
   public boolean isLinked(int assembly) {
-    return layout != Layout.FLAT && assembly >= plans && assembly < firstColdPage();
+    return hasHeads() && assembly >= plans && assembly < firstColdPage();
   }
 
   public static long object(int assembly, int slot) {
