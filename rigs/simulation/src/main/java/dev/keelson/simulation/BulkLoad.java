@@ -19,8 +19,13 @@ final class BulkLoad {
   /** How far it may fall behind that pace, as it does while it commits. */
   private static final long SLACK_MICROS = SECONDS;
 
+  /** All its pauses together. It takes no step while it commits or prefetches. */
+  private static final long PAUSES_MICROS = 5 * SECONDS;
+
   private final World world;
   private long dueMicros;
+  private long steppedMicros;
+  private long pausedMicros;
   private int runs;
 
   BulkLoad(World world) {
@@ -29,8 +34,24 @@ final class BulkLoad {
 
   Body watch(Body body) {
     runs++;
-    return body.onStep(
-        () -> dueMicros = Math.min(dueMicros + STEP_MICROS, world.nowMicros() + SLACK_MICROS));
+    return body.onStep(this::onStep);
+  }
+
+  /** Only pauses from now on count. */
+  void forgivePauses() {
+    steppedMicros = world.nowMicros();
+    pausedMicros = 0;
+  }
+
+  private void onStep() {
+    pausedMicros += pauseMicros();
+    steppedMicros = world.nowMicros();
+    dueMicros = Math.min(dueMicros + STEP_MICROS, steppedMicros + SLACK_MICROS);
+  }
+
+  private long pauseMicros() {
+    long micros = world.nowMicros() - steppedMicros;
+    return micros > SLACK_MICROS ? micros : 0;
   }
 
   void startPacing() {
@@ -38,6 +59,8 @@ final class BulkLoad {
   }
 
   boolean keepsPace() {
-    return runs <= MOST_RUNS && world.nowMicros() <= dueMicros;
+    return runs <= MOST_RUNS
+        && pausedMicros + pauseMicros() <= PAUSES_MICROS
+        && world.nowMicros() <= dueMicros;
   }
 }

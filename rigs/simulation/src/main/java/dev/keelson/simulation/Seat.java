@@ -277,6 +277,10 @@ final class Seat {
     }
   }
 
+  void forgivePausesOfLoads() {
+    loads.forEach(BulkLoad::forgivePauses);
+  }
+
   /** The bulk loads under way, if no thread is busy with anything else. Otherwise none. */
   List<BulkLoad> soleLoads() {
     return loads.size() == busyThreads && !leaving ? List.copyOf(loads) : List.of();

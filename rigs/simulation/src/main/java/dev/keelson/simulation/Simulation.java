@@ -182,6 +182,8 @@ public final class Simulation {
       audit.checkRecovery(healedMicros);
     } else {
       workload.awaitLoads(() -> audit.checkRecovery(healedMicros));
+      // All must work after the loads too, within what was left of the minute.
+      audit.checkRecovery(world.nowMicros() - Workload.LATE_MICROS);
     }
     audit.checkRecord();
   }

@@ -30,7 +30,7 @@ final class Workload implements AutoCloseable {
   record Doubt(Operation operation, String transactionId) {}
 
   private static final long ROOMY_CACHE_BYTES = 4 << 20;
-  private static final long LATE_MICROS = 55 * SECONDS;
+  static final long LATE_MICROS = 55 * SECONDS;
 
   private final World world;
   private final Cluster cluster;
@@ -176,6 +176,7 @@ final class Workload implements AutoCloseable {
     seats.stream()
         .filter(seat -> seat.keepsIndex() && seat.options().cacheBytes() < ROOMY_CACHE_BYTES)
         .forEach(seat -> cluster.moveAway(seat.workstation(), 0));
+    seats.forEach(Seat::forgivePausesOfLoads);
     world.await(
         Cluster.PATIENCE_MICROS,
         () -> isIdle() || (world.nowMicros() - healedMicros > LATE_MICROS && onlyLoadsAreLeft()),
