@@ -6,12 +6,15 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 record FieldPath(String path, Declared type, boolean isMany) {
   private static final Set<Class<?>> TIMES =
-      Set.of(Instant.class, OffsetDateTime.class, Duration.class);
+      Set.of(
+          Instant.class,
+          OffsetDateTime.class,
+          LocalDateTime.class,
+          LocalTime.class,
+          Duration.class);
 
   /** Follows stored names that are joined by dots. */
   static FieldPath of(Class<?> member, String path) {
@@ -113,10 +121,15 @@ record FieldPath(String path, Declared type, boolean isMany) {
   }
 
   IndexSpec.Field stored() {
-    return new IndexSpec.Field(
-        path,
-        type.raw() == Ref.class
-            ? IndexSpec.Order.NONE
-            : TIMES.contains(type.raw()) ? IndexSpec.Order.TIME : IndexSpec.Order.VALUE);
+    return new IndexSpec.Field(path, order());
+  }
+
+  private IndexSpec.Order order() {
+    if (type.raw() == Ref.class) {
+      return IndexSpec.Order.NONE;
+    } else if (type.raw() == UUID.class) {
+      return IndexSpec.Order.UUID;
+    }
+    return TIMES.contains(type.raw()) ? IndexSpec.Order.TIME : IndexSpec.Order.VALUE;
   }
 }

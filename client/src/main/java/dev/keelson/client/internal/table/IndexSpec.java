@@ -3,9 +3,17 @@ package dev.keelson.client.internal.table;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -36,8 +44,10 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
   /** How a field's values are ordered. */
   public enum Order {
     VALUE,
-    /** Text that spells an instant or a duration, which does not sort as text. */
+    /** Text that spells a time or a duration. One value has many spellings. */
     TIME,
+    /** Text that spells a UUID, in either case. */
+    UUID,
     /** References, whose order means nothing. */
     NONE
   }
@@ -50,19 +60,37 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
   public record Field(String path, Order order) {
     /** What a stored value counts as in a key. */
     public @Nullable Object valueOf(@Nullable Object stored) {
-      if (order != Order.TIME || !(stored instanceof String text)) {
+      if (!(stored instanceof String text)) {
         return stored;
       }
+      return switch (order) {
+        case TIME -> secondsOf(text);
+        case UUID -> text.toLowerCase(Locale.ROOT);
+        case VALUE, NONE -> text;
+      };
+    }
+
+    private static BigDecimal secondsOf(String text) {
       try {
-        Duration time =
-            text.startsWith("P") ? Duration.parse(text) : sinceEpoch(OffsetDateTime.parse(text));
+        Duration time = lengthOf(text);
         return BigDecimal.valueOf(time.toSeconds()).add(BigDecimal.valueOf(time.toNanosPart(), 9));
       } catch (DateTimeException e) {
         throw new IllegalArgumentException("\"%.80s\" is not a time".formatted(text), e);
       }
     }
 
-    private static Duration sinceEpoch(OffsetDateTime time) {
+    /** A time of day counts from midnight, and a date with a time from 1970. */
+    private static Duration lengthOf(String text) {
+      int colon = text.indexOf(':');
+      if (colon < 0) {
+        return Duration.parse(text);
+      } else if (colon == "hh".length()) {
+        return Duration.ofNanos(LocalTime.parse(text).toNanoOfDay());
+      }
+      TemporalAccessor parsed = DateTimeFormatter.ISO_DATE_TIME.parse(text);
+      ZoneOffset offset =
+          Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
+      OffsetDateTime time = LocalDateTime.from(parsed).atOffset(offset);
       return Duration.ofSeconds(time.toEpochSecond(), time.getNano());
     }
   }
