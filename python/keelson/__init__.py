@@ -17,8 +17,9 @@ from ._errors import (
     UnavailableError,
     WrongTypeError,
 )
-from ._handles import Index, Ref, RefSet, Root, Sum
+from ._handles import Index, Query, Ref, RefSet, Root, Sum, Table
 from ._launch import RELEASE as __version__
+from ._tables import BoxIndex, KeyIndex, TableIndex
 from ._transaction import Transaction, View
 from ._values import (
     EMPTY_NUMBER,
@@ -36,6 +37,7 @@ __all__ = [
     "EMPTY_NUMBER",
     "Aborted",
     "AccessDeniedError",
+    "BoxIndex",
     "BridgeError",
     "Change",
     "Committed",
@@ -47,18 +49,22 @@ __all__ = [
     "InDoubtError",
     "Index",
     "KeelsonError",
+    "KeyIndex",
     "LimitExceededError",
     "LocalDateTime",
     "LockedError",
     "NoSuchObjectError",
     "OffsetDateTime",
     "OverloadedError",
+    "Query",
     "Ref",
     "RefSet",
     "Root",
     "SnapshotTooOldError",
     "StoredSet",
     "Sum",
+    "Table",
+    "TableIndex",
     "Transaction",
     "UnavailableError",
     "Unknown",

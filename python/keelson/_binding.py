@@ -10,14 +10,14 @@ from typing import Annotated, Any, Union, get_args, get_origin
 from ._codec import Codec, Json
 from ._containers import ANY, ListCodec, OptionalCodec, PairsCodec, SetCodec, TextMapCodec
 from ._errors import WrongTypeError
-from ._handles import Index, Ref, RefSet, Sum
+from ._handles import Index, Ref, RefSet, Sum, Table
 from ._records import Documents, Family, RecordCodec
 from ._scalars import SCALARS, HandleCodec, enum_codec
 from ._values import Document, TimeKind
 
 
 def codec_of(hint: Any) -> Codec:
-    hint = _unaliased(hint)
+    hint = unaliased(hint)
     origin, arguments = get_origin(hint), get_args(hint)
     if origin is Annotated:
         return codec_of(next((a for a in arguments if isinstance(a, TimeKind)), arguments[0]))
@@ -39,7 +39,7 @@ def codec_of(hint: Any) -> Codec:
 
 
 def _generic(hint: Any, origin: Any, arguments: tuple[Any, ...]) -> Codec:
-    if origin in (Ref, RefSet):
+    if origin in (Ref, RefSet, Table):
         objects_of(arguments[0])
         return HandleCodec(origin, partial(origin, arguments[0]))
     if origin is Index:
@@ -51,15 +51,15 @@ def _generic(hint: Any, origin: Any, arguments: tuple[Any, ...]) -> Codec:
         return SetCodec(codec_of(arguments[0]), is_frozen=origin is not set)
     if origin in (dict, abc.Mapping):
         key, value = map(codec_of, arguments)
-        is_text = key is SCALARS[str] or isinstance(_unaliased(arguments[0]), enum.EnumType)
+        is_text = key is SCALARS[str] or isinstance(unaliased(arguments[0]), enum.EnumType)
         return TextMapCodec(key, value) if is_text else PairsCodec(key, value)
     raise _unsupported(hint)
 
 
-def _unaliased(hint: Any) -> Any:
+def unaliased(hint: Any) -> Any:
     """Sees through a `NewType` and a `type` statement."""
     inner = getattr(hint, "__supertype__", None) or getattr(hint, "__value__", None)
-    return hint if inner is None else _unaliased(inner)
+    return hint if inner is None else unaliased(inner)
 
 
 @cache
@@ -78,7 +78,7 @@ def _unsupported(hint: Any) -> TypeError:
         f"{hint} cannot be stored here. An object is a dataclass. A field may also be str, int,"
         " float, bool, bytes, Decimal, UUID, a date or time, an enum, a union of dataclasses,"
         " Ref[T], Index[K, T], RefSet[T], Sum, T | None, list[T], tuple[T, ...], set[T],"
-        " dict[K, V] or Any"
+        " Table[T], dict[K, V] or Any"
     )
 
 
@@ -88,7 +88,7 @@ _OBJECTS: dict[Any, Family | Documents] = {Document: Documents()}
 def objects_of(target: Any) -> Family | Documents:
     """What reads and writes the objects that a `Ref[target]` leads to."""
     if (known := _OBJECTS.get(target)) is None:
-        hint = _unaliased(target)
+        hint = unaliased(target)
         is_union = get_origin(hint) in (Union, UnionType)
         known = _OBJECTS[target] = _family(get_args(hint) if is_union else [hint])
     return known

@@ -5,13 +5,14 @@ import os
 import threading
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from ._copies import Copies
-from ._handles import Ref
+from ._handles import Query, Ref, Table
 from ._launch import start_bridge
 from ._pipe import Pipe
 from ._run import Exchange, Run
+from ._tables import TableIndex
 from ._transaction import Transaction, View
 from ._watch import Watch
 
@@ -48,9 +49,12 @@ class Database:
         self._threads_in_bodies: set[int] = set()
         atexit.register(self.close)
 
-    def read(self, body: Callable[[View], T]) -> T:
-        """Runs a read-only transaction. It never conflicts. A stale first run is repeated."""
-        return self._transact("read", lambda run: body(View(run, self._copies)))[0]
+    def read(self, body: Callable[[View], T], *, at: str | int | None = None) -> T:
+        """Runs a read-only transaction. It never conflicts. A stale first run is repeated.
+
+        With `at`, the name of a baseline or the number of a commit, it reads that past state.
+        """
+        return self._transact("read", lambda run: body(View(run, self._copies)), at)[0]
 
     def update(self, body: Callable[[Transaction], T]) -> T:
         """Runs a transaction, again after each conflict, until it commits or the timeout passes."""
@@ -62,7 +66,25 @@ class Database:
 
     def watch(self, refs: Iterable[Ref[T]]) -> Watch[T]:
         """Collects the changes to these objects after this call, also across reconnections."""
-        return Watch(self._pipe, refs)
+        by_id = {ref.id: ref for ref in refs}
+        return Watch(self._pipe, by_id.__getitem__, "watch", {"objects": list(by_id)})
+
+    def follow(self, query: Query[T]) -> Watch[T]:
+        """Collects the whole answer, and then the members that come into it, change or leave it."""
+        return Watch(self._pipe, lambda id: Ref(query._target, id), "follow", query._arguments)
+
+    def add_index(self, table: Table[Any], index: TableIndex) -> None:
+        """Builds an index while others use the table. If it is cut short, call it again."""
+        self._pipe.call("tableAddIndex", table=table.id, index=index._declared_for(table.target))
+
+    def drop_index(self, table: Table[Any], index: TableIndex) -> bool:
+        """Tells whether the table had it. If it is cut short, call it again."""
+        answer = self._pipe.call("tableDropIndex", table=table.id, index=index._declaration)
+        return bool(answer["dropped"])
+
+    def baselines(self) -> dict[str, int]:
+        """The commit of each baseline, in the order in which they were named."""
+        return dict(self._pipe.call("baselines")["baselines"])
 
     def resolve(self, transaction: str) -> Committed | Aborted | Unknown:
         """Settles a commit that ended in `InDoubtError`, from this process or another."""
@@ -86,13 +108,15 @@ class Database:
     def __exit__(self, *error: object) -> None:
         self.close()
 
-    def _transact(self, kind: str, body: Callable[[Run], T]) -> tuple[T, int]:
+    def _transact(
+        self, kind: str, body: Callable[[Run], T], at: str | int | None = None
+    ) -> tuple[T, int]:
         thread = threading.get_ident()
         if thread in self._threads_in_bodies:
             raise RuntimeError("A body cannot start a transaction. Use the one that it was given.")
         self._threads_in_bodies.add(thread)
         try:
-            return Exchange(self._pipe, kind).complete(body)
+            return Exchange(self._pipe, kind, at).complete(body)
         finally:
             self._threads_in_bodies.remove(thread)
 

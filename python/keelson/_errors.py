@@ -1,5 +1,6 @@
 """What can go wrong. Each error means what the Java exception of its name does."""
 
+from collections.abc import Iterable
 from typing import Any
 
 
@@ -21,6 +22,11 @@ class ConflictError(KeelsonError):
 
 class ConstraintError(KeelsonError):
     """The commit would have given a table a duplicate key or a dangling reference."""
+
+    def __init__(self, message: str, members: Iterable[int] = ()) -> None:
+        super().__init__(message)
+        self.members = list(members)
+        """The ids of those that share the key, or of the first 100 that hold the reference."""
 
 
 class DatabaseReplacedError(KeelsonError):
@@ -73,4 +79,6 @@ _BY_KIND: dict[str, type[Exception]] = {
 def error_in(answer: dict[str, Any]) -> Exception:
     if answer["error"] == "InDoubt":
         return InDoubtError(answer["message"], answer["transaction"])
+    if answer["error"] == "Constraint":
+        return ConstraintError(answer["message"], answer["members"])
     return _BY_KIND.get(answer["error"], KeelsonError)(answer["message"])

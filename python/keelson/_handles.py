@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 if TYPE_CHECKING:
     from ._codec import Codec
+    from ._tables import BoxIndex, KeyIndex
     from ._transaction import Transaction, View
 
 K = TypeVar("K")
@@ -115,6 +116,85 @@ class Index(Handle, Generic[K, T]):
     def _change(self, tx: Transaction, op: str, **arguments: Any) -> None:
         tx._index_changes[self.id] += 1
         tx._call(op, index=self.id, **arguments)
+
+
+class Query(Generic[T]):
+    """Some members of a table. A view runs it, and `Database.follow` follows it."""
+
+    def __init__(self, table: Table[T], **arguments: object) -> None:
+        self._target = table.target
+        self._arguments = {"table": table.id, **arguments}
+
+    def _run(self, view: View) -> Iterator[Ref[T]]:
+        cursor = view._take_cursor()
+        first = view._call("tableQuery", cursor=cursor, limit=_FIRST_BATCH, **self._arguments)
+        return self._read_on(view, cursor, first["objects"])
+
+    def _read_on(self, view: View, cursor: int, ids: list[int]) -> Iterator[Ref[T]]:
+        limit = _FIRST_BATCH
+        try:
+            while True:
+                for id in ids:
+                    yield Ref(self._target, id)
+                if len(ids) < limit:
+                    return
+                limit = min(4 * limit, _LARGEST_BATCH)
+                ids = view._call("tableNext", cursor=cursor, limit=limit)["objects"]
+        finally:
+            view._free_cursors.append(cursor)
+
+
+class Table(Handle, Generic[T]):
+    """A group of objects whose indexes the database maintains."""
+
+    __slots__ = ("target",)
+
+    def __init__(self, target: type[T], id: int) -> None:
+        self.id = id
+        self.target = target
+
+    def create(self, tx: Transaction, value: T, near: Handle | None = None) -> Ref[T]:
+        """Stores a new member."""
+        return tx._create(self.target, value, near, self.id)
+
+    def add(self, tx: Transaction, member: Ref[T]) -> None:
+        """Makes an existing object a member, unless it is one."""
+        tx.get(Ref(self.target, member.id))  # Refuses an object of another type.
+        tx._call("tableAdd", table=self.id, member=member.id)
+
+    def remove(self, tx: Transaction, member: Ref[T]) -> None:
+        """Takes a member out. The object itself stays."""
+        tx._call("tableRemove", table=self.id, member=member.id)
+
+    def find(self, view: View, index: KeyIndex, key: object) -> Ref[T] | None:
+        """The member with this key in a unique index."""
+        return self.find_all(view, index, [key])[0]
+
+    def find_all(self, view: View, index: KeyIndex, keys: Iterable[object]) -> list[Ref[T] | None]:
+        """Like `find` for each, in one call."""
+        encoded = list(map(index._encode, keys))
+        answer = view._call("tableFind", table=self.id, fields=index._fields, keys=encoded)
+        return [None if id is None else Ref(self.target, id) for id in answer["objects"]]
+
+    def all(self) -> Query[T]:
+        return Query(self)
+
+    def where(self, index: KeyIndex, key: object) -> Query[T]:
+        return Query(self, fields=index._fields, key=index._encode(key))
+
+    def range(
+        self, index: KeyIndex, start: object = None, end: object = None, *, descending: bool = False
+    ) -> Query[T]:
+        """The members from `start` up to, but not including, `end`, once for each of their keys."""
+        bounds = {
+            "from": None if start is None else index._encode(start),
+            "to": None if end is None else index._encode(end),
+        }
+        return Query(self, fields=index._fields, descending=descending, **bounds)
+
+    def intersecting(self, index: BoxIndex, box: object) -> Query[T]:
+        """The members whose boxes overlap or touch this one."""
+        return Query(self, fields=index._fields, box=index._encode(box))
 
 
 class RefSet(Handle, Generic[T]):

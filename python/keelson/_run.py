@@ -60,9 +60,10 @@ class Run:
 class Exchange:
     """A transaction, through all its runs."""
 
-    def __init__(self, pipe: Pipe, kind: str) -> None:
+    def __init__(self, pipe: Pipe, kind: str, at: str | int | None) -> None:
         self._pipe = pipe
         self._kind = kind
+        self._at = at
         self._id = pipe.new_id()
         self._is_committing = False
         self.has_ended = False
@@ -76,7 +77,8 @@ class Exchange:
     def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
         """Returns the result of the run that committed, and the commit's number."""
         try:
-            answer = json.loads(self._pipe.send(self._kind, {"id": self._id}).result())
+            begun = self._pipe.send(self._kind, {"id": self._id, "at": self._at})
+            answer = json.loads(begun.result())
             if "error" in answer:
                 self.has_ended = True
                 raise error_in(answer)

@@ -1,37 +1,23 @@
 """What a body reads and writes through."""
 
+import itertools
 from collections import Counter
-from collections.abc import Callable, Iterable
-from datetime import date, datetime, time, timedelta
-from decimal import Decimal
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeVar, cast
-from uuid import UUID
 
 from ._binding import codec_of, objects_of
 from ._codec import Json
 from ._copies import Copies, Copy
 from ._errors import NoSuchObjectError, WrongTypeError
-from ._handles import H, Handle, Index, Ref, RefSet, Root, Sum
+from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table
 from ._run import Run
-from ._values import Document, LocalDateTime, OffsetDateTime
+from ._tables import JAVA_KEY_TYPES, TableIndex
+from ._values import Document
 
 K = TypeVar("K")
 T = TypeVar("T")
 
 _BATCH_OBJECTS = 20_000
-_JAVA_KEY_TYPES: dict[object, str] = {
-    str: "String",
-    int: "Long",
-    float: "Double",
-    Decimal: "BigDecimal",
-    UUID: "UUID",
-    datetime: "Instant",
-    date: "LocalDate",
-    time: "LocalTime",
-    timedelta: "Duration",
-    LocalDateTime: "LocalDateTime",
-    OffsetDateTime: "OffsetDateTime",
-}
 
 
 class View:
@@ -41,6 +27,8 @@ class View:
         self._copies = copies
         self._call = run.call
         self._index_changes: Counter[int] = Counter()
+        self._new_cursors = itertools.count()
+        self._free_cursors: list[int] = []
 
     def get(self, ref: Ref[T]) -> T:
         """The object's value. Raises `NoSuchObjectError` if it was deleted."""
@@ -58,6 +46,13 @@ class View:
         """Like `find` for each, in one call."""
         return [copy.read(ref) if copy else None for ref, copy in self._fetch(refs)]
 
+    def query(self, query: Query[T]) -> Iterator[Ref[T]]:
+        """The members that it finds now. Later writes do not change them.
+
+        They are read in growing batches as they are consumed, which must be inside the body.
+        """
+        return query._run(self)
+
     def root(self, root: Root[H]) -> H:
         """What has this name. Raises `NoSuchObjectError` if nothing has."""
         found = self.find_root(root)
@@ -71,6 +66,12 @@ class View:
 
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
+
+    def _take_cursor(self) -> int:
+        try:
+            return self._free_cursors.pop()
+        except IndexError:
+            return next(self._new_cursors)
 
     def _fetch(self, refs: Iterable[Ref[T]]) -> Iterable[tuple[Ref[T], Copy | None]]:
         refs = list(refs)
@@ -97,9 +98,7 @@ class Transaction(View):
 
     def create(self, value: T, near: Handle | None = None) -> Ref[T]:
         """Stores a new object, on the page of `near` if there is room."""
-        name, fields = objects_of(type(value)).write_object(value)
-        answer = self._call("create", type=name, value=fields, near=near and near.id)
-        return Ref(type(value), answer["object"])
+        return self._create(type(value), value, near, None)
 
     def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.
@@ -124,11 +123,17 @@ class Transaction(View):
 
     def create_index(self, key: type[K], target: type[T]) -> Index[K, T]:
         """Makes an empty index. Java sees `int` keys as `Long`, and `float` keys as `Double`."""
-        if key not in _JAVA_KEY_TYPES:
+        if key not in JAVA_KEY_TYPES:
             raise TypeError(f"{key} cannot be a key. Use str, a number, UUID, a date or a time")
         objects_of(target)
-        answer = self._call("indexCreate", keyType=_JAVA_KEY_TYPES[key])
+        answer = self._call("indexCreate", keyType=JAVA_KEY_TYPES[key])
         return Index(codec_of(key), target, answer["object"])
+
+    def create_table(self, target: type[T], *indexes: TableIndex) -> Table[T]:
+        """Makes an empty table with these indexes. Keep it in a field or a root."""
+        objects_of(target)
+        declared = [index._declared_for(target) for index in indexes]
+        return Table(target, self._call("tableCreate", indexes=declared)["object"])
 
     def create_set(self, target: type[T]) -> RefSet[T]:
         objects_of(target)
@@ -147,6 +152,11 @@ class Transaction(View):
     def set_message(self, message: str) -> None:
         """Says why, in up to 1,000 characters, for the history."""
         self._call("message", text=message)
+
+    def _create(self, target: type[T], value: T, near: Handle | None, table: int | None) -> Ref[T]:
+        name, fields = objects_of(target).write_object(value)
+        answer = self._call("create", type=name, value=fields, near=near and near.id, table=table)
+        return Ref(target, answer["object"])
 
     def _as_read(self, ref: Ref[Any], successor: dict[str, Json]) -> Json:
         """The stored object as its class gives it back. The bridge compares the two."""

@@ -1,20 +1,23 @@
 """Being told of changes."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Generic, Self, TypeVar, cast
 
 from ._binding import read_object
 from ._codec import Json
 from ._errors import BridgeError
 from ._handles import Ref
-from ._pipe import Pipe
+from ._pipe import Message, Pipe
 
 T = TypeVar("T")
 
 
 class Change(Generic[T]):
-    """The newest state of a watched object."""
+    """The newest state of a watched object.
+
+    One that has left a followed query, deleted or not, has the value None and the commit 0.
+    """
 
     def __init__(self, ref: Ref[T], commit: int, stored: Json) -> None:
         self.ref = ref
@@ -30,12 +33,14 @@ class Change(Generic[T]):
 class Watch(Generic[T]):
     """The changes to some objects, in commit order. A slow reader gets only the newest of each."""
 
-    def __init__(self, pipe: Pipe, refs: Iterable[Ref[T]]) -> None:
+    def __init__(
+        self, pipe: Pipe, ref_of: Callable[[int], Ref[T]], op: str, subject: Message
+    ) -> None:
         self._pipe = pipe
-        self._refs = {ref.id: ref for ref in refs}
+        self._ref_of = ref_of
         self._id = pipe.new_id()
         self._is_closed = False
-        pipe.call("watch", id=self._id, objects=list(self._refs))
+        pipe.call(op, id=self._id, **subject)
 
     def changes(self, timeout: float | None = None) -> list[Change[T]]:
         """Waits for changes. There are none if `timeout` seconds pass, or the watch is closed."""
@@ -51,7 +56,9 @@ class Watch(Generic[T]):
             if self._is_closed:
                 return []
             raise
-        return [Change(self._refs[c["object"]], c["commit"], c["state"]) for c in answer["changes"]]
+        return [
+            Change(self._ref_of(c["object"]), c["commit"], c["state"]) for c in answer["changes"]
+        ]
 
     def __iter__(self) -> Iterator[Change[T]]:
         while not self._is_closed:

@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,24 +95,44 @@ public final class Bridge {
   private void dispatch(Call call, Keelson db) {
     switch (call.op()) {
       case "read", "update" -> {
+        if (call.op().equals("update") && call.has("at")) {
+          throw new IllegalArgumentException("The past can only be read");
+        }
         RemoteBody body = new RemoteBody(pipe, call, () -> transactions.remove(call.id()));
         open(transactions, call, body, () -> body.run(db));
       }
       case "watch" -> {
-        PolledWatch watch = new PolledWatch(call.ids("objects"), () -> watches.remove(call.id()));
-        open(watches, call, watch, () -> answer(call, () -> watch.start(db.raw())));
+        long[] ids = call.ids("objects");
+        openWatch(call, watch -> watch.watch(db, ids));
       }
+      case "follow" -> {
+        var query = TableQueries.parse(call);
+        openWatch(call, watch -> watch.follow(db, query));
+      }
+      case "tableAddIndex" ->
+          answerLater(
+              call,
+              () -> {
+                call.table().addIndex(db, call.declaration("index"));
+                return Json.object();
+              });
+      case "tableDropIndex" ->
+          answerLater(
+              call,
+              () ->
+                  Json.object()
+                      .put("dropped", call.table().dropIndex(db, call.declaration("index"))));
+      case "baselines" -> answerLater(call, () -> baselines(db));
       case "changes" -> {
         PolledWatch watch = watchOf(call);
         long millis = call.has("waitMillis") ? call.number("waitMillis") : Long.MAX_VALUE;
-        threads.execute(() -> answer(call, () -> watch.take(millis)));
+        answerLater(call, () -> watch.take(millis));
       }
       case "unwatch" -> {
         watchOf(call).close();
         pipe.send(call, Json.object());
       }
-      case "resolve" ->
-          threads.execute(() -> answer(call, () -> outcome(db.resolve(call.text("transaction")))));
+      case "resolve" -> answerLater(call, () -> outcome(db.resolve(call.text("transaction"))));
       case "stats" -> pipe.send(call, Json.MAPPER.valueToTree(db.stats()));
       default ->
           throw new IllegalArgumentException(
@@ -130,6 +151,15 @@ public final class Bridge {
       all.remove(call.id());
       throw e;
     }
+  }
+
+  private void openWatch(Call call, Function<PolledWatch, ObjectNode> start) {
+    PolledWatch watch = new PolledWatch(() -> watches.remove(call.id()));
+    open(watches, call, watch, () -> answer(call, () -> start.apply(watch)));
+  }
+
+  private void answerLater(Call call, Supplier<ObjectNode> work) {
+    threads.execute(() -> answer(call, work));
   }
 
   private void answer(Call call, Supplier<ObjectNode> work) {
@@ -174,6 +204,12 @@ public final class Bridge {
             : usual.timeout(),
         call.has("credentials") ? Path.of(call.text("credentials")) : null,
         call.flag("rehearsal"));
+  }
+
+  private static ObjectNode baselines(Keelson db) {
+    ObjectNode commits = Json.object();
+    db.history().baselines().forEach(baseline -> commits.put(baseline.name(), baseline.commit()));
+    return Json.object("baselines", commits);
   }
 
   private static ObjectNode outcome(Outcome outcome) {

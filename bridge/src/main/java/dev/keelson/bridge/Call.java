@@ -3,6 +3,7 @@ package dev.keelson.bridge;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.Ref;
 import java.util.List;
@@ -20,21 +21,31 @@ record Call(long id, String op, JsonNode arguments) {
           """
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
-          keyType key keys entries from to after descending limit set member sum amount\
+          keyType key keys entries from to after descending limit set member sum amount table fields box \
+          cursor indexes at\
           """
               .split(" "));
+
+  private static final Set<String> INDEX_NAMES =
+      Set.of("fields", "types", "unique", "restrict", "box");
+
+  private static final int MOST_ENTRIES = 10_000;
 
   /** Cancels a transaction for a program that has gone. It is not answered. */
   static final Call ABANDON = new Call(0, "cancel", Json.object());
 
   static Call of(JsonNode message) {
-    Call unnamed = new Call(0, "", message);
-    for (var argument : message.properties()) {
-      if (!NAMES.contains(argument.getKey())) {
+    Call unnamed = withOnly(NAMES, message);
+    return new Call(unnamed.number("id"), unnamed.text("op"), message);
+  }
+
+  private static Call withOnly(Set<String> names, JsonNode arguments) {
+    for (var argument : arguments.properties()) {
+      if (!names.contains(argument.getKey())) {
         throw new IllegalArgumentException("No call takes \"%.80s\"".formatted(argument.getKey()));
       }
     }
-    return new Call(unnamed.number("id"), unnamed.text("op"), message);
+    return new Call(0, "", arguments);
   }
 
   /** An argument that is null counts as left out. */
@@ -57,6 +68,45 @@ record Call(long id, String op, JsonNode arguments) {
 
   Ref<Document> ref(String name) {
     return Documents.ref(number(name));
+  }
+
+  /** How many entries an answer may have. */
+  int limit() {
+    long limit = number("limit");
+    if (limit < 1 || limit > MOST_ENTRIES) {
+      throw new IllegalArgumentException("\"limit\" must be from 1 to " + MOST_ENTRIES);
+    }
+    return (int) limit;
+  }
+
+  DocumentTable table() {
+    return new DocumentTable(number("table"));
+  }
+
+  DocumentTable.Declaration declaration(String name) {
+    return declaration(name, arguments.path(name));
+  }
+
+  List<DocumentTable.Declaration> declarations(String name) {
+    return elements(name).map(index -> declaration(name, index)).toList();
+  }
+
+  private static DocumentTable.Declaration declaration(String name, JsonNode node) {
+    Call index = withOnly(INDEX_NAMES, expect(name, node, JsonNode::isObject, "an index"));
+    return new DocumentTable.Declaration(
+        index.texts("fields"),
+        index.texts("types"),
+        index.flag("unique"),
+        index.flag("restrict"),
+        index.flag("box"));
+  }
+
+  /** Keys of a table's index, each an array of values. */
+  List<List<JsonNode>> tableKeys(String name) {
+    return elements(name)
+        .map(key -> expect(name, key, JsonNode::isArray, "arrays"))
+        .map(key -> key.valueStream().map(Values::toStored).toList())
+        .toList();
   }
 
   long[] ids(String name) {

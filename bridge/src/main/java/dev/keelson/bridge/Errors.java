@@ -30,6 +30,7 @@ final class Errors {
     return switch (failure) {
       case InDoubtException e -> answer.put("transaction", e.transactionId());
       case ConflictException e -> answer.put("object", e.id());
+      case ConstraintException e -> answer.set("members", Json.MAPPER.valueToTree(e.members()));
       case RejectedExecutionException e ->
           answer.put("message", "Too many transactions and calls are open at once");
       default -> answer;

@@ -3,17 +3,25 @@ package dev.keelson.bridge;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keelson.client.Database;
+import dev.keelson.client.Commit;
 import dev.keelson.client.Watch;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.Documents;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.Matches;
+import dev.keelson.objects.ObjectView;
+import dev.keelson.objects.Ref;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest change of each watched object until the program asks for it. */
 final class PolledWatch {
-  private final long[] ids;
   private final Runnable onClose;
 
   /** By id, in commit order. */
@@ -22,15 +30,25 @@ final class PolledWatch {
   private @Nullable Watch watch;
   private boolean isClosed;
 
-  PolledWatch(long[] ids, Runnable onClose) {
-    this.ids = ids;
+  /** What a followed query threw. The program is told once it has taken the changes before that. */
+  private @Nullable RuntimeException failure;
+
+  PolledWatch(Runnable onClose) {
     this.onClose = onClose;
   }
 
-  ObjectNode start(Database database) {
+  ObjectNode watch(Keelson db, long[] ids) {
+    return start(() -> db.raw().watch(ids, this::add));
+  }
+
+  ObjectNode follow(Keelson db, Function<ObjectView, Stream<Ref<Document>>> query) {
+    return start(() -> db.follow(query, this::addMatches));
+  }
+
+  private ObjectNode start(Supplier<Watch> source) {
     boolean isKept = false;
     try {
-      Watch started = database.watch(ids, this::add);
+      Watch started = source.get();
       synchronized (this) {
         watch = started;
         isKept = !isClosed;
@@ -48,6 +66,22 @@ final class PolledWatch {
     notifyAll();
   }
 
+  private synchronized void addMatches(Matches<Document> matches) {
+    try {
+      add(
+          matches.gone().stream()
+              .map(ref -> new Watch.Change(ref.id(), Commit.NONE, null))
+              .toList());
+      add(
+          matches.present().stream()
+              .map(it -> new Watch.Change(it.ref().id(), it.version(), Documents.stored(it)))
+              .toList());
+    } catch (RuntimeException e) {
+      failure = e;
+      notifyAll();
+    }
+  }
+
   /** Waits until there are changes, the time has passed or the watch is closed. */
   ObjectNode take(long waitMillis) {
     return Json.object("changes", Json.array(await(waitMillis).stream().map(PolledWatch::print)));
@@ -58,12 +92,15 @@ final class PolledWatch {
     long patience = TimeUnit.MILLISECONDS.toNanos(waitMillis);
     try {
       for (long left = patience;
-          left > 0 && untold.isEmpty() && !isClosed;
+          left > 0 && untold.isEmpty() && !isClosed && failure == null;
           left = patience - (System.nanoTime() - began)) {
         TimeUnit.NANOSECONDS.timedWait(this, left);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    if (untold.isEmpty() && failure != null) {
+      throw failure;
     }
     List<Watch.Change> changes = List.copyOf(untold.values());
     untold.clear();

@@ -6,24 +6,24 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.View;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentIndex;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** The calls that any transaction takes. */
 final class Reads {
-  private static final int MOST_ENTRIES = 10_000;
-
   /** An answer ends with the object that takes it past this. */
   private static final int ANSWER_CHARS = 8 << 20;
 
   private Reads() {}
 
-  static ObjectNode perform(ObjectView view, Call call) {
+  static ObjectNode perform(ObjectView view, TableQueries queries, Call call) {
     return switch (call.op()) {
       case "get" -> get(view.raw(), call);
       case "root" -> {
@@ -38,6 +38,13 @@ final class Reads {
         yield ids(call.values("keys").stream().map(key -> index.get(view, key)));
       }
       case "indexRange" -> range(view, call);
+      case "tableFind" -> {
+        DocumentTable table = call.table();
+        List<String> fields = call.texts("fields");
+        yield ids(call.tableKeys("keys").stream().map(key -> table.find(view, fields, key)));
+      }
+      case "tableQuery" -> queries.begin(call);
+      case "tableNext" -> queries.resume(call);
       case "setContains" ->
           Json.object()
               .put(
@@ -87,10 +94,7 @@ final class Reads {
   }
 
   private static ObjectNode range(ObjectView view, Call call) {
-    long limit = call.number("limit");
-    if (limit < 1 || limit > MOST_ENTRIES) {
-      throw new IllegalArgumentException("\"limit\" must be from 1 to " + MOST_ENTRIES);
-    }
+    int limit = call.limit();
     var entries =
         index(view, call)
             .range(

@@ -3,6 +3,7 @@ package dev.keelson.bridge;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectSnapshot;
 import dev.keelson.objects.ObjectView;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -82,6 +83,15 @@ final class RemoteBody {
   }
 
   private long read(Keelson db) {
+    if (current.has("at")) {
+      try (ObjectSnapshot past =
+          current.arguments().path("at").isTextual()
+              ? db.history().asOf(current.text("at"))
+              : db.history().asOf(current.number("at"))) {
+        serve(past);
+        return Commit.NONE;
+      }
+    }
     return db.read(
         view -> {
           serve(view);
@@ -93,18 +103,19 @@ final class RemoteBody {
     if (current.op().equals(CANCEL)) {
       throw new Aborted();
     }
+    TableQueries queries = new TableQueries(view);
     answerAndTakeNext(Json.object().put("run", ++runs));
     while (!current.op().equals("commit")) {
       if (current.op().equals("abort") || current.op().equals(CANCEL)) {
         throw new Aborted();
       }
-      answerAndTakeNext(perform(view));
+      answerAndTakeNext(perform(view, queries));
     }
   }
 
-  private ObjectNode perform(ObjectView view) {
+  private ObjectNode perform(ObjectView view, TableQueries queries) {
     try {
-      return Reads.perform(view, current);
+      return Reads.perform(view, queries, current);
     } catch (RuntimeException e) {
       if (Errors.isRefusal(e)) {
         return Errors.answer(e);

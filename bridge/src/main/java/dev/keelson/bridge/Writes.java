@@ -2,7 +2,9 @@ package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.DocumentIndex;
+import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
+import dev.keelson.objects.Handle;
 import dev.keelson.objects.ObjectTransaction;
 
 /** The calls that only an update takes. */
@@ -11,10 +13,14 @@ final class Writes {
 
   static ObjectNode perform(ObjectTransaction tx, Call call) {
     return switch (call.op()) {
-      case "create" ->
-          created(
-              Documents.create(tx, call.document(), call.has("near") ? call.ref("near") : null)
-                  .id());
+      case "create" -> {
+        Handle near = call.has("near") ? call.ref("near") : null;
+        yield created(
+            call.has("table")
+                ? call.table().createMember(tx, call.document(), near).id()
+                : Documents.create(tx, call.document(), near).id());
+      }
+      case "tableCreate" -> created(DocumentTable.create(tx, call.declarations("indexes")));
       case "indexCreate" -> created(DocumentIndex.create(tx, call.text("keyType")));
       case "setCreate" -> created(Documents.createSet(tx).id());
       case "sumCreate" -> created(tx.createSum().id());
@@ -51,6 +57,8 @@ final class Writes {
       case "indexPut" -> Reads.index(tx, call).putAll(tx, call.entries("entries"));
       case "indexRemove" -> Reads.index(tx, call).remove(tx, call.value("key"));
       case "indexDelete" -> Reads.index(tx, call).delete(tx);
+      case "tableAdd" -> call.table().add(tx, call.ref("member"));
+      case "tableRemove" -> call.table().remove(tx, call.ref("member"));
       case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));
       case "setRemove" -> Documents.set(call.number("set")).remove(tx, call.ref("member"));
       case "setDelete" -> Documents.set(call.number("set")).delete(tx);

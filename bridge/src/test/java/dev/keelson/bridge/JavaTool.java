@@ -3,6 +3,7 @@ package dev.keelson.bridge;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
@@ -10,6 +11,7 @@ import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.StoredAs;
 import dev.keelson.objects.Sum;
+import dev.keelson.objects.Table;
 import dev.keelson.testkit.TestDatabase;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -49,6 +51,8 @@ public final class JavaTool {
   record Point(double x, float y, double z) {}
 
   record Part(String name) {}
+
+  record Survey(LocalDateTime at, LocalTime shift, UUID uuid, float depth) {}
 
   record Everything(
       String name,
@@ -100,6 +104,8 @@ public final class JavaTool {
       case "store" -> db.write(tx -> tx.setRoot(SAMPLE, tx.create(sample(tx))));
       case "bytes" -> db.read(view -> Arrays.toString(view.raw().get(view.root(SAMPLE).id())));
       case "rewrite" -> db.update(tx -> describe(tx, tx.modify(tx.root(SAMPLE), same -> same)));
+      case "store survey" -> db.write(JavaTool::storeSurvey);
+      case "keep baseline" -> db.history().keep("godkjent på dekk").commit();
       case "lose quorum" -> {
         List.of(2, 3).forEach(cluster::stopNode);
         yield "done";
@@ -110,6 +116,19 @@ public final class JavaTool {
       }
       default -> throw new IllegalArgumentException(command);
     };
+  }
+
+  private static void storeSurvey(ObjectTransaction tx) {
+    Table<Survey> surveys =
+        tx.createTable(
+            Survey.class,
+            KeyIndex.of(Survey.class, "at", LocalDateTime.class).unique(),
+            KeyIndex.of(Survey.class, "shift", LocalTime.class).unique(),
+            KeyIndex.of(Survey.class, "uuid", UUID.class).unique(),
+            KeyIndex.of(Survey.class, "depth", Float.class).unique());
+    LocalDateTime at = LocalDateTime.of(2027, 1, 8, 6, 0);
+    surveys.create(tx, new Survey(at, at.toLocalTime(), new UUID(0, 0xAB), 0.1f));
+    tx.setRoot(Root.ofTable("surveys", Survey.class), surveys);
   }
 
   private static List<Object> describe(ObjectView view, Everything all) {

@@ -26,6 +26,11 @@ public final class Documents {
     return Document.decode(Marks.without(stored));
   }
 
+  /** A changed object as it is stored, or null if it was deleted. */
+  public static byte @Nullable [] stored(Change<?> change) {
+    return change.bytes();
+  }
+
   /** The set with this id. Its type is checked when it is read or changed. */
   public static RefSet<Document> set(long id) {
     return new RefSet<>(ANY, ref(id).id());
@@ -43,9 +48,13 @@ public final class Documents {
 
   /** Like {@link ObjectTransaction#create}, near another object if one is given. */
   public static Ref<Document> create(ObjectTransaction tx, Document value, @Nullable Handle near) {
+    return create(tx, encode(value), near);
+  }
+
+  static Ref<Document> create(ObjectTransaction tx, byte[] value, @Nullable Handle near) {
     return tx.create(
         ANY,
-        encode(value),
+        value,
         bytes -> near == null ? tx.view().create(bytes) : tx.view().create(bytes, near.id()));
   }
 
@@ -126,7 +135,7 @@ public final class Documents {
     }
   }
 
-  private static byte[] encode(Document value) {
+  static byte[] encode(Document value) {
     checkIsRecord(value.type());
     if (value.type().isEmpty()) {
       throw new IllegalArgumentException("An object's type needs a name");
@@ -142,8 +151,12 @@ public final class Documents {
   }
 
   /** The library's own types have a type argument in their names, which no record's has. */
+  static boolean isRecord(String type) {
+    return !type.isEmpty() && !type.contains("<");
+  }
+
   private static void checkIsRecord(String type) {
-    if (type.contains("<")) {
+    if (!type.isEmpty() && !isRecord(type)) {
       throw new WrongTypeException(
           "the type " + type + " is the library's own, and only its own calls change it");
     }

@@ -9,6 +9,7 @@ import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,15 +63,15 @@ public final class Table<T> implements Handle {
    * @throws IllegalArgumentException if it is in another table
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
-    move(tx, object, id);
+    move(tx, object, id, members::isTypeOf);
   }
 
   /** Takes a member out, if it is one. The object itself stays. */
   public void remove(ObjectTransaction tx, Ref<T> member) {
-    move(tx, member, 0);
+    move(tx, member, 0, members::isTypeOf);
   }
 
-  private void move(ObjectTransaction tx, Ref<T> object, long to) {
+  void move(ObjectTransaction tx, Ref<T> object, long to, Predicate<byte[]> canBeMember) {
     tx.replace(
         object,
         stored -> {
@@ -80,7 +81,7 @@ public final class Table<T> implements Handle {
                 "%s is in Table#%d, and an object can be in only one".formatted(object, from));
           } else if (from == to) {
             return stored;
-          } else if (!members.isTypeOf(stored)) {
+          } else if (!canBeMember.test(stored)) {
             throw new WrongTypeException(
                 "Object %d is no %s".formatted(object.id(), members.type().getSimpleName()));
           } else if (ForeignCbor.firstLoss(stored) instanceof Loss loss) {
@@ -147,7 +148,7 @@ public final class Table<T> implements Handle {
     return stream(view, tables -> tables.range(id, index.spec, range, ascending));
   }
 
-  private Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {
+  Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {
     try (var held = view.guard.lock()) {
       view.beforeQuery();
       return EntryStream.of(

@@ -1,0 +1,232 @@
+package dev.keelson.objects;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.Grid;
+import dev.keelson.client.internal.table.IndexBuilder;
+import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.client.internal.table.TableReader;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Table} for a program that has no Java records. A query names an index by the paths of
+ * its fields, and gives a key as the stored values of those fields, or of the first few.
+ */
+public final class DocumentTable {
+  /**
+   * Describes an index.
+   *
+   * @param types for each field, "Ref" or its type as Java names it: "String", "Long", "Instant"
+   */
+  public record Declaration(
+      List<String> fields, List<String> types, boolean unique, boolean restrict, boolean box) {
+    private IndexSpec spec() {
+      if (fields.isEmpty() || fields.size() != types.size()) {
+        throw new IllegalArgumentException("An index needs fields, and a type for each");
+      }
+      IndexSpec.Field[] parts = new IndexSpec.Field[fields.size()];
+      for (int i = 0; i < parts.length; i++) {
+        if (List.of(fields.get(i).split("\\.", -1)).contains("")) {
+          throw new IllegalArgumentException("\"%.80s\" names no field".formatted(fields.get(i)));
+        }
+        Class<?> type = classOf(types.get(i));
+        if (box && !Number.class.isAssignableFrom(type)) {
+          throw new IllegalArgumentException("A box is made of numbers, not of " + types.get(i));
+        }
+        parts[i] = new FieldPath(fields.get(i), new Declared(type, List.of()), false).stored();
+      }
+      if (box && (unique || !Set.of(2, 4, 6).contains(parts.length))) {
+        throw new IllegalArgumentException(
+            "A box index has six, four or two fields, and cannot be unique");
+      } else if (restrict && !types.equals(List.of("Ref"))) {
+        throw new IllegalArgumentException("Only an index by one field of references can restrict");
+      }
+      return new IndexSpec(
+          box ? IndexSpec.Kind.BOX : unique ? IndexSpec.Kind.UNIQUE : IndexSpec.Kind.PLAIN,
+          List.of(parts),
+          restrict);
+    }
+
+    private static Class<?> classOf(String name) {
+      return KEY_TYPES.stream()
+          .filter(type -> type.getSimpleName().equals(name))
+          .findAny()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "\"%.80s\" cannot be in a key. Use one of %s"
+                          .formatted(name, KEY_TYPES.stream().map(Class::getSimpleName).toList())));
+    }
+  }
+
+  private static final List<Class<?>> KEY_TYPES =
+      List.of(
+          String.class,
+          Boolean.class,
+          Integer.class,
+          Long.class,
+          Double.class,
+          BigDecimal.class,
+          UUID.class,
+          Instant.class,
+          OffsetDateTime.class,
+          LocalDateTime.class,
+          LocalDate.class,
+          LocalTime.class,
+          Duration.class,
+          Ref.class);
+
+  private final long id;
+  private final Table<Document> table;
+
+  /** The table with this id. Its type is checked when it is used. */
+  public DocumentTable(long id) {
+    this.id = Documents.ref(id).id();
+    table = new Table<>(Documents.ANY, id);
+  }
+
+  /** Like {@link ObjectTransaction#createTable}. It returns the id. */
+  public static long create(ObjectTransaction tx, List<Declaration> indexes) {
+    List<IndexSpec> specs = indexes.stream().map(Declaration::spec).toList();
+    try (var held = tx.guard.lock()) {
+      return TableDefinition.create(tx.view(), specs);
+    }
+  }
+
+  /** See {@link Keelson#addIndex}. */
+  public void addIndex(Keelson db, Declaration index) {
+    IndexBuilder.add(db.raw(), id, index.spec());
+  }
+
+  /** See {@link Keelson#dropIndex}. */
+  public boolean dropIndex(Keelson db, Declaration index) {
+    return Dropper.dropIndex(db.raw(), id, index.spec());
+  }
+
+  /** Like {@link Table#create}, near another object if one is given. */
+  public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
+    readyIndexes(tx);
+    return Documents.create(tx, Marks.with(Documents.encode(value), id), near);
+  }
+
+  /** See {@link Table#add}. */
+  public void add(ObjectTransaction tx, Ref<Document> object) {
+    move(tx, object, id);
+  }
+
+  /** See {@link Table#remove}. */
+  public void remove(ObjectTransaction tx, Ref<Document> member) {
+    move(tx, member, 0);
+  }
+
+  private void move(ObjectTransaction tx, Ref<Document> object, long to) {
+    readyIndexes(tx);
+    table.move(tx, object, to, stored -> Documents.isRecord(TypedForms.storedType(stored)));
+  }
+
+  /** See {@link Table#all}. */
+  public Stream<Ref<Document>> all(ObjectView view) {
+    return table.all(view);
+  }
+
+  /** See {@link Table#find}. */
+  public Optional<Ref<Document>> find(ObjectView view, List<String> fields, List<JsonNode> key) {
+    IndexSpec index = indexOn(view, fields, false);
+    if (index.kind() != IndexSpec.Kind.UNIQUE || key.size() < fields.size()) {
+      throw new IllegalArgumentException(
+          "Many members can have %.200s in the %s. Use a query.".formatted(key, index));
+    }
+    return where(view, index, key).findFirst();
+  }
+
+  /** See {@link Table#where}. */
+  public Stream<Ref<Document>> where(ObjectView view, List<String> fields, List<JsonNode> key) {
+    return where(view, indexOn(view, fields, false), key);
+  }
+
+  private Stream<Ref<Document>> where(ObjectView view, IndexSpec index, List<JsonNode> key) {
+    TableKey encoded = encode(index, key);
+    return table.stream(view, tables -> tables.startingWith(id, index, encoded));
+  }
+
+  /** See {@link Table#range} and {@link Table#descendingRange}. */
+  public Stream<Ref<Document>> range(
+      ObjectView view,
+      List<String> fields,
+      @Nullable List<JsonNode> from,
+      @Nullable List<JsonNode> to,
+      boolean descending) {
+    IndexSpec index = indexOn(view, fields, false);
+    KeyRange range =
+        KeyRange.halfOpen(
+            from == null ? null : encode(index, from), to == null ? null : encode(index, to));
+    return table.stream(view, tables -> tables.range(id, index, range, !descending));
+  }
+
+  /** See {@link Table#intersecting}. The box has a number for each field. */
+  public Stream<Ref<Document>> intersecting(
+      ObjectView view, List<String> fields, List<JsonNode> box) {
+    IndexSpec index = indexOn(view, fields, true);
+    if (box.size() != fields.size() || !box.stream().allMatch(JsonNode::isNumber)) {
+      throw new IllegalArgumentException("%.200s is no box for the %s".formatted(box, index));
+    }
+    double[] corners = Grid.box(box.stream().map(JsonNode::numberValue).toList());
+    return table.stream(view, tables -> tables.meeting(id, index, corners));
+  }
+
+  /** It throws if this is no table. */
+  private List<IndexSpec> readyIndexes(ObjectView view) {
+    try (var held = view.guard.lock()) {
+      return TableDefinition.read(TableReader.of(view.view()).internals(), id).ready();
+    } catch (WrongTypeException e) {
+      throw e.at("Cannot read " + table);
+    }
+  }
+
+  private IndexSpec indexOn(ObjectView view, List<String> fields, boolean isBox) {
+    List<IndexSpec> ready = readyIndexes(view);
+    return ready.stream()
+        .filter(index -> (index.kind() == IndexSpec.Kind.BOX) == isBox)
+        .filter(index -> index.fields().stream().map(IndexSpec.Field::path).toList().equals(fields))
+        .max(Comparator.comparing(index -> index.kind() == IndexSpec.Kind.UNIQUE))
+        .orElseThrow(
+            () ->
+                new NoSuchObjectException(
+                    "%s has no complete %s on %.200s. It has: %s"
+                        .formatted(table, isBox ? "box index" : "index", fields, ready)));
+  }
+
+  private static TableKey encode(IndexSpec index, List<JsonNode> values) {
+    if (values.isEmpty() || values.size() > index.fields().size()) {
+      throw new IllegalArgumentException("%.200s is no key of the %s".formatted(values, index));
+    }
+    TableKey key = TableKey.EMPTY;
+    for (int i = 0; i < values.size(); i++) {
+      IndexSpec.Field field = index.fields().get(i);
+      JsonNode value = values.get(i);
+      if (Document.isReference(value) != (field.order() == IndexSpec.Order.NONE)) {
+        throw new IllegalArgumentException(
+            "%.80s does not fit %s in the %s".formatted(value, field.path(), index));
+      }
+      key = key.and(field.valueOf(TableCodec.keyValue(value)));
+    }
+    return key;
+  }
+}
