@@ -21,7 +21,7 @@ public final class Codec<T> {
   private Codec(Class<T> type, FormatVersion version) {
     Codecs derivation = new Codecs(version);
     this.type = type;
-    this.form = derivation.of(type).as(Object.class);
+    this.form = derivation.ofWhole(type).as(Object.class);
     this.changedIn = derivation.changedIn();
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Tag} byte and its case; numbers and enum ordinals are varints; lists, strings and arrays
  * start with their length; {@code long[]} holds zigzag differences, which makes sorted ids short; a
  * nullable value starts with a presence byte. What came {@link Since} a later version than the one
- * asked for takes no bytes.
+ * asked for takes no bytes, nor does what lasted only {@link Until} that one.
  */
 final class Codecs {
   /**
@@ -66,8 +66,15 @@ final class Codecs {
   /** The cases of a sealed type that a version has. */
   record Cases(String name, Map<Class<?>, Integer> tags, @Nullable Form[] byTag) {}
 
-  /** A component that a version lacks, with its newest form, and its default in that form. */
-  record Absent(String name, Since since, Form form, byte[] fallback) {}
+  /**
+   * A component that a version lacks, with its newest form, and its default in that form.
+   *
+   * @param needs the version that another value needs, or null if any value may be left out
+   */
+  record Absent(String name, @Nullable FormatVersion needs, Form form, byte[] fallback) {}
+
+  /** A component that an {@link OpenEnded} record has gained. */
+  record Gained(Form present, Form absent) {}
 
   /** More than any default takes. */
   private static final int DEFAULT_BYTES = 1024;
@@ -112,7 +119,29 @@ final class Codecs {
     return changedIn;
   }
 
-  Form of(Class<?> type) {
+  /** The form of a value that is no part of another. */
+  Form ofWhole(Class<?> type) {
+    if (!type.isAnnotationPresent(OpenEnded.class)) {
+      return of(type);
+    }
+    checkGrowsAtItsEnd(type);
+    Form known = ofRecord(type).as(Object.class);
+    return of(known.layout, "OpenEnded", Object.class, Form.class, known);
+  }
+
+  private static void checkGrowsAtItsEnd(Class<?> type) {
+    FormatVersion last = FormatVersion.V0_1;
+    for (RecordComponent component : type.getRecordComponents()) {
+      Since since = component.getAnnotation(Since.class);
+      FormatVersion added = since == null ? FormatVersion.V0_1 : since.value();
+      if (!added.includes(last) || component.isAnnotationPresent(Until.class)) {
+        throw new IllegalArgumentException(type + " can only gain components, at its end");
+      }
+      last = added;
+    }
+  }
+
+  private Form of(Class<?> type) {
     Form basic = BASIC.get(type);
     if (basic != null) {
       return basic;
@@ -122,6 +151,8 @@ final class Codecs {
               .takeWhile(constant -> has(declarationOf((Enum<?>) constant)))
               .toArray();
       return of(Arrays.toString(constants), "Enum", Object.class, Object[].class, constants);
+    } else if (type.isAnnotationPresent(OpenEnded.class)) {
+      throw new IllegalArgumentException(type + " is open-ended, so nothing can follow it");
     } else if (type.isRecord()) {
       return ofRecord(type);
     } else if (type.isSealed()) {
@@ -154,16 +185,33 @@ final class Codecs {
     return new NotInVersionException(name, since == null ? FormatVersion.NEWEST : since.value());
   }
 
-  private static Form ofAbsent(RecordComponent component) {
+  private Form ofComponent(RecordComponent component) {
+    Since since = component.getAnnotation(Since.class);
+    if (component.getAnnotation(Until.class) instanceof Until until
+        && version.includes(until.value())) {
+      changedIn = changedIn.orLater(until.value());
+      return ofAbsent(component, null);
+    } else if (since != null && !has(component)) {
+      return ofAbsent(component, since.droppable() ? null : since.value());
+    }
+    Form form = of(component.getAnnotatedType());
+    if (since == null || !component.getDeclaringRecord().isAnnotationPresent(OpenEnded.class)) {
+      return form;
+    }
+    var gained = new Gained(form.as(Object.class), ofAbsent(component, null).as(Object.class));
+    return of(form.layout, "Gained", Object.class, Gained.class, gained);
+  }
+
+  private static Form ofAbsent(RecordComponent component, @Nullable FormatVersion needs) {
     String name = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
-    Since since = requireNonNull(component.getAnnotation(Since.class));
+    long orElse = component.getAnnotation(Since.class) instanceof Since since ? since.orElse() : 0;
     Form form = new Codecs(FormatVersion.NEWEST).of(component.getAnnotatedType()).as(Object.class);
     Output fallback = new Output();
     if (component.getType() == long.class) {
-      writeLong(since.orElse(), fallback);
+      writeLong(orElse, fallback);
     } else if (component.getType() == int.class) {
-      writeInt(Math.toIntExact(since.orElse()), fallback);
-    } else if (since.orElse() != 0) {
+      writeInt(Math.toIntExact(orElse), fallback);
+    } else if (orElse != 0) {
       throw new IllegalArgumentException(name + " is not a number, so it takes no orElse");
     } else {
       try {
@@ -172,7 +220,7 @@ final class Codecs {
         throw new IllegalArgumentException(name + " has no default. Make it nullable", e);
       }
     }
-    Absent absent = new Absent(name, since, form, fallback.toArray());
+    Absent absent = new Absent(name, needs, form, fallback.toArray());
     return of("", "Absent", Object.class, Absent.class, absent);
   }
 
@@ -237,9 +285,7 @@ final class Codecs {
   private Form ofRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Form[] forms =
-        Arrays.stream(components)
-            .map(c -> (has(c) ? of(c.getAnnotatedType()) : ofAbsent(c)).as(c.getType()))
-            .toArray(Form[]::new);
+        Arrays.stream(components).map(c -> ofComponent(c).as(c.getType())).toArray(Form[]::new);
     String layout =
         Arrays.stream(forms)
             .map(Form::layout)
@@ -367,7 +413,7 @@ final class Codecs {
   }
 
   static void writeAbsent(Absent absent, @Nullable Object value, Output out) {
-    if (absent.since.droppable()) {
+    if (absent.needs == null) {
       return;
     }
     int start = out.size();
@@ -376,12 +422,32 @@ final class Codecs {
         Arrays.equals(out.array(), start, out.size(), absent.fallback, 0, absent.fallback.length);
     out.truncate(start);
     if (!isDefault) {
-      throw new NotInVersionException(absent.name, absent.since.value());
+      throw new NotInVersionException(absent.name, absent.needs);
     }
   }
 
   static @Nullable Object readAbsent(Absent absent, Input in) {
     return absent.form.read(new Input(absent.fallback, 0, absent.fallback.length));
+  }
+
+  static void writeOpenEnded(Form known, Object value, Output out) {
+    known.write(value, out);
+  }
+
+  static @Nullable Object readOpenEnded(Form known, Input in) {
+    Object value = known.read(in);
+    while (in.remaining() > 0) {
+      in.readByte();
+    }
+    return value;
+  }
+
+  static void writeGained(Gained gained, @Nullable Object value, Output out) {
+    gained.present.write(value, out);
+  }
+
+  static @Nullable Object readGained(Gained gained, Input in) {
+    return (in.remaining() == 0 ? gained.absent : gained.present).read(in);
   }
 
   static void writeList(Form element, List<?> list, Output out) {

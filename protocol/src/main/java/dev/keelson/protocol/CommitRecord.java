@@ -6,6 +6,7 @@ package dev.keelson.protocol;
  * @param millis when it was made, since 1970, or {@link #UNDATED}
  * @param message empty if it had none
  */
+@OpenEnded
 public record CommitRecord(
     long millis, String author, String message, long[] written, long[] deleted) {
   /** In place of a time, when too few of the nodes' clocks agreed on one. */

@@ -51,6 +51,20 @@ public class VersionsTest {
 
   public record NoDefault(@Since(V0_5) Now inner) {}
 
+  public record Shrunk(@Since(value = V0_2, droppable = true) @Until(V0_5) String yard, long id) {}
+
+  @OpenEnded
+  public record Note(long id) {}
+
+  @OpenEnded
+  public record LaterNote(
+      long id, @Since(V0_4) String yard, @Since(value = V0_5, orElse = 3) int copies) {}
+
+  @OpenEnded
+  public record GrownInside(@Since(V0_5) String yard, long id) {}
+
+  public record Notes(List<Note> all) {}
+
   private static final Codec<Then> THEN = Codec.of(Then.class);
   private static final Codec<Now> NOW = Codec.of(Now.class);
   private static final Now.Terms USUAL = new Now.Terms(false, List.of(), null);
@@ -98,6 +112,31 @@ public class VersionsTest {
   void aComponentWithoutADefaultIsAMistake() {
     assertThatThrownBy(() -> Codec.of(NoDefault.class).at(V0_4))
         .hasMessageContaining("NoDefault.inner has no default");
+  }
+
+  @Test
+  void aRemovedComponentIsInTheVersionsThatHadIt() {
+    Codec<Shrunk> codec = Codec.of(Shrunk.class);
+    for (FormatVersion version : FormatVersion.values()) {
+      boolean hasIt = version == V0_2 || version == V0_4;
+      byte[] bytes = codec.at(version).encode(new Shrunk("Kiel", 7));
+      assertThat(bytes).hasSize(hasIt ? 6 : 1);
+      assertThat(codec.at(version).decode(bytes)).isEqualTo(new Shrunk(hasIt ? "Kiel" : "", 7));
+    }
+  }
+
+  @Test
+  void anOpenEndedRecordIsReadByEarlierAndLaterReleases() {
+    Codec<Note> earlier = Codec.of(Note.class);
+    Codec<LaterNote> later = Codec.of(LaterNote.class);
+    LaterNote whole = new LaterNote(7, "Kiel", 5);
+    assertThat(later.decode(later.encode(whole))).isEqualTo(whole);
+    assertThat(earlier.decode(later.encode(whole))).isEqualTo(new Note(7));
+    assertThat(later.decode(earlier.encode(new Note(7)))).isEqualTo(new LaterNote(7, "", 3));
+    assertThatThrownBy(() -> later.decode(later.encode(whole), 0, 3))
+        .isInstanceOf(MalformedException.class);
+    assertThatThrownBy(() -> Codec.of(GrownInside.class)).hasMessageContaining("at its end");
+    assertThatThrownBy(() -> Codec.of(Notes.class)).hasMessageContaining("open-ended");
   }
 
   @Test

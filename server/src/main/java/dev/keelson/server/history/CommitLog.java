@@ -118,7 +118,7 @@ public final class CommitLog {
     if (entry.number > applied) {
       missThrough(entry.number - 1);
       encoded.clear();
-      CommitRecord.CODEC.write(entry.record, encoded);
+      CommitRecord.CODEC.at(feed.ledger().version()).write(entry.record, encoded);
       applied = entry.number;
       history.generation().add(idOf(applied), applied, false, encoded.array(), encoded.size());
     }

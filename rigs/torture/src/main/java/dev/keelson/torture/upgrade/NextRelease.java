@@ -9,7 +9,8 @@ import java.nio.file.Path;
 
 /**
  * The release after this one, as a developer might write it: today's sources with a new version,
- * new fields in the busiest messages and stored records, a new message and a new log command.
+ * new fields in the busiest messages and stored records, a removed one, a new message and a new log
+ * command.
  *
  * <p>Once its upgrade is finished, each node keeps sending the leader a beat. The leader logs it,
  * the ledger counts it, and the gauge {@link #BEATS} shows the count.
@@ -31,6 +32,7 @@ public record NextRelease(String classPath) {
     Sources sources = new Sources("protocol", "server");
     addVersion(sources);
     addFields(sources);
+    removeField(sources);
     addBeats(sources);
     Path classes = folder.resolve("classes");
     Path release = classes.resolve("dev/keelson/protocol/release.txt");
@@ -57,6 +59,7 @@ public record NextRelease(String classPath) {
         new String[] {
           PROTOCOL + "Call",
           PROTOCOL + "Answer",
+          PROTOCOL + "CommitRecord",
           WIRE + "PeerMessage$Append",
           WIRE + "Batch",
           WIRE + "WalRecord$Entries"
@@ -65,6 +68,10 @@ public record NextRelease(String classPath) {
     }
     // This one cannot be left out, so the call is refused until the upgrade is finished.
     sources.addComponent(PROTOCOL + "Request$Admin$SetOldestClient", SINCE + "int graceDays", "7");
+  }
+
+  private static void removeField(Sources sources) {
+    sources.insertBefore("long slowestCallMicros[,)]", "@" + PROTOCOL + "Until(" + NEXT + ") ");
   }
 
   private static void addBeats(Sources sources) {

@@ -89,10 +89,20 @@ class RollingUpgradeTest {
         restart(3, next.classPath(), load);
         awaitLedgerCheck(admin, 3);
       }
+      bothReleasesReadTheWholeLog();
       shutOutThisRelease();
     }
     for (int node : cluster.nodes()) {
       assertThat(Files.readString(cluster.logFile(node))).doesNotContain("too old a release");
+    }
+  }
+
+  /** The records of commits gained a field when the upgrade was finished. */
+  private void bothReleasesReadTheWholeLog() throws Exception {
+    try (Database db = Database.connect(cluster.clientOptions())) {
+      long last = db.write(tx -> tx.setRoot("upgraded", tx.create(new byte[1])));
+      assertThat(db.history().commitsAfter(0).count()).isEqualTo(last);
+      assertThat(runNext("log", "--json", "--since", "0").lines().count()).isEqualTo(last);
     }
   }
 

@@ -48,7 +48,9 @@ class LayoutsTest {
         "client-protocol",
         FormatVersion::clientProtocol,
         version,
-        at(version, Call.class, Answer.class) + fixed(Hello.class, CommitRecord.class));
+        at(version, Call.class, Answer.class)
+            + fixed(Hello.class)
+            + at(version, CommitRecord.class));
   }
 
   @ParameterizedTest
@@ -74,8 +76,8 @@ class LayoutsTest {
               + fixed(
                   LegacyCheckpointRecord.Format3.class,
                   LegacyCheckpointRecord.class,
-                  Place.Directory.class,
-                  CommitRecord.class);
+                  Place.Directory.class)
+              + at(version, CommitRecord.class);
     }
     if (version.includes(FormatVersion.OLDEST_WRITTEN)) {
       layouts += fixed(CheckpointRecord.class, ManifestEdit.class);
