@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       LocalCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      OpenCommand.class,
       StatusCommand.class,
       SessionsCommand.class,
       CredentialsCommand.class,

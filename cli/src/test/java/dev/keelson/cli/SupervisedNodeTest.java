@@ -2,12 +2,15 @@ package dev.keelson.cli;
 
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
@@ -19,7 +22,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,19 +59,62 @@ class SupervisedNodeTest {
   }
 
   @Test
-  void readOnlySettingsFoundADatabaseThatOutlastsARestart() throws Exception {
+  void readOnlySettingsFoundADatabaseThatServesOnlyOnceItIsOpened() throws Exception {
     Path folder = settings.getParent();
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("r-x------"));
     try {
-      long id = whileRunning(db -> db.update(tx -> tx.create(new byte[] {7})));
+      long id =
+          whileRunning(
+              () -> {
+                assertWaitsToBeOpened();
+                operate("open").succeeds();
+                operate("open").succeeds();
+                return connected(db -> db.update(tx -> tx.create(new byte[] {7})));
+              });
       assertThat(settings.resolveSibling(FoundingTicket.FILE)).exists();
-      assertThat(this.<byte[]>whileRunning(db -> db.read(view -> view.get(id)))).containsExactly(7);
+      byte[] kept = whileRunning(() -> connected(db -> db.read(view -> view.get(id))));
+      assertThat(kept).containsExactly(7);
+
+      Files.move(cluster.config(1).data(), scratch.resolve("lost"));
+      whileRunning(Executors.callable(this::assertWaitsToBeOpened));
     } finally {
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     }
   }
 
-  private <T> T whileRunning(Function<Database, T> work) throws Exception {
+  private void assertWaitsToBeOpened() {
+    assertThat(operate("status", "--wait=90s").out()).contains("serves nobody", "keelson open");
+    ClientOptions hasty = options().withTimeout(Duration.ofSeconds(1));
+    assertThatThrownBy(
+            () -> {
+              try (Database db = Database.connect(hasty)) {
+                db.read(View::roots);
+              }
+            })
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  private Run operate(String... command) {
+    return keelson(
+        Stream.concat(
+                Stream.of(command),
+                Stream.of("--cluster=" + address, "--credentials=" + cluster.admin()))
+            .toArray());
+  }
+
+  private ClientOptions options() {
+    return ClientOptions.of(address)
+        .withCredentials(cluster.admin())
+        .withTimeout(Duration.ofSeconds(90));
+  }
+
+  private <T> T connected(Function<Database, T> work) {
+    try (Database db = Database.connect(options())) {
+      return work.apply(db);
+    }
+  }
+
+  private <T> T whileRunning(Callable<T> work) throws Exception {
     List<String> command = new ArrayList<>();
     if (Files.isWritable(settings.getParent())) { // Root's node gives up its right to ignore modes.
       assumeTrue(Files.isExecutable(Path.of(SETPRIV)));
@@ -88,12 +137,8 @@ class SupervisedNodeTest {
             .redirectErrorStream(true)
             .redirectOutput(scratch.resolve("log").toFile())
             .start();
-    ClientOptions options =
-        ClientOptions.of(address)
-            .withCredentials(cluster.admin())
-            .withTimeout(Duration.ofSeconds(90));
-    try (Database db = Database.connect(options)) {
-      return work.apply(db);
+    try {
+      return work.call();
     } finally {
       node.destroyForcibly().waitFor();
     }

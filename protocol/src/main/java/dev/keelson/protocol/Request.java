@@ -665,6 +665,10 @@ public sealed interface Request {
     @Tag(39)
     record EndRestore() implements Change {}
 
+    /** Lets workstations into a database that awaits a restore, unless one has begun. */
+    @Tag(149)
+    record OpenEmpty() implements Change {}
+
     /**
      * Declares that a restored database replaces its original, so that it serves workstations.
      *

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -31,8 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The leave to found a database, once. It lies beside one node's settings, and that node's first
  * start uses it up, so a cluster whose disks are wiped waits instead of starting again empty. It
- * also expires, so that a stray copy, deployed with the settings months later, founds nothing.
- * Among read-only settings only the expiry ends it.
+ * also expires, so that a stray copy, deployed with the settings months later, founds nothing. One
+ * that cannot be deleted founds a database that serves nobody until an operator opens it.
  *
  * @param expires an instant in ISO 8601 form
  * @param replicationIsFixed whether the operator asked for it. If not, it rises to three as nodes
@@ -132,21 +133,34 @@ public record FoundingTicket(
                   + " one, run `keelson init` again")
               .formatted(file, config.node(), config.advertise()));
     } else {
+      boolean waits = ticket.awaitsRestore || !isRemovable(file);
       long identity =
-          Node.found(config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening());
-      LOG.info("Founded a new, empty database {}", HexFormat.of().toHexDigits(identity));
+          Node.found(
+              config, ticket.nodes, ticket.shards, ticket.replication, ticket.opening(waits));
+      LOG.info(
+          "Founded a new, empty database {}{}",
+          HexFormat.of().toHexDigits(identity),
+          waits ? ". It serves nobody until `keelson open` or `keelson restore`" : "");
     }
     try {
       Files.delete(file);
     } catch (FileSystemException e) {
-      LOG.warn(
-          "Cannot delete {}. Take it out of this node's settings: until {}, a cluster that loses"
-              + " all its disks would start again empty",
-          file,
-          expires);
+      LOG.info("Cannot delete {}. You can take it out of this node's settings", file);
       return;
     }
     PrivateFiles.syncFolderOf(file);
+  }
+
+  /** Only trying tells: a file can be mounted by itself in a folder that is writable. */
+  private static boolean isRemovable(Path file) throws IOException {
+    Path aside = file.resolveSibling(FILE + ".moved");
+    try {
+      Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+    } catch (FileSystemException e) {
+      return false;
+    }
+    Files.move(aside, file, StandardCopyOption.ATOMIC_MOVE);
+    return true;
   }
 
   private static boolean isSetUpAs(Topology.Node node, NodeConfig config) {
@@ -167,10 +181,10 @@ public record FoundingTicket(
     return JSON.treeToValue(fields, FoundingTicket.class);
   }
 
-  private Command[] opening() {
+  private Command[] opening(boolean waits) {
     List<Command> commands = new ArrayList<>();
     revoked.forEach(name -> commands.add(new Command.Revoke(name)));
-    commands.add(new Command.Restoring(awaitsRestore));
+    commands.add(new Command.Restoring(waits));
     if (replicationIsFixed) {
       commands.add(new Command.FixCopies());
     }

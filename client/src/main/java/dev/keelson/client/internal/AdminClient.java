@@ -322,6 +322,10 @@ public final class AdminClient implements Admin {
     change(baseline);
   }
 
+  public void openEmpty() {
+    change(new Request.Admin.OpenEmpty());
+  }
+
   public void endRestore() {
     change(new Request.Admin.EndRestore());
   }

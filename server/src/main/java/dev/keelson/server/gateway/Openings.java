@@ -130,7 +130,9 @@ final class Openings implements LedgerView.Listener {
   private @Nullable String objection(Session session) {
     Ledger ledger = feed.ledger();
     if (ledger.isRestoring() && !session.operator) {
-      return "its database waits for a restore to finish";
+      return ledger.source().isEmpty()
+          ? "its database is empty, and waits for a restore or for `keelson open`"
+          : "its database waits for a restore to finish";
     }
     return switch (session.wanted) {
       case LIVE ->

@@ -427,6 +427,7 @@ final class Sequencer {
         speculative.log(new Command.Restoring(false));
         yield Reply.DONE;
       }
+      case Admin.OpenEmpty _ -> openEmpty();
       case Admin.FinishUpgrade _ -> upgrades.finish();
       case Admin.SetOldestClient oldest -> upgrades.setOldestClient(oldest.release());
       case Admin.Revoke revoke -> placer.revoke(revoke.name());
@@ -468,6 +469,17 @@ final class Sequencer {
       speculative.log(new Command.Restoring(true));
     }
     speculative.log(new Command.RestoreFrom(begin.source()));
+    return Reply.DONE;
+  }
+
+  private Reply openEmpty() {
+    Ledger ledger = speculative.ledger();
+    if (ledger.isRehearsal() && !ledger.source().isEmpty()) {
+      return new Refused(
+          Reason.INVALID, "This cluster holds a restore. Finish it, and run `keelson promote`");
+    } else if (ledger.isRestoring()) {
+      speculative.log(new Command.Restoring(false));
+    }
     return Reply.DONE;
   }
 

@@ -109,7 +109,9 @@ public record Health(
   public String headline() {
     String unserved = "";
     if (anyReports("restoring")) {
-      unserved = "it serves nobody until `keelson restore` has finished.";
+      unserved =
+          "it serves nobody until `keelson restore` has finished."
+              + (commitNumber == 0 ? " To start with no data, run `keelson open`." : "");
     } else if (anyReports("rehearsal")) {
       unserved = "it is a rehearsal, and serves no workstation until `keelson promote`.";
     }
