@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -205,6 +206,26 @@ class SessionFileTest {
     session.write("fourth", tx -> zone.route(tx, 4));
     session.close();
     assertThat(ann.edit(file).<List<Integer>>read(zone::bores)).containsExactly(1, 2, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void aFileThatIsOverwrittenByOneAtLeastAsLongLosesNoEdit(int longerBy) throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("first", tx -> zone.route(tx, 1));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    session.write("only touched", tx -> zone.route(tx, 2));
+    byte[] other = Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) + longerBy);
+    other[40] ^= 1;
+    Files.write(file, other);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+    assertThatThrownBy(() -> session.write("refused", tx -> zone.route(tx, 3)))
+        .hasMessageContaining("another program");
+    assertThatThrownBy(session::close).hasMessageContaining("ann.work.kept-1");
+    assertThat(file).hasBinaryContent(other);
+    ann.edit(folder.resolve("ann.work.kept-1")).save();
+    assertThat(bob.<List<Integer>>read(zone::bores)).containsExactly(1, 2);
   }
 
   @Test

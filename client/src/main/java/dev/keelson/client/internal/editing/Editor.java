@@ -191,8 +191,11 @@ public final class Editor implements EditingSession {
 
   @Override
   public void close() {
-    lock.alone(state.keeper::close);
-    onClosed.accept(this);
+    try {
+      lock.alone(state.keeper::close);
+    } finally {
+      onClosed.accept(this);
+    }
   }
 
   private void storeSights() {

@@ -219,7 +219,12 @@ final class FileKeeper implements Keeper {
       try (file) {
         noteOutcome();
         onShown();
-        if (hasStoredEdits && file.isUncertain()) {
+        if (hasStoredEdits && file.isReplaced()) {
+          Path kept = file.writeBeside(steps.whole(state.log, state.abandoned));
+          throw new KeelsonException(
+              "Another program has replaced %s. The session is closed, and its edits are in %s."
+                  .formatted(file.path(), kept));
+        } else if (hasStoredEdits && file.isUncertain()) {
           tryTo(steps::rewrite);
         }
       } finally {

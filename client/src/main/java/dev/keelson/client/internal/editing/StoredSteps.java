@@ -87,6 +87,11 @@ final class StoredSteps {
     rewrite(state.log, state.abandoned);
   }
 
+  /** One step that holds all of a session. */
+  Step whole(EditLog log, PageMasks abandoned) {
+    return toStep.apply(new Change(true, true, new long[0], log.edits(), abandoned.toSet()));
+  }
+
   private void write(Change change, EditLog after, PageMasks abandoned) {
     if (!rewriteIfDue(change.clears, after, abandoned)) {
       store.append(toStep.apply(change), after.soFar().size());
@@ -112,8 +117,7 @@ final class StoredSteps {
   }
 
   private void rewrite(EditLog log, PageMasks abandoned) {
-    store.rewrite(
-        toStep.apply(new Change(true, true, new long[0], log.edits(), abandoned.toSet())));
+    store.rewrite(whole(log, abandoned));
     rewrittenBytes = store.bytes();
   }
 }

@@ -5,7 +5,10 @@ import dev.keelson.client.internal.cachefile.FileClaim;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,10 +17,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +44,22 @@ public final class WorkFile implements StepStore, AutoCloseable {
   private long size;
   private boolean isUncertain = true;
 
+  /** Whether a write that failed may have left bytes beyond {@link #size}. */
+  private boolean mayBeTorn;
+
   /** Tells the file that it last opened from any other at its path, where the system can. */
   private @Nullable Object fileKey;
+
+  /** Of all that it has written after the header, up to {@link #size}. */
+  private CRC32C written = new CRC32C();
+
+  /** The file's time when it last had just that, or null if that is not known. */
+  private @Nullable FileTime writtenAt;
+
+  /** The head of the last record, for a replacement that is too quick to change the time. */
+  private byte[] lastHead = {};
+
+  private long lastHeadAt;
 
   private WorkFile(FileClaim claim) {
     this.claim = claim;
@@ -85,14 +105,16 @@ public final class WorkFile implements StepStore, AutoCloseable {
     RandomAccessFile to = Objects.requireNonNull(file);
     isUncertain = true;
     checkNotReplaced();
+    mayBeTorn = true;
     try {
-      long end = writeRecord(to, size, step);
+      byte[] record = Step.CODEC.encode(step);
+      long end = writeRecord(to, size, record);
       if (syncs) {
         to.getFD().sync();
         writeHeader(to, end);
       }
-      size = end;
-      isUncertain = false;
+      onRecord(record);
+      onWritten();
     } catch (IOException e) {
       try {
         to.setLength(size);
@@ -110,22 +132,19 @@ public final class WorkFile implements StepStore, AutoCloseable {
     checkNotReplaced();
     try {
       Files.deleteIfExists(next);
-      FileClaim.createPrivate(next);
-      long end;
-      try (RandomAccessFile to = new RandomAccessFile(next.toFile(), "rw")) {
-        end = writeRecord(to, HEADER_BYTES, whole);
-        writeHeader(to, end);
-        to.getFD().sync();
-      }
+      byte[] record = Step.CODEC.encode(whole);
+      writeNew(next, record);
       if (file != null) {
         file.close(); // Windows replaces no open file.
       }
       Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-      size = end;
+      size = HEADER_BYTES;
+      written = new CRC32C();
+      onRecord(record);
       fileKey = null;
       openPath();
       syncFolder();
-      isUncertain = false;
+      onWritten();
     } catch (IOException e) {
       try {
         Files.deleteIfExists(next); // It may have taken the disk's last free space.
@@ -157,19 +176,88 @@ public final class WorkFile implements StepStore, AutoCloseable {
     }
   }
 
-  /** Steps would not last in a file that has lost its name, and the other may hold work too. */
-  private void checkNotReplaced() {
+  /** Whether another program has put other contents at its path, which may hold work too. */
+  public boolean isReplaced() {
     try {
       BasicFileAttributes found = Files.readAttributes(path, BasicFileAttributes.class);
-      if (found.isRegularFile()
-          && (found.size() < size || (fileKey != null && !fileKey.equals(found.fileKey())))) {
-        throw new IOException(
-            "another program has replaced it. Move that file away, and the session writes its own again");
-      }
+      return found.isRegularFile() && !isOwn(found);
     } catch (NoSuchFileException e) {
-      // The next rewrite makes it.
+      return false; // The next rewrite makes it.
     } catch (IOException e) {
       throw cannotWrite(e);
+    }
+  }
+
+  /** Writes a session's file under a free name beside this one, and returns that. */
+  public Path writeBeside(Step whole) {
+    Path free =
+        Stream.iterate(1, number -> number + 1)
+            .map(number -> path.resolveSibling(path.getFileName() + ".kept-" + number))
+            .filter(name -> !Files.exists(name))
+            .findFirst()
+            .orElseThrow();
+    try {
+      writeNew(free, Step.CODEC.encode(whole));
+      syncFolder();
+      return free;
+    } catch (IOException e) {
+      throw new KeelsonException(
+          "Another program has replaced %s, and the session's edits cannot be written to %s: %s"
+              .formatted(path, free, e),
+          e);
+    }
+  }
+
+  private void checkNotReplaced() {
+    if (isReplaced()) {
+      throw cannotWrite(
+          new IOException(
+              "another program has replaced it. Move that file away, and the session writes its own again"));
+    }
+  }
+
+  /** A file whose time has changed is read whole, since it may only have been touched. */
+  private boolean isOwn(BasicFileAttributes found) throws IOException {
+    if ((mayBeTorn ? found.size() < size : found.size() != size)
+        || (fileKey != null && !fileKey.equals(found.fileKey()))) {
+      return false;
+    }
+    try (InputStream in = new FileInputStream(path.toFile())) {
+      if (found.lastModifiedTime().equals(writtenAt)) {
+        in.skipNBytes(lastHeadAt);
+        return Arrays.equals(in.readNBytes(lastHead.length), lastHead);
+      }
+      in.skipNBytes(HEADER_BYTES);
+      CheckedInputStream records =
+          new CheckedInputStream(new BufferedInputStream(in), new CRC32C());
+      records.skipNBytes(size - HEADER_BYTES);
+      return records.getChecksum().getValue() == written.getValue();
+    }
+  }
+
+  private void onRecord(byte[] record) {
+    lastHead = headOf(record);
+    lastHeadAt = size;
+    written.update(lastHead);
+    written.update(record);
+    size += RECORD_HEAD_BYTES + record.length;
+  }
+
+  private void onWritten() {
+    isUncertain = false;
+    mayBeTorn = false;
+    try {
+      writtenAt = Files.getLastModifiedTime(path);
+    } catch (IOException e) {
+      writtenAt = null; // The step is stored all the same, and the next one reads the file.
+    }
+  }
+
+  private static void writeNew(Path name, byte[] record) throws IOException {
+    FileClaim.createPrivate(name);
+    try (RandomAccessFile to = new RandomAccessFile(name.toFile(), "rw")) {
+      writeHeader(to, writeRecord(to, HEADER_BYTES, record));
+      to.getFD().sync();
     }
   }
 
@@ -197,7 +285,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
     size = HEADER_BYTES;
     while (readRecord(from, length - size) instanceof byte[] record) {
       steps.accept(Step.CODEC.decodeOwn(record, 0, record.length));
-      size += RECORD_HEAD_BYTES + record.length;
+      onRecord(record);
     }
     if (size < confirmed) {
       throw new MalformedException(
@@ -210,7 +298,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
     if (Files.isRegularFile(successor())) {
       Files.delete(successor());
     }
-    isUncertain = false;
+    onWritten();
   }
 
   /** The next record, or null if it is not whole. */
@@ -229,8 +317,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
     return Arrays.equals(head, headOf(record)) ? record : null;
   }
 
-  private static long writeRecord(RandomAccessFile to, long at, Step step) throws IOException {
-    byte[] record = Step.CODEC.encode(step);
+  private static long writeRecord(RandomAccessFile to, long at, byte[] record) throws IOException {
     to.seek(at);
     to.write(headOf(record));
     to.write(record);
