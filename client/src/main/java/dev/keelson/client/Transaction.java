@@ -22,8 +22,9 @@ public interface Transaction extends View {
   void put(long id, byte[] value);
 
   /**
-   * Replaces an object blindly: the last writer wins, and only a deletion conflicts. In a database
-   * that has tables, it conflicts as {@link #put} does. To tell, it reads one root.
+   * Replaces an object blindly: the last writer wins, and only a deletion conflicts. The commit
+   * looks at one root, and in a database that has tables at the object, without running the body
+   * again.
    *
    * @throws NoSuchObjectException if it does not exist
    */

@@ -17,6 +17,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.objects.Yard.Box;
 import dev.keelson.objects.Yard.Part;
 import dev.keelson.objects.Yard.Place;
@@ -32,6 +33,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -58,6 +60,39 @@ class TableTest {
       assertThatThrownBy(blind::commit).hasMessageContaining("is a member of");
     }
     assertThat(ann.<Long>read(view -> notes.all(view).count())).isEqualTo(2);
+  }
+
+  @Test
+  void aBlindWriteNeitherFailsNorRunsAgainWithTablesOrWithout() {
+    String neighbour =
+        IntStream.range(0, 10_000)
+            .mapToObj(n -> "root " + n)
+            .filter(name -> Roots.bucketOf(name) == Roots.bucketOf(Upkeep.ROOT))
+            .findFirst()
+            .orElseThrow();
+    try (TestDatabase without = TestDatabase.start()) {
+      for (TestDatabase each : List.of(without, database)) {
+        try (Database writer = each.connect();
+            Database colleague = each.connect()) {
+          long id = writer.update(tx -> tx.create(new byte[] {1}));
+          writer.read(view -> view.root(neighbour));
+          AtomicInteger runs = new AtomicInteger();
+          Consumer<Transaction> body =
+              tx -> {
+                tx.overwrite(id, new byte[] {(byte) runs.incrementAndGet()});
+                colleague.write(other -> other.setRoot(neighbour, other.create(new byte[0])));
+                colleague.write(other -> other.put(id, new byte[] {9}));
+              };
+          writer.write(body);
+          try (var open = writer.begin()) {
+            body.accept(open);
+            open.commit();
+          }
+          assertThat(colleague.<byte[]>read(view -> Objects.requireNonNull(view.get(id))))
+              .containsExactly(2);
+        }
+      }
+    }
   }
 
   @Test

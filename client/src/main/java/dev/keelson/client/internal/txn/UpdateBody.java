@@ -25,7 +25,8 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
     kept = null;
     T value = body.apply(tx);
     tx.checkIntact();
-    if (tx.hasAdditions()) {
+    // Asking whether a write needs upkeep reads a root, which must not count as the body's read.
+    if (tx.tableWrites != null || tx.hasAdditions()) {
       Changes additions = tx.takeAdditions();
       if (isWorthKeeping(tx)) {
         kept = new Kept<T>(value, BodyEffects.of(tx, additions));
