@@ -154,8 +154,9 @@ public interface EditingSession extends AutoCloseable {
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
    * edits that this affects. A typed object that a body creates keeps its id if the body creates as
-   * many of its type as before, in the same order. A body may run more than once. After any
-   * exception the session is as it was.
+   * many of its type as before, in the same order and from the same objects and entries, or else if
+   * its value is unchanged and no other had it. A body may run more than once. After any exception
+   * the session is as it was.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.

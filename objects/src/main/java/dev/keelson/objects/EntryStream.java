@@ -40,7 +40,8 @@ final class EntryStream<E> implements Spliterator<E> {
 
   static <E> Stream<E> of(
       ObjectView view, Handle source, Entries.Scan scan, Function<Entry, E> element) {
-    return StreamSupport.stream(new EntryStream<>(view, source, scan, element), false);
+    Entries.Scan followed = view.withStructures(source, all -> all.forBody(scan));
+    return StreamSupport.stream(new EntryStream<>(view, source, followed, element), false);
   }
 
   @Override

@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An editing session rests on an index's keys and ranges. The index has 0, 10, ... 9,990. */
@@ -150,7 +152,8 @@ class EntryClashTest {
               if (!isFirstRun && !createsFewer) {
                 tx.create(new Bend(90));
               }
-              Ref<Pipe> made = isFirstRun || !createsFewer ? tx.create(new Pipe(50)) : pipe;
+              Ref<Pipe> made =
+                  isFirstRun || !createsFewer ? tx.create(new Pipe(isFirstRun ? 50 : 51)) : pipe;
               tx.create(new Pipe(60));
               if (isFirstRun || createsFewer) {
                 tx.create(new Bend(90));
@@ -163,6 +166,73 @@ class EntryClashTest {
     assertThatThrownBy(() -> session.redo(session.clashes()))
         .isInstanceOf(NoSuchObjectException.class);
     assertThat(session.edits()).hasSize(2);
+  }
+
+  /** The ways in which a body can come by the pipes that it copies. */
+  enum Loop {
+    STREAM,
+    LIST_FIRST,
+    KEYS_ONLY,
+    FIRST_ENTRIES
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noCopyGetsTheIdOfAnotherPipesCopy(Loop loop) {
+    IntStream.of(11, 12, 13).forEach(this::put);
+    List<Ref<Bend>> copies =
+        session.update(
+            "copy",
+            tx -> {
+              int offset = 100 * tx.get(pipe).bore;
+              return boresFrom11(tx, loop).map(bore -> tx.create(new Bend(offset + bore))).toList();
+            });
+    bob.write(tx -> index.remove(tx, 11));
+    bob.write(tx -> tx.put(pipe, new Pipe(2)));
+    put(14);
+
+    session.redo(session.clashes());
+    assertThat(copies)
+        .allSatisfy(
+            copy -> assertThat(session.<Optional<Bend>>read(view -> view.find(copy))).isEmpty());
+  }
+
+  @Test
+  void anUnchangedCopyKeepsItsIdAtAnotherPosition() {
+    record Bores(List<Integer> all) {}
+    Ref<Bores> bores = bob.update(tx -> tx.create(new Bores(List.of(11, 12))));
+    List<Ref<Pipe>> copies =
+        session.update(
+            "copy",
+            tx -> tx.get(bores).all.stream().map(bore -> tx.create(new Pipe(bore))).toList());
+    session.write("widen", tx -> tx.modify(copies.getLast(), old -> new Pipe(10 * old.bore)));
+    bob.write(tx -> tx.put(bores, new Bores(List.of(12, 13))));
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(copies.stream().map(copy -> bob.read(view -> view.find(copy))))
+        .containsExactly(Optional.empty(), Optional.of(new Pipe(120)));
+  }
+
+  @Test
+  void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
+    record Leg(int tag, int position) {}
+    put(20_000);
+    List<Ref<Leg>> legs =
+        session.update(
+            "route",
+            tx -> {
+              index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
+              int last =
+                  tx.get(index.descendingRange(tx, null, null).findFirst().orElseThrow().getValue())
+                      .bore;
+              return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
+            });
+    IntStream.of(15, 20_001).forEach(this::put);
+
+    session.redo(session.clashes());
+    assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
+        .containsExactly(new Leg(20_002, 1), new Leg(20_003, 2));
   }
 
   @Test
@@ -247,6 +317,18 @@ class EntryClashTest {
       colleague.run();
       return catchThrowableOfType(ConflictException.class, tx::commit);
     }
+  }
+
+  private Stream<Integer> boresFrom11(ObjectTransaction tx, Loop loop) {
+    return switch (loop) {
+      case STREAM -> index.range(tx, 11, 19).map(entry -> tx.get(entry.getValue()).bore);
+      case LIST_FIRST -> boresFrom11(tx, Loop.STREAM).toList().stream();
+      case KEYS_ONLY -> index.range(tx, 11, 19).map(Map.Entry::getKey);
+      case FIRST_ENTRIES ->
+          Stream.iterate(10, key -> index.range(tx, key + 1, 19).findFirst().orElseThrow().getKey())
+              .skip(1)
+              .limit(3);
+    };
   }
 
   private long put(int key) {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -134,19 +135,30 @@ class SessionPropertyTest {
   }
 
   private void redo() {
-    Map<Made, List<Long>> formerIds = new LinkedHashMap<>();
-    edits.values().forEach(made -> formerIds.put(made, made.real.created));
+    Map<Made, Trace> former = new LinkedHashMap<>();
+    edits.values().forEach(made -> former.put(made, made.real));
     List<String> redone = session.redo(session.clashes()).stream().map(Edit::label).toList();
     ShipModel model = committed.copy();
     edits.forEach(
         (label, made) -> {
-          assertThat(made.real.created).isEqualTo(formerIds.get(made));
+          checkIds(Objects.requireNonNull(former.get(made)), made.real);
           Trace now = follow(model, made.program, made.real);
           if (redone.contains(label)) {
             made.expected = now;
           }
         });
     assertThat(isStale()).isFalse();
+  }
+
+  /** Several pipes may get new ids if their body has met other things, but never one another's. */
+  private void checkIds(Trace before, Trace now) {
+    assertThat(now.created).hasSameSizeAs(before.created);
+    boolean mustKeep = now.created.size() == 1 || now.told.equals(before.told);
+    for (int i = 0; i < now.created.size(); i++) {
+      if (mustKeep || pipes.contains(now.created.get(i))) {
+        assertThat(now.created.get(i)).isEqualTo(before.created.get(i));
+      }
+    }
   }
 
   private void save() {

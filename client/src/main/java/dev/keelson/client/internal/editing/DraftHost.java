@@ -103,6 +103,16 @@ final class DraftHost implements Draft.Host, Structures {
   }
 
   @Override
+  public void onRead(long id) {
+    ids.recorder.onRead(id);
+  }
+
+  @Override
+  public Entries.Scan forBody(Entries.Scan scan) {
+    return ids.recorder.following(scan);
+  }
+
+  @Override
   public long spareId() {
     return spareIds.take();
   }

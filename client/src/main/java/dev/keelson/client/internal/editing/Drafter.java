@@ -52,7 +52,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return Objects.requireNonNull(run.append(new NewIds(List.of())));
+    return Objects.requireNonNull(run.append(new NewIds(Creations.NONE)));
   }
 
   /**
@@ -109,10 +109,11 @@ final class Drafter {
         DraftHost host = new DraftHost(state, log, present, ids, unseen);
         try (Draft draft = host.draft) {
           draft.run(body.andThen(unused -> host.checkTables()));
-          if (!ids.isFaithful()) {
+          Creations creations = ids.recorder.finish();
+          if (!ids.isFaithful(creations)) {
             return null;
           }
-          RecordedEdit edit = record(host, ids.created());
+          RecordedEdit edit = record(host, creations);
           // A redo is not refused, since it takes the place of others and may be the only way to
           // save.
           if (redone == null) {
@@ -131,11 +132,11 @@ final class Drafter {
       }
     }
 
-    private RecordedEdit record(DraftHost host, List<NewIds.Created> creations) {
+    private RecordedEdit record(DraftHost host, Creations creations) {
       Draft draft = host.draft;
       Map<IndexId, IndexUse> uses = host.uses();
       if (redone != null) {
-        creations.forEach(created -> gone.remove(created.id()));
+        creations.objects().forEach(created -> gone.remove(created.id()));
       }
       if (log.objects.hasCreated() || gone.pageCount() > 0) {
         draft.forEachReference(state.references, id -> onReference(draft, id));

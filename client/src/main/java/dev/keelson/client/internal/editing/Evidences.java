@@ -89,7 +89,7 @@ final class Evidences {
     return copy != null && copy.number() <= version ? copy : null;
   }
 
-  private static long digest(byte @Nullable [] value) {
+  static long digest(byte @Nullable [] value) {
     try {
       return value == null
           ? ABSENT

@@ -1,8 +1,8 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.editing.Creations.Created;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,69 +15,95 @@ import java.util.stream.Collectors;
 /**
  * Gives the objects that a redone body creates the ids that they had.
  *
- * <p>The n-th object of a type gets the n-th old id. That holds only for the types of which the
- * body creates as many as before, in the same order: otherwise a later edit's reference could lead
- * to another pipe than it meant. Only the end of a run shows that, so a run that {@linkplain
- * #isFaithful guessed wrong} is repeated with {@link #narrowed} ids. Plain bytes have no type, and
- * always get new ids.
+ * <p>The n-th object of a type gets the n-th old id, if the body {@linkplain #keepsPositions goes
+ * the same way} as before. Otherwise a later edit's reference could lead to another pipe than it
+ * meant, so an object then gets an old id only by its value. Only the end of a run shows which it
+ * is, so a run that is not {@linkplain #isFaithful faithful} is repeated with {@link #narrowed}
+ * ids. Plain bytes have no type, and always get new ids.
  */
 final class NewIds {
-  record Created(long id, String type) {}
+  final Creations.Recorder recorder = new Creations.Recorder();
 
-  private final List<Created> former;
-  private final Map<String, Queue<Long>> unused = new HashMap<>();
-  private final List<Created> created = new ArrayList<>();
+  private final Creations former;
+
+  /** The ids that are left, for each type that goes by position. */
+  private final Map<String, Queue<Long>> byPosition = new HashMap<>();
+
+  /** By digest, the id of the only former object with that value, or 0 if several had it. */
+  private final Map<Long, Long> byValue = new HashMap<>();
+
   private final Set<String> reusedTypes = new HashSet<>();
 
-  /**
-   * @param former what the body's last run created, as far as it may be reused
-   */
-  NewIds(List<Created> former) {
+  NewIds(Creations former) {
+    this(former, former.objects().stream().map(Created::type).collect(Collectors.toSet()));
+  }
+
+  private NewIds(Creations former, Set<String> typesByPosition) {
     this.former = former;
-    former.forEach(old -> unused.computeIfAbsent(old.type, type -> new ArrayDeque<>()).add(old.id));
+    for (Created old : former.objects()) {
+      byValue.merge(old.digest(), old.id(), (one, other) -> 0L);
+      if (typesByPosition.contains(old.type())) {
+        byPosition.computeIfAbsent(old.type(), type -> new ArrayDeque<>()).add(old.id());
+      }
+    }
   }
 
   /** The id for a new object, or 0 if it needs a new one. */
   long take(byte[] value) {
-    String type = unused.isEmpty() ? "" : typeOf(value);
-    if (unused.get(type) instanceof Queue<Long> ids && ids.poll() instanceof Long id) {
-      reusedTypes.add(type);
-      return id;
+    if (former.objects().isEmpty()) {
+      return 0;
     }
-    return 0;
+    String type = typeOf(value);
+    if (byPosition.get(type) instanceof Queue<Long> ids) {
+      reusedTypes.add(type);
+      return Objects.requireNonNullElse(ids.poll(), 0L);
+    }
+    return Objects.requireNonNullElse(byValue.remove(Evidences.digest(value)), 0L);
   }
 
   void onCreated(long id, byte[] value) {
     String type = typeOf(value);
     if (!type.isEmpty()) {
-      created.add(new Created(id, type.intern()));
+      recorder.onCreated(new Created(id, type.intern(), Evidences.digest(value)));
     }
   }
 
-  List<Created> created() {
-    return List.copyOf(created);
+  boolean isFaithful(Creations now) {
+    return isInOrder(now, reusedTypes)
+        && reusedTypes.stream().allMatch(type -> keepsPositions(now, type));
   }
 
-  boolean isFaithful() {
-    return only(created, reusedTypes).equals(only(former, reusedTypes));
-  }
-
-  /** For another run, with fewer types. */
+  /** For another run, in which fewer types go by position. */
   NewIds narrowed() {
-    Map<String, Long> before = counts(former);
-    Map<String, Long> now = counts(created);
+    Creations now = recorder.finish();
     Set<String> kept = new HashSet<>(reusedTypes);
-    kept.removeIf(type -> !Objects.equals(before.get(type), now.get(type)));
-    boolean isInOrder = only(created, kept).equals(only(former, kept));
-    return new NewIds(isInOrder ? only(former, kept) : List.of());
+    kept.removeIf(type -> !keepsPositions(now, type));
+    return new NewIds(former, isInOrder(now, kept) ? kept : Set.of());
   }
 
-  private static List<Created> only(List<Created> all, Set<String> types) {
-    return all.stream().filter(one -> types.contains(one.type)).toList();
+  /**
+   * Whether there are as many objects of a type as before. Several must also come of the same
+   * sources, and none may have the value that another had.
+   */
+  private boolean keepsPositions(Creations now, String type) {
+    List<Created> objects = now.ofTypes(Set.of(type));
+    return isInOrder(now, Set.of(type))
+        && (objects.size() == 1
+            || (former.sourcesRecurIn(now, type)
+                && objects.stream().noneMatch(this::hasValueOfAnother)));
   }
 
-  private static Map<String, Long> counts(List<Created> all) {
-    return all.stream().collect(Collectors.groupingBy(Created::type, Collectors.counting()));
+  private boolean hasValueOfAnother(Created object) {
+    long owner = byValue.getOrDefault(object.digest(), 0L);
+    return owner != 0 && owner != object.id();
+  }
+
+  private boolean isInOrder(Creations now, Set<String> types) {
+    return ids(now.ofTypes(types)).equals(ids(former.ofTypes(types)));
+  }
+
+  private static List<Long> ids(List<Created> objects) {
+    return objects.stream().map(Created::id).toList();
   }
 
   private static String typeOf(byte[] value) {

@@ -43,8 +43,7 @@ final class RecordedEdit implements Edit {
   /** The sums whose values it read. It rests on all earlier additions to them. */
   final Set<Long> sumsRead;
 
-  /** The typed objects that it created, in the order of creation. */
-  final List<NewIds.Created> creations;
+  final Creations creations;
 
   /** For each write, a number at which the committed object was as the edit found it. */
   final long[] replaced;
@@ -68,7 +67,7 @@ final class RecordedEdit implements Edit {
       Map<IndexId, IndexUse> indexes,
       Map<Long, Long> added,
       Set<Long> sumsRead,
-      List<NewIds.Created> creations,
+      Creations creations,
       Step.Origin origin,
       Step.Evidence evidence) {
     this.serial = serial;
@@ -107,7 +106,8 @@ final class RecordedEdit implements Edit {
         + (long) Long.BYTES
             * (objects.versions().length
                 + evidence.digests().length
-                + 4L * (creations.size() + objects.restsOn().size()))
+                + 4L * objects.restsOn().size())
+        + creations.heapBytes()
         + (long) PAGE_BYTES
             * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
   }

@@ -341,7 +341,7 @@ final class Resolver {
         indexes,
         Map.of(),
         Set.of(),
-        List.of(),
+        Creations.NONE,
         Step.Origin.RESOLVED,
         new Step.Evidence(kept.seal(), bases, kept.digests()));
   }

@@ -77,7 +77,7 @@ final class StoredEdits {
         indexes,
         added,
         set(edit.sumsRead()),
-        List.of(),
+        Creations.NONE,
         edit.origin(),
         edit.evidence());
   }

@@ -59,6 +59,9 @@ public final class Draft extends Tx {
 
     void onCreated(long id, byte[] value);
 
+    /** Is told whenever the body reads an object's value. */
+    void onRead(long id);
+
     /** An id for an object that is created offline. */
     long spareId();
 
@@ -211,6 +214,9 @@ public final class Draft extends Tx {
     locateOverEdits(id, need);
     if (!readsNode && need != Need.EXISTENCE) {
       restOnNode(id);
+    }
+    if (!readsNode && need == Need.VALUE) {
+      host.onRead(id);
     }
   }
 
