@@ -14,4 +14,7 @@ public record IndexId(long root, String type) {
   public String toString() {
     return type + " " + root;
   }
+
+  /** The stored type of the nodes of a table's indexes. */
+  public static final String TABLE = "Index<Table>";
 }

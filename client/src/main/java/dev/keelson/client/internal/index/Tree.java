@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The B+tree of one index, as one view sees it. The client caches only what is committed, so the
@@ -25,6 +26,10 @@ public final class Tree implements Entries {
 
   private final View view;
   private final IndexId index;
+
+  /** Null for an index whose nodes the application may also read as objects. */
+  private final @Nullable Contention contention;
+
   private final StoredForms.Nodes form;
   private final Map<Long, Node> written = new HashMap<>();
 
@@ -33,6 +38,7 @@ public final class Tree implements Entries {
 
   public Tree(View view, IndexId index) {
     this.view = view;
+    contention = view instanceof Contention tx && index.type().equals(IndexId.TABLE) ? tx : null;
     this.index = index;
     this.form = StoredForms.installed().nodes(index.type());
   }
@@ -146,7 +152,15 @@ public final class Tree implements Entries {
     if (node == null) {
       throw new NoSuchObjectException("Index#" + id + " was deleted or never existed");
     }
+    if (contention != null && !node.isLeaf()) {
+      contention.onPassed(id);
+    }
     return node;
+  }
+
+  /** Whether other writers are in the way at this node. */
+  boolean isContested(long id) {
+    return contention != null && contention.isContested(id);
   }
 
   /** Has the view throw if it has ended. It has read or written the root already. */

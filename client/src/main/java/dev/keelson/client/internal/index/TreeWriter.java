@@ -12,11 +12,14 @@ public final class TreeWriter {
   /** The most entries in a node. Small nodes keep writers apart and commits short. */
   public static final int MAX_ENTRIES = 64;
 
-  /** The fewest entries in a node other than the root. */
+  /** The fewest entries in a node other than the root, unless it was split as contested. */
   public static final int MIN_ENTRIES = MAX_ENTRIES / 4;
 
   /** How full a bulk load leaves nodes, so that the next single puts do not all split one. */
   private static final int FILL_ENTRIES = MAX_ENTRIES * 3 / 4;
+
+  /** A leaf on which writers meet is halved if it has this many, so that they meet less. */
+  private static final int CONTESTED_ENTRIES = 6;
 
   private final Tree nodes;
   private final long root;
@@ -35,10 +38,10 @@ public final class TreeWriter {
     if (top == null) {
       return;
     }
-    while (top.size() > MAX_ENTRIES) {
+    for (int pieces = piecesOf(top, root); pieces > 1; pieces = piecesOf(top, root)) {
       Node.Builder parent = new Node.Builder(top.height() + 1, 2);
       // Each level starts on a page of its own, so that branches ship with branches.
-      store(top, top.key(0), parent, nodes.createApart());
+      store(top, top.key(0), parent, nodes.createApart(), pieces);
       top = parent.build();
     }
     nodes.put(root, top);
@@ -78,7 +81,12 @@ public final class TreeWriter {
       Node changed = insert(nodes.load(branch.id(child)), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
-        store(changed, branch.key(child), grown, branch.id(child));
+        store(
+            changed,
+            branch.key(child),
+            grown,
+            branch.id(child),
+            piecesOf(changed, branch.id(child)));
         copied = child + 1;
       }
       from = to;
@@ -129,11 +137,12 @@ public final class TreeWriter {
     if (childEnd <= removed) {
       throw new IllegalStateException("The keys of index " + root + " are out of order");
     }
-    Node changed = remove(nodes.load(node.id(child)), keys, childEnd);
+    Node former = nodes.load(node.id(child));
+    Node changed = remove(former, keys, childEnd);
     if (changed == null) {
       return null;
     }
-    if (changed.size() >= MIN_ENTRIES) {
+    if (changed.size() >= (former.isLeaf() && former.size() < MIN_ENTRIES ? 1 : MIN_ENTRIES)) {
       nodes.put(node.id(child), changed);
       return null;
     }
@@ -145,15 +154,26 @@ public final class TreeWriter {
     }
     nodes.deleteNode(node.id(left + 1));
     rest.add(node, 0, left);
-    store(joined.build(), node.key(left), rest, node.id(left));
+    store(joined.build(), node.key(left), rest, node.id(left), piecesFor(joined.size()));
     rest.add(node, left + 2, node.size());
     return rest.build();
   }
 
-  /** Writes a node to its object, and to new ones if it is overfull, and lists them in a parent. */
-  private void store(Node node, Object key, Node.Builder parent, long id) {
+  private int piecesOf(Node node, long id) {
+    boolean isHalved = node.isLeaf() && node.size() >= CONTESTED_ENTRIES && nodes.isContested(id);
+    return Math.max(piecesFor(node.size()), isHalved ? 2 : 1);
+  }
+
+  private static int piecesFor(int size) {
+    return size <= MAX_ENTRIES ? 1 : Math.ceilDiv(size, FILL_ENTRIES);
+  }
+
+  /**
+   * Writes a node's first piece to its object and the others to new ones, and lists them in a
+   * parent.
+   */
+  private void store(Node node, Object key, Node.Builder parent, long id, int pieces) {
     int size = node.size();
-    int pieces = size <= MAX_ENTRIES ? 1 : Math.ceilDiv(size, FILL_ENTRIES);
     nodes.put(id, node.slice(0, size / pieces));
     parent.add(key, id);
     long previous = id;

@@ -29,8 +29,11 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
   /** Lists a table's members. Every table has it. */
   public static final IndexSpec MEMBERS = new IndexSpec(Kind.PLAIN, List.of(), false);
 
-  /** Rising values, such as tags and times, have so many last leaves. See journal/tables.md. */
-  private static final int STRIPES = 128;
+  /**
+   * Rising values, such as tags and times, have so many last leaves. It is a prime, so that steps
+   * of 10 or 16 reach them all. See journal/tables.md.
+   */
+  private static final int STRIPES = 131;
 
   private static final int MOST_KEYS = 100_000;
 

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.internal.index.IndexId;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ public final class Membership {
   // The stored types of a table's own objects.
   public static final String DEFINITION = "Table<Definition>";
   public static final String USERS = "Table<Users>";
-  public static final String NODE = "Index<Table>";
+  public static final String NODE = IndexId.TABLE;
 
   private static final byte[] MAGIC = {(byte) 0xD9, 0x4B, 0x45, (byte) 0x83};
   private static final int TYPE_AT = MAGIC.length + 1;

@@ -24,7 +24,7 @@ public final class TableKey implements Comparable<TableKey> {
   public static final TableKey EMPTY = new TableKey(new byte[0]);
 
   /** What an id takes, with its tag. */
-  static final int ID_BYTES = 1 + Long.BYTES;
+  public static final int ID_BYTES = 1 + Long.BYTES;
 
   // Each value begins with one of these.
   private static final byte MEMBER = 0;
@@ -66,6 +66,24 @@ public final class TableKey implements Comparable<TableKey> {
     return bytes;
   }
 
+  /** How many of its bytes are left without the end that names this member, if it has that. */
+  public int lengthWithout(long member) {
+    int at = bytes.length - ID_BYTES;
+    return at >= 0
+            && bytes[at] == MEMBER
+            && ByteBuffer.wrap(bytes).getLong(at + 1) == multiplyPage(member, SCRAMBLE)
+        ? at
+        : bytes.length;
+  }
+
+  /** Writes that end into the last {@link #ID_BYTES} of a key's bytes. */
+  public static void putMember(byte[] key, long member) {
+    ByteBuffer.wrap(key)
+        .position(key.length - ID_BYTES)
+        .put(MEMBER)
+        .putLong(multiplyPage(member, SCRAMBLE));
+  }
+
   /** This key and one more value: null, a flag, a number, text or a {@link Reference}. */
   public TableKey and(@Nullable Object value) {
     return switch (value) {
@@ -103,17 +121,20 @@ public final class TableKey implements Comparable<TableKey> {
     return KeyRange.halfOpen(this, append(ABOVE_ALL));
   }
 
-  /** Which of so many trees holds the keys that begin with this one's first value. */
+  /**
+   * Which of so many trees holds the keys that begin with this one's first value. It reads the
+   * bytes as decimal digits, so consecutive tags go to the trees in turn, and do not meet by
+   * chance.
+   */
   int stripe(int stripes) {
     if (stripes == 1) {
       return 0;
     }
-    long hash = 0;
+    int stripe = 0;
     for (int at = 0, end = endOfValue(0); at < end; at++) {
-      hash = (hash + bytes[at]) * SCRAMBLE;
-      hash ^= hash >>> Integer.SIZE;
+      stripe = (10 * stripe + (bytes[at] & 0xFF)) % stripes;
     }
-    return Math.floorMod(hash, stripes);
+    return stripe;
   }
 
   boolean hasNull() {

@@ -105,6 +105,11 @@ final class Reserver {
     return reservation;
   }
 
+  /** Whether an earlier attempt lost on this object, or found it hot. */
+  boolean hasLostOn(long id) {
+    return contested.contains(id);
+  }
+
   /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
   boolean defers(Tx tx) {
     return reservation != null

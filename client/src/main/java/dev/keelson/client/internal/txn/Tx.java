@@ -16,6 +16,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.MemberWrites;
@@ -35,13 +36,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
 public sealed class Tx extends Attempt
-    implements OpenTransaction, Structures.Holder, TableReader.Holder, Upkeep.Bypass permits Draft {
+    implements OpenTransaction, Structures.Holder, TableReader.Holder, Upkeep.Bypass, Contention
+    permits Draft {
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
@@ -73,6 +76,9 @@ public sealed class Tx extends Attempt
   private @Nullable RootNames rootNames;
   private @Nullable Additions additions;
   @Nullable TableWrites tableWrites;
+
+  /** The branches of tables' indexes that it has read. */
+  private @Nullable PageMasks passed;
 
   /** Whether the upkeep of tables has been done, or is not wanted. */
   private boolean bypassesUpkeep;
@@ -476,6 +482,41 @@ public sealed class Tx extends Attempt
   public void finish(Changes added) {
     added.applyIn(this);
     keepTables(false);
+    forgetBranches();
+  }
+
+  @Override
+  public boolean isContested(long id) {
+    return hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id));
+  }
+
+  @Override
+  public int choose(int bound) {
+    return new SplittableRandom(beganNanos + snapshot()).nextInt(bound);
+  }
+
+  @Override
+  public void onPassed(long branch) {
+    change(
+        () -> {
+          passed = passed == null ? new PageMasks() : passed;
+          passed.add(branch);
+        });
+  }
+
+  /**
+   * A leaf's range of keys changes only when the leaf is written. So once all leaves have been
+   * found, validating them is enough, and the split of another leaf is no conflict.
+   */
+  private void forgetBranches() {
+    if (passed != null && deferred == null && !writes.isEmpty() && !wasInterrupted()) {
+      ObjectSet unwritten = passed.without(writes.ids());
+      change(
+          () -> {
+            unwritten.forEach(reads::remove);
+            conflicts.removeIf(newer -> unwritten.contains(newer.id()));
+          });
+    }
   }
 
   /** No member may be written after this. */

@@ -1,0 +1,13 @@
+package dev.keelson.client.internal.index;
+
+/** A transaction that lets the structures keep its writes apart from other clients'. */
+public interface Contention {
+  /** Whether an object changes often, or an earlier attempt of this update has lost on it. */
+  boolean isContested(long id);
+
+  /** A number below the bound that other transactions are unlikely to get. */
+  int choose(int bound);
+
+  /** Is told of a branch that was read only to find a leaf. */
+  void onPassed(long branch);
+}
