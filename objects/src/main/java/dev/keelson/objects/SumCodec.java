@@ -2,35 +2,69 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.SumObject;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Stores a {@link Sum} as a {@link Document} with one field. No record's class has its name. */
+/** Stores the objects of a {@link Sum} as {@link Document}s. No record's class has their names. */
 enum SumCodec implements StoredForms.Sums {
   INSTANCE;
 
   private static final String TYPE = "Sum<Long>";
-  private static final String FIELD = "value";
+  private static final String PART_TYPE = "Sum<Part>";
 
   @Override
-  public Long decode(byte[] bytes) {
+  public SumObject decode(byte[] bytes) {
     Document document = Document.decode(bytes);
-    if (!document.type().equals(TYPE)) {
+    if (!isOwn(document.type())) {
       throw new WrongTypeException("its type is " + document.type() + ", not " + TYPE);
     }
-    JsonNode value = document.fields().path(FIELD);
-    if (!value.isIntegralNumber() || !value.canConvertToLong() || document.fields().size() != 1) {
+    ObjectNode fields = document.fields();
+    JsonNode value = fields.path("value");
+    List<Long> undone = new ArrayList<>();
+    fields.path("undone").forEach(commit -> undone.add(commit.asLong()));
+    var sum =
+        new SumObject(
+            value.asLong(),
+            document.type().equals(PART_TYPE) ? TableCodec.id(fields.path("root")) : 0,
+            TableCodec.ids(fields.path("refs")),
+            List.copyOf(undone));
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || fields.size() != fieldsOf(sum).size()) {
       throw new WrongTypeException("it is not a well-formed sum");
     }
-    return value.longValue();
+    return sum;
   }
 
   @Override
-  public byte[] encode(long value) {
-    return new Document(TYPE, JsonNodeFactory.instance.objectNode().put(FIELD, value)).encode();
+  public byte[] encode(SumObject sum) {
+    return new Document(sum.root() == 0 ? TYPE : PART_TYPE, fieldsOf(sum)).encode();
   }
 
   @Override
   public boolean isSum(byte[] value) {
-    return TypedForms.storedType(value).equals(TYPE);
+    return isOwn(TypedForms.storedType(value));
+  }
+
+  /** The parts come last and are named as a branch's children, for the offline picture. */
+  private static ObjectNode fieldsOf(SumObject sum) {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode().put("value", sum.value());
+    if (sum.root() != 0) {
+      fields.set("root", Document.reference(sum.root()));
+    }
+    if (!sum.undone().isEmpty()) {
+      sum.undone().forEach(fields.putArray("undone")::add);
+    }
+    if (!sum.parts().isEmpty()) {
+      fields.set("refs", TableCodec.references(sum.parts()));
+    }
+    return fields;
+  }
+
+  private static boolean isOwn(String type) {
+    return type.equals(TYPE) || type.equals(PART_TYPE);
   }
 }

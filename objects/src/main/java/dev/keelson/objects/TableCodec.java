@@ -136,17 +136,17 @@ final class TableCodec {
     return document.fields();
   }
 
-  private static ArrayNode references(List<Long> ids) {
+  static ArrayNode references(List<Long> ids) {
     return JsonNodeFactory.instance
         .arrayNode()
         .addAll(ids.stream().map(Document::reference).toList());
   }
 
-  private static List<Long> ids(JsonNode references) {
+  static List<Long> ids(JsonNode references) {
     return StreamSupport.stream(references.spliterator(), false).map(TableCodec::id).toList();
   }
 
-  private static long id(JsonNode reference) {
+  static long id(JsonNode reference) {
     if (!Document.isReference(reference)) {
       throw WrongTypeException.expected("a reference", reference);
     }

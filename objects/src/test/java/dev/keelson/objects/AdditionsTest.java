@@ -16,8 +16,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Additions to a {@link Sum} and a {@link RefSet} commute, however they are made. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class AdditionsTest {
   record Pipe(int grams) {}
 
@@ -38,6 +42,75 @@ class AdditionsTest {
   final Tank tank = ann.read(view -> view.get(ref));
   final Ref<Pipe> other = bob.update(tx -> tx.create(new Pipe(0)));
   final ObjectEditingSession session = ann.edit();
+
+  AdditionsTest(boolean isSpread) {
+    if (isSpread) {
+      ShipModel.spread(tank.weight, ann, bob);
+    }
+  }
+
+  @Test
+  void aSumClashesAsOneObjectHoweverManyHaveAddedToIt() {
+    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    long last = IntStream.range(0, 5).mapToLong(_ -> lay(bob, 0)).max().orElseThrow();
+    assertThat(session.clashes())
+        .singleElement()
+        .extracting(Clash::id, Clash::currentVersion)
+        .containsExactly(tank.weight.id(), last);
+    session.read(tank.weight::get);
+    session.redo(List.of());
+    lay(bob, 0);
+    session.keepMine(session.clashes().getFirst());
+    IntStream.range(0, 5).forEach(_ -> lay(bob, 0));
+    assertThat(session.clashes()).hasSize(1).allSatisfy(session::keepMine);
+    session.save();
+    assertThat(bob.<Pipe>read(view -> view.get(other)).grams).isEqualTo(5);
+  }
+
+  @Test
+  void aDeletionClashesWithAnAdditionAndCanBeRedoneAndUndone() {
+    session.read(tank.weight::get);
+    session.write("delete", tank.weight::delete);
+    IntStream.range(0, 5).forEach(_ -> lay(bob, 0));
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(tank.weight.id());
+    session.redo();
+    long deletion = session.save();
+    assertThatThrownBy(() -> bob.read(tank.weight::get)).isInstanceOf(NoSuchObjectException.class);
+    bob.history().undo(deletion);
+    assertThat(bob.read(this::weigh)).isEqualTo(5);
+  }
+
+  @Test
+  void aCopyHasTheTotalAndGoesItsOwnWay() {
+    IntStream.range(0, 5).forEach(_ -> lay(bob, 0));
+    Sum copy = bob.copy(tank.weight, Root.ofSum("copy of " + tank.weight), Shared.NOTHING);
+    long added = bob.write(tx -> copy.add(tx, 10));
+    bob.write(tx -> copy.add(tx, 100));
+    bob.history().undo(added);
+    assertThat(List.of(bob.read(copy::get), bob.read(tank.weight::get))).containsExactly(105L, 5L);
+  }
+
+  @Test
+  void aCreationIsUndoneOnceAllAdditionsAre() {
+    long creation = bob.read(view -> view.version(ref));
+    long added = bob.write(tx -> tank.weight.add(tx, 10));
+    assertThatThrownBy(() -> bob.history().undo(creation)).isInstanceOf(UndoRefusedException.class);
+    bob.history().undo(added);
+    bob.history().undo(creation);
+    assertThatThrownBy(() -> bob.read(tank.weight::get)).isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aBareAdditionIsUndoneAfterLaterOnesAndAgainOnlyOnceItIsBack() {
+    long bare = bob.write(tx -> tank.weight.add(tx, 10));
+    bob.write(tx -> tank.weight.add(tx, 10));
+    long back = bob.history().undo(bob.history().undo(bare));
+    bob.history().undo(bare);
+    for (long commit : List.of(bare, back)) {
+      assertThatThrownBy(() -> bob.history().undo(commit)).isInstanceOf(UndoRefusedException.class);
+    }
+    assertThat(bob.read(tank.weight::get)).isEqualTo(10);
+  }
 
   @Test
   void twoEngineersInOneTankBothSave() {

@@ -71,6 +71,9 @@ class SessionPropertyTest {
   void everyAnswerAndEveryClashIsTheModels(long seed) {
     random = new Random(seed);
     displays = seed % 2 == 0;
+    if (seed % 4 < 2) {
+      ShipModel.spread(ship.sum(), ann, bob);
+    }
     keys = List.of(30, 400, 3000).get((int) (seed % 3));
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(16)) {

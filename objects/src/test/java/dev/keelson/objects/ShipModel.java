@@ -1,5 +1,8 @@
 package dev.keelson.objects;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.internal.index.StoredSums;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +75,16 @@ final class ShipModel {
   final NavigableMap<Long, Long> members = new TreeMap<>();
   long sum;
 
+  /** The commits that changed only the sum and are undone, by the states after them. */
+  final Set<ShipModel> undone = new HashSet<>();
+
   ShipModel copy() {
     ShipModel copy = new ShipModel();
     copy.bores.putAll(bores);
     copy.index.putAll(index);
     copy.members.putAll(members);
     copy.sum = sum;
+    copy.undone.addAll(undone);
     return copy;
   }
 
@@ -90,11 +98,32 @@ final class ShipModel {
     boolean revertsMore = revert(bores, before.bores, after.bores);
     revertsMore |= revert(index, before.index, after.index);
     revertsMore |= revert(members, before.members, after.members);
-    if (!revertsMore && before.sum != after.sum && sum != after.sum) {
-      return false;
+    if (!revertsMore && before.sum != after.sum) {
+      if (!undone.add(after)
+          || !before.undone.stream()
+              .allMatch(one -> after.undone.contains(one) || undone.add(one))) {
+        return false;
+      }
+      undone.removeIf(one -> after.undone.contains(one) && !before.undone.contains(one));
     }
     sum -= after.sum - before.sum;
     return true;
+  }
+
+  /** Has an addition lose to a colleague's, which spreads the sum. Its total stays. */
+  static void spread(Sum sum, Keelson db, Keelson colleague) {
+    db.read(sum::get);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    db.write(
+        tx -> {
+          sum.get(tx);
+          sum.add(tx, 1);
+          if (isFirst.getAndSet(false)) {
+            colleague.write(theirs -> sum.add(theirs, -1));
+          }
+        });
+    assertThat(db.raw().<List<Long>>read(view -> StoredSums.partsIn(view.get(sum.id()))))
+        .isNotEmpty();
   }
 
   /** Runs a program on this model, with the ids that Keelson gave its pipes. */

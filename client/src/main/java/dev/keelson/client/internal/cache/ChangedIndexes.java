@@ -103,7 +103,7 @@ public final class ChangedIndexes {
    * @param head the object's latest version, if that is known
    */
   void onOutdated(long id, Copy old, long until, @Nullable Copy head) {
-    if (!IndexNodes.isNode(old.value())) {
+    if (!IndexNodes.isNodeOrSum(old.value())) {
       return;
     }
     for (InView parent : inViews.getOrDefault(id, List.of())) {

@@ -28,15 +28,26 @@ public final class IndexNodes {
           "(?s)(?:\\x64refs(?:[\\x80-\\x97]|\\x98.)|\\G)"
               + "\\xD8\\x27(\\x18.|\\x19..|\\x1A.{4}|\\x1B.{8})");
 
+  private static final Pattern SUM = Pattern.compile("(?s)\\xD9KE\\x83..Sum<Long>");
+
   private IndexNodes() {}
+
+  /** A sum that is spread is to the offline picture like a root that has split. */
+  static boolean isNodeOrSum(byte @Nullable [] value) {
+    return isNode(value) || begins(value, SUM);
+  }
 
   public static boolean isNode(byte @Nullable [] value) {
     return begins(value, ANY);
   }
 
-  /** Also true of a node whose height cannot be told. */
+  /** Also true of a node whose height cannot be told, and of a sum that has parts. */
   public static boolean isBranch(byte @Nullable [] value) {
-    return isNode(value) && !begins(value, LEAF);
+    return isNode(value)
+        ? !begins(value, LEAF)
+        : value != null
+            && begins(value, SUM)
+            && new String(value, StandardCharsets.ISO_8859_1).contains("refs");
   }
 
   /** The nodes under a branch, in the order of their keys. None for any other value. */
@@ -55,6 +66,8 @@ public final class IndexNodes {
 
   private static boolean begins(byte @Nullable [] value, Pattern head) {
     return value != null
+        && value.length > 0
+        && value[0] == (byte) 0xD9
         && head.matcher(
                 new String(
                     value, 0, Math.min(value.length, HEAD_BYTES), StandardCharsets.ISO_8859_1))

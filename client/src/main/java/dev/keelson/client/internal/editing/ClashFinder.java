@@ -2,10 +2,12 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.table.Grid;
@@ -56,6 +58,15 @@ final class ClashFinder {
     return List.copyOf(finder.found);
   }
 
+  /** None unless the object is a spread sum. */
+  static List<Long> partsOf(View view, long id) {
+    List<Long> parts = StoredSums.partsIn(view.get(id));
+    if (!parts.isEmpty()) {
+      view.prefetch(parts.stream().mapToLong(part -> part).toArray());
+    }
+    return parts;
+  }
+
   private void prefetch(List<RecordedEdit> edits) {
     PageMasks objects = new PageMasks();
     Map<IndexId, Set<Object>> keys = new LinkedHashMap<>();
@@ -92,11 +103,24 @@ final class ClashFinder {
     }
     PageMasks stale = new PageMasks();
     long[] versions = edit.objects.versions();
+    // A sum clashes as one object, whose version is the newest of its root and its parts.
+    Map<Long, Long> sumsOfParts = new HashMap<>();
+    edit.sumsRead.stream()
+        .filter(edit.reads::contains)
+        .sorted()
+        .forEach(sum -> partsOf(now, sum).forEach(part -> sumsOfParts.put(part, sum)));
     for (int i = 0; i < versions.length; i += 2) {
-      long current = now.committedVersion(versions[i]);
-      if (current > versions[i + 1] && !log.isResolved(edit, versions[i])) {
-        stale.add(versions[i]);
-        onObject(edit, versions[i], versions[i + 1], current);
+      if (now.committedVersion(versions[i]) > versions[i + 1]) {
+        long id = sumsOfParts.getOrDefault(versions[i], versions[i]);
+        if (!stale.contains(id) && !log.isResolved(edit, id)) {
+          stale.add(id);
+          List<Long> parts = edit.sumsRead.contains(id) ? partsOf(now, id) : List.of();
+          long current =
+              parts.stream()
+                  .mapToLong(now::committedVersion)
+                  .reduce(now.committedVersion(id), Math::max);
+          onObject(edit, id, versions[i + 1], current);
+        }
       }
     }
     // A save's commit checks that these still exist. Any other view is only as current as its

@@ -4,11 +4,12 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.IndexId;
-import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.Draft;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +23,9 @@ final class DraftHost implements Draft.Host, Structures {
   final Draft draft;
   final Map<Long, Long> added = new LinkedHashMap<>();
   final Set<Long> sumsRead = new HashSet<>();
+
+  /** For each part of a sum that the body has deleted, that sum. */
+  final Map<Long, Long> deletedParts = new HashMap<>();
 
   private final EditLog.Prefix earlier;
   private final NewIds ids;
@@ -135,7 +139,7 @@ final class DraftHost implements Draft.Host, Structures {
 
   @Override
   public long sum(long id) {
-    long value = new StoredStructures(draft).sum(id);
+    long value = new StoredSums(draft).total(id);
     UnsavedStructures.SumState unsaved = earlier.sum(id);
     sumsRead.add(id);
     value = Changes.plus(id, value, unsaved == null ? 0 : unsaved.total());
@@ -145,13 +149,16 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public void add(long sum, long amount) {
     if (!draft.existsUnread(sum)) {
-      throw StoredStructures.missingSum(sum);
+      throw StoredSums.missing(sum);
     }
     added.put(sum, Changes.plus(sum, added.getOrDefault(sum, 0L), amount));
   }
 
   @Override
   public void deleteSum(long id) {
-    new StoredStructures(draft).deleteSum(id);
+    StoredSums sums = new StoredSums(draft);
+    sums.load(id).parts().forEach(part -> deletedParts.put(part, id));
+    sums.delete(id);
+    sumsRead.add(id);
   }
 }

@@ -147,7 +147,7 @@ final class Drafter {
         }
       }
       Footprint objects = draft.footprint();
-      long[] replaced = restOnDisplay(objects);
+      long[] replaced = restOnDisplay(objects, host.deletedParts);
       long seal = redone == null ? state.keeper.seal() : redone.evidence.seal();
       return new RecordedEdit(
           redone == null ? ++state.lastSerial : redone.serial,
@@ -174,7 +174,7 @@ final class Drafter {
      * The person may have computed a new value from the display. So the version of each object that
      * is replaced is lowered to the one that was shown. Returns {@link RecordedEdit#replaced}.
      */
-    private long[] restOnDisplay(Footprint objects) {
+    private long[] restOnDisplay(Footprint objects, Map<Long, Long> sumsOfParts) {
       long[] replaced = new long[objects.writes().size()];
       Arrays.fill(replaced, objects.snapshot());
       long[] versions = objects.versions();
@@ -187,7 +187,9 @@ final class Drafter {
           replaced[write] = version;
           if (!objects.readUnsaved().contains(id) && !objects.created().contains(id)) {
             long known =
-                Math.max(accepted.versionOf(id), state.shownVersions.of(id).orElse(version));
+                Math.max(
+                    accepted.versionOf(sumsOfParts.getOrDefault(id, id)),
+                    state.shownVersions.of(id).orElse(version));
             versions[i + 1] = Math.min(version, known);
           }
         }

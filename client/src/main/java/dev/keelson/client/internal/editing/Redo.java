@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** One redo: it builds a new log, and changes the session only if all of that succeeds. */
 final class Redo {
@@ -114,7 +115,16 @@ final class Redo {
                   instanceof ShownEntries.Sight sight
               && sight.id() == entry.currentId());
     }
-    return clash.currentVersion()
-        <= Math.max(accepted.versionOf(id), state.shownVersions.of(id).orElse(0));
+    LongPredicate wasShown =
+        object -> clash.currentVersion() <= state.shownVersions.of(object).orElse(0);
+    return clash.currentVersion() <= accepted.versionOf(id)
+        || wasShown.test(id)
+        || (((RecordedEdit) clash.edit()).sumsRead.contains(id)
+            && state
+                .shared
+                .runner
+                .read(state.log.cache, view -> ClashFinder.partsOf(view, id))
+                .stream()
+                .anyMatch(wasShown::test));
   }
 }

@@ -26,6 +26,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,18 +91,28 @@ final class Resolver {
   }
 
   private RecordedEdit mergeObject(Merge<byte[]> merge) {
+    Map<Long, Long> versions = new TreeMap<>();
     Copy present =
         read(
             view -> {
+              versions.clear();
+              if (isSum()) {
+                ClashFinder.partsOf(view, id)
+                    .forEach(part -> versions.put(part, view.version(part)));
+              }
               view.locate(id, BaseView.Need.VALUE);
               return Copy.of(
                   view.at.number(),
                   view.at.exists(),
                   view.at.exists() ? view.at.copyOfValue() : null);
             });
-    checkAsListed(present.number() == clash.currentVersion(), present.number());
+    versions.put(id, present.number());
+    long newest = Collections.max(versions.values());
+    checkAsListed(newest == clash.currentVersion(), newest);
     byte[] theirs = present.value();
-    if (IndexNodes.isNode(theirs) || (theirs == null && changesStructure())) {
+    if (IndexNodes.isNode(theirs)
+        || (theirs == null && changesStructure())
+        || (isSum() && theirs != null && log.objects.isDeleted(id))) {
       throw new KeelsonException(
           "A clash over deleting an index, a set or a sum has no value to merge. Discard \""
               + clashing.label()
@@ -120,7 +132,11 @@ final class Resolver {
         state.references.forEach(merged.clone(), this::onReference);
       }
     }
-    Footprint objects = footprint(writes, new long[] {id, present.number()}, present.number());
+    long[] pairs =
+        versions.entrySet().stream()
+            .flatMapToLong(read -> LongStream.of(read.getKey(), read.getValue()))
+            .toArray();
+    Footprint objects = footprint(writes, pairs, newest);
     return record(objects, Map.of(), writes.isEmpty() ? List.of() : List.of(write(theirs)));
   }
 
@@ -249,6 +265,10 @@ final class Resolver {
     return edit.objects.snapshot();
   }
 
+  private boolean isSum() {
+    return clashing.sumsRead.contains(id);
+  }
+
   private boolean changesStructure() {
     return log.soFar().sum(id) != null
         || log.structures.keys().keySet().stream().anyMatch(index -> index.root() == id);
@@ -340,7 +360,7 @@ final class Resolver {
         replaced,
         indexes,
         Map.of(),
-        Set.of(),
+        isSum() ? Set.of(id) : Set.of(),
         Creations.NONE,
         Step.Origin.RESOLVED,
         new Step.Evidence(kept.seal(), bases, kept.digests()));

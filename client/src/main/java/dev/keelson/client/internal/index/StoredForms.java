@@ -26,8 +26,8 @@ public interface StoredForms {
   }
 
   /** The stored form of sums. */
-  interface Sums extends Decoder<Long> {
-    byte[] encode(long value);
+  interface Sums extends Decoder<SumObject> {
+    byte[] encode(SumObject sum);
 
     boolean isSum(byte[] value);
   }

@@ -1,7 +1,5 @@
 package dev.keelson.client.internal.index;
 
-import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,10 +12,6 @@ public final class StoredStructures implements Structures {
 
   public StoredStructures(View view) {
     this.view = view;
-  }
-
-  public static NoSuchObjectException missingSum(long id) {
-    return new NoSuchObjectException("Sum#" + id + " was deleted or never existed");
   }
 
   @Override
@@ -37,24 +31,16 @@ public final class StoredStructures implements Structures {
 
   @Override
   public long sum(long id) {
-    Long value = view.get(id, StoredForms.installed().sums());
-    if (value == null) {
-      throw missingSum(id);
-    }
-    return value;
+    return new StoredSums(view).total(id);
   }
 
   @Override
   public void add(long sum, long amount) {
-    long total = Changes.plus(sum, sum(sum), amount);
-    if (amount != 0) {
-      ((Transaction) view).put(sum, StoredForms.installed().sums().encode(total));
-    }
+    new StoredSums(view).add(sum, amount);
   }
 
   @Override
   public void deleteSum(long id) {
-    sum(id);
-    ((Transaction) view).delete(id);
+    new StoredSums(view).delete(id);
   }
 }

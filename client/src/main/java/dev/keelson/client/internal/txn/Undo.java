@@ -9,7 +9,7 @@ import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
-import dev.keelson.client.internal.index.StoredStructures;
+import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.Upkeep;
@@ -43,7 +43,8 @@ public final class Undo implements Function<Tx, Boolean> {
 
   private final long commit;
   private final List<History.Change> objects = new ArrayList<>();
-  private final List<History.Change> sums = new ArrayList<>();
+  private final List<SumChange> createdSums = new ArrayList<>();
+  private final List<SumChange> additions = new ArrayList<>();
   private final Collection<EntryDifference> indexes;
 
   /**
@@ -67,6 +68,7 @@ public final class Undo implements Function<Tx, Boolean> {
     this.commit = commit;
     wasUndo = message.startsWith(MESSAGE);
     List<History.Change> nodes = new ArrayList<>();
+    List<History.Change> sums = new ArrayList<>();
     for (History.Change change : changes) {
       if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
         // The upkeep derives the entries anew. A table that the commit created stays, and is empty.
@@ -79,7 +81,14 @@ public final class Undo implements Function<Tx, Boolean> {
       } else if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
         nodes.add(change);
       } else {
-        (isSum(change.before()) && isSum(change.after()) ? sums : objects).add(change);
+        (isOfSum(change) ? sums : objects).add(change);
+      }
+    }
+    for (SumChange sum : SumChange.of(sums)) {
+      if (sum.isDeletion()) {
+        objects.addAll(sum.objects);
+      } else {
+        (sum.isCreation() ? createdSums : additions).add(sum);
       }
     }
     Optional<IndexChanges> byEntry =
@@ -102,7 +111,7 @@ public final class Undo implements Function<Tx, Boolean> {
       return value == null
               || !BaseView.isObject(id)
               || IndexNodes.isNode(value)
-              || isSum(value)
+              || StoredSums.isSum(value)
               || Membership.isInternal(value)
           ? value
           : MessageDigest.getInstance("SHA-256").digest(value);
@@ -118,7 +127,10 @@ public final class Undo implements Function<Tx, Boolean> {
     changedEntries.clear();
     tx.prefetch(
         LongStream.concat(
-                Stream.of(objects, sums, wholeNodes)
+                Stream.concat(
+                        Stream.of(objects, wholeNodes),
+                        Stream.concat(createdSums.stream(), additions.stream())
+                            .map(sum -> sum.objects))
                     .flatMap(List::stream)
                     .mapToLong(History.Change::id),
                 indexes.stream().mapToLong(difference -> difference.index.root()))
@@ -135,9 +147,8 @@ public final class Undo implements Function<Tx, Boolean> {
     }
     wholeNodes.forEach(node -> revertNode(tx, node));
     indexes.forEach(difference -> revertEntries(tx, difference));
-    boolean revertsMore = !tx.writes.isEmpty();
-    sums.forEach(sum -> revertSum(tx, sum, revertsMore));
-    if (!changedObjects.isEmpty() || !changedRoots.isEmpty() || !changedEntries.isEmpty()) {
+    revertSums(tx);
+    if (isRefused()) {
       throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
     }
     try {
@@ -201,27 +212,29 @@ public final class Undo implements Function<Tx, Boolean> {
     changedEntries.add(new UndoRefusedException.Entry(index.root(), index.type(), key));
   }
 
-  /**
-   * Takes back what the commit added, and leaves later additions. Only the commit's other changes
-   * show that it has not been undone already, so without any the sum must be as it left it.
-   */
-  private void revertSum(Tx tx, History.Change change, boolean revertsMore) {
-    StoredForms.Sums form = StoredForms.installed().sums();
-    long before = form.decode(Objects.requireNonNull(change.before()));
-    long after = form.decode(Objects.requireNonNull(change.after()));
-    byte[] present = tx.get(change.id());
-    boolean isRefused =
-        !(changedObjects.isEmpty() && changedRoots.isEmpty() && changedEntries.isEmpty());
-    if (!isSum(present) || !(revertsMore || isRefused || Arrays.equals(present, change.after()))) {
-      changedObjects.add(change.id());
-    } else {
-      new StoredStructures(tx).add(change.id(), Math.subtractExact(before, after));
+  private void revertSums(Tx tx) {
+    for (SumChange sum : createdSums) {
+      if (!sum.revertCreation(tx)) {
+        changedObjects.add(sum.id);
+      }
+    }
+    boolean areAlone = tx.writes.isEmpty() && !isRefused();
+    for (SumChange sum : additions) {
+      if (!sum.revertAddition(tx, commit, areAlone)) {
+        changedObjects.add(sum.id);
+      }
     }
   }
 
-  private static boolean isSum(byte @Nullable [] value) {
-    return value != null
-        && StoredForms.ifInstalled().filter(forms -> forms.sums().isSum(value)).isPresent();
+  private boolean isRefused() {
+    return !(changedObjects.isEmpty() && changedRoots.isEmpty() && changedEntries.isEmpty());
+  }
+
+  private static boolean isOfSum(History.Change change) {
+    return change.before() == null
+        ? StoredSums.isSum(change.after())
+        : StoredSums.isSum(change.before())
+            && (change.after() == null || StoredSums.isSum(change.after()));
   }
 
   /** Name by name, since unrelated names share an object. */

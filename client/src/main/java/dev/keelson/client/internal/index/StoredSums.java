@@ -1,0 +1,128 @@
+package dev.keelson.client.internal.index;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and changes the objects of sums. A sum begins as one object, its <i>root</i>. The first
+ * addition that finds that contested <i>spreads</i> it: it creates parts, and later additions each
+ * change one of those. The total is that of the root and all parts.
+ */
+public final class StoredSums {
+  /** They share a page. Each takes a few hundred additions a second. */
+  private static final int PARTS = 32;
+
+  // While the root and every part are within these, the total fits a long.
+  private static final long MOST_IN_ROOT = 1L << 62;
+  private static final long MOST_IN_PART = MOST_IN_ROOT / 2 / PARTS;
+
+  private final View view;
+  private final StoredForms.Sums form = StoredForms.installed().sums();
+
+  public StoredSums(View view) {
+    this.view = view;
+  }
+
+  public static NoSuchObjectException missing(long id) {
+    return new NoSuchObjectException("Sum#" + id + " was deleted or never existed");
+  }
+
+  public static boolean isSum(byte @Nullable [] value) {
+    return value != null
+        && StoredForms.ifInstalled().filter(forms -> forms.sums().isSum(value)).isPresent();
+  }
+
+  /** The parts that a value lists. None unless it is the root of a spread sum. */
+  public static List<Long> partsIn(byte @Nullable [] value) {
+    return value != null && isSum(value)
+        ? StoredForms.installed().sums().decode(value).parts()
+        : List.of();
+  }
+
+  public long total(long id) {
+    SumObject root = load(id);
+    if (!root.parts().isEmpty()) {
+      view.prefetch(root.parts().stream().mapToLong(part -> part).toArray());
+    }
+    long total = root.value();
+    for (long part : root.parts()) {
+      total = Changes.plus(id, total, load(part).value());
+    }
+    return total;
+  }
+
+  public void add(long id, long amount) {
+    SumObject root = load(id);
+    if (amount == 0 || addToPart(root, amount)) {
+      return;
+    }
+    long total = Changes.plus(id, total(id), amount);
+    for (long part : root.parts()) {
+      if (load(part).value() != 0) {
+        put(part, load(part).withValue(0));
+      }
+    }
+    boolean spreads = root.parts().isEmpty() && view instanceof Contention tx && tx.isContested(id);
+    put(id, new SumObject(total, 0, spreads ? createParts(id) : root.parts(), root.undone()));
+  }
+
+  public void setUndone(long id, List<Long> commits) {
+    SumObject root = load(id);
+    put(id, new SumObject(root.value(), 0, root.parts(), commits));
+  }
+
+  public void delete(long id) {
+    total(id);
+    load(id).parts().forEach(transaction()::delete);
+    transaction().delete(id);
+  }
+
+  public SumObject load(long id) {
+    SumObject found = view.get(id, form);
+    if (found == null) {
+      throw missing(id);
+    }
+    return found;
+  }
+
+  private boolean addToPart(SumObject root, long amount) {
+    if (root.parts().isEmpty()
+        || !isWithin(root.value(), MOST_IN_ROOT)
+        || !isWithin(amount, MOST_IN_PART)
+        || !(view instanceof Contention tx)) {
+      return false;
+    }
+    long id = root.parts().get(tx.choose(root.parts().size()));
+    SumObject part = load(id);
+    if (!isWithin(part.value() + amount, MOST_IN_PART)) {
+      return false;
+    }
+    put(id, part.withValue(part.value() + amount));
+    return true;
+  }
+
+  private List<Long> createParts(long id) {
+    byte[] zero = form.encode(new SumObject(0, id, List.of(), List.of()));
+    List<Long> parts = new ArrayList<>(List.of(transaction().createApart(zero)));
+    while (parts.size() < PARTS) {
+      parts.add(transaction().create(zero, parts.getLast()));
+    }
+    return parts;
+  }
+
+  private static boolean isWithin(long value, long most) {
+    return -most <= value && value <= most;
+  }
+
+  private void put(long id, SumObject object) {
+    transaction().put(id, form.encode(object));
+  }
+
+  private Transaction transaction() {
+    return (Transaction) view;
+  }
+}
