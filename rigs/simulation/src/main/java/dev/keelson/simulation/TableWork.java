@@ -73,6 +73,7 @@ final class TableWork {
   private static final Root<Ref<Ship>> SISTER = Root.of("sister", Ship.class);
   private static final int TAGS = 150;
   private static final int PEOPLE = 4;
+  private static final long BEAT = 200 * MILLIS;
 
   private final World world;
   private final Cluster cluster;
@@ -149,7 +150,11 @@ final class TableWork {
         () -> {
           Keelson db = insist(workstation, () -> connect(workstation));
           while (true) {
-            workstation.sleep(world.spread(MILLIS, (person == 0 ? 2000 : 600) * MILLIS));
+            // Engineers who start at the same moment meet on leaves and on the sum.
+            workstation.sleep(
+                person > 0 && world.chance(0.5)
+                    ? BEAT - world.nowMicros() % BEAT
+                    : world.spread(MILLIS, (person == 0 ? 2000 : 600) * MILLIS));
             world
                 .trace()
                 .count(

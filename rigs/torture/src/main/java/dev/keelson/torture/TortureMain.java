@@ -12,6 +12,7 @@ import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.HistoryFile;
 import dev.keelson.torture.lasting.Designers;
+import dev.keelson.torture.lasting.Shipyard;
 import dev.keelson.torture.restore.RestoreDrill;
 import dev.keelson.torture.workload.Fleet;
 import dev.keelson.torture.workload.Supervisor;
@@ -144,7 +145,8 @@ public final class TortureMain implements Callable<Integer> {
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
       try (Supervisor supervisor = new Supervisor(options, DATASET, history);
           Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses());
-          Designers designers = new Designers(root, rig.addresses(), workload.seed)) {
+          Designers designers = new Designers(root, rig.addresses(), workload.seed);
+          Shipyard shipyard = new Shipyard(options, workload.seed)) {
         try {
           var nemesis =
               new Nemesis(rig, fleet, supervisor, history, kinds, workload.seed, output.log());
@@ -158,6 +160,9 @@ public final class TortureMain implements Callable<Integer> {
           history.add(new Event.Incident(e.toString()));
         }
         designers
+            .finish(output.log())
+            .forEach(violation -> history.add(new Event.Incident(violation)));
+        shipyard
             .finish(output.log())
             .forEach(violation -> history.add(new Event.Incident(violation)));
         fleet.finish();

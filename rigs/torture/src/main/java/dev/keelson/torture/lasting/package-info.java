@@ -1,4 +1,4 @@
-/** Editing sessions in files and alternatives, whose processes are killed again and again. */
+/** Work that spans many commits: sessions in files, alternatives, builds of indexes and copies. */
 @NullMarked
 package dev.keelson.torture.lasting;
 
