@@ -81,6 +81,15 @@ class AdditionsTest {
   }
 
   @Test
+  void aSessionsOwnAdditionIsNoNewsToIt() {
+    session.read(tank.weight::get);
+    session.write("add", tx -> tank.weight.add(tx, 1));
+    session.save();
+    session.write("delete", tank.weight::delete);
+    assertThat(session.clashes()).isEmpty();
+  }
+
+  @Test
   void aCopyHasTheTotalAndGoesItsOwnWay() {
     IntStream.range(0, 5).forEach(_ -> lay(bob, 0));
     Sum copy = bob.copy(tank.weight, Root.ofSum("copy of " + tank.weight), Shared.NOTHING);

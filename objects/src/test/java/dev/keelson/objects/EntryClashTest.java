@@ -10,6 +10,7 @@ import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,6 +102,47 @@ class EntryClashTest {
   void aPhantomThatComesDuringTheSaveIsAClash() {
     session.write("if free", tx -> tx.put(pipe, new Pipe((int) index.range(tx, 11, 19).count())));
     assertThatThrownBy(() -> session.save(_ -> put(15))).isInstanceOf(ConflictException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditDrainsAnIndexFromOneEnd(boolean ascending) {
+    bob.write(tx -> putAll(tx, IntStream.range(10_000, 15_000)));
+    List<Integer> taken = new ArrayList<>();
+    int putBack = ascending ? 5 : 14_990;
+    session.write(
+        "drain",
+        tx -> {
+          for (int i = 0; i <= 6000; i++) {
+            taken.add(
+                (ascending ? index.entries(tx) : index.descendingRange(tx, null, null))
+                    .findFirst()
+                    .orElseThrow()
+                    .getKey());
+            index.remove(tx, taken.getLast());
+            if (i == 99) {
+              index.put(tx, putBack, pipe);
+            }
+          }
+          assertThat(index.entries(tx)).isEmpty();
+          assertThat(index.range(tx, null, 50)).isEmpty();
+        });
+    assertThat(taken.get(100)).isEqualTo(putBack);
+    put(17);
+    assertThat(session.clashes()).extracting(Clash::key).containsExactly(Optional.of(17));
+  }
+
+  @Test
+  void whatTheBodyOfASaveWroteIsNoNewsToItsSession() {
+    session.read(view -> view.get(pipe));
+    session.save(tx -> tx.put(pipe, new Pipe(2)));
+    session.write("widen", tx -> tx.put(pipe, new Pipe(3)));
+    session.save();
+
+    bob.write(tx -> tx.put(pipe, new Pipe(40)));
+    session.save(tx -> tx.modify(pipe, old -> new Pipe(old.bore + 1)));
+    session.write("over what was never shown", tx -> tx.put(pipe, new Pipe(4)));
+    assertThat(session.clashes()).hasSize(1);
   }
 
   @Test

@@ -91,6 +91,18 @@ class IndexOfflineTest {
   }
 
   @Test
+  void aSumThatWasReadOutlastsBeingSpread() {
+    Sum sum = colleague.update(ObjectTransaction::createSum);
+    try (Keelson laptop = connectLaptop();
+        Keelson third = Keelson.of(DATABASE.connect())) {
+      laptop.read(view -> view.get(stamp).number() + sum.get(view));
+      ShipModel.spread(sum, colleague, third);
+      colleague.write(tx -> sum.add(tx, 7));
+      assertThat(sum.get(viewWith(nextStamp(), laptop))).isEqualTo(7);
+    }
+  }
+
+  @Test
   void aSplitFarFromWhatWasReadIsNotFetched() {
     padding = " ".repeat(600);
     add(IntStream.range(0, 2000).map(i -> i * SPACING));

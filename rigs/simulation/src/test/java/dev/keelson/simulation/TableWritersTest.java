@@ -76,9 +76,6 @@ class TableWritersTest {
     }
     scene.await("all writers", () -> lost.size() == WRITERS);
     long losses = lost.stream().mapToLong(count -> count).sum();
-    IO.println(
-        "%.1f%% of attempts were lost"
-            .formatted(100.0 * losses / (losses + (long) WRITERS * COMMITS_EACH)));
     assertThat(20 * losses)
         .as("%d attempts were lost", losses)
         .isLessThan(losses + (long) WRITERS * COMMITS_EACH);

@@ -7,10 +7,13 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.BaseView;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,8 +25,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +41,12 @@ public final class Culprits implements AutoCloseable {
    * Each of these takes a round trip or a few, so a list of any length is named in bounded time.
    */
   private static final int MOST_COMMITS = 100;
+
+  /** Far away, the search for who changed keys ends after this long. */
+  private static final long DISTANT_NANOS = 3_000_000_000L;
+
+  /** It then looks up so many at a time, whose leaves fit even a small cache. */
+  private static final int DISTANT_KEYS = 16;
 
   private final History history;
   private final Past past;
@@ -52,8 +63,8 @@ public final class Culprits implements AutoCloseable {
   }
 
   /** The same clashes with their types and authors. */
-  static List<Clash> name(History history, List<Clash> clashes) {
-    try (Culprits culprits = new Culprits(history)) {
+  static List<Clash> name(SessionState state, List<Clash> clashes) {
+    try (Culprits culprits = new Culprits(state.history)) {
       long[] objects =
           clashes.stream()
               .filter(clash -> clash.entry().isEmpty())
@@ -61,12 +72,12 @@ public final class Culprits implements AutoCloseable {
               .distinct()
               .toArray();
       Map<Long, String> types =
-          culprits.attempt(() -> culprits.presentTypes(objects)).orElse(Map.of());
+          culprits.attempt(() -> culprits.presentTypes(objects, state)).orElse(Map.of());
       Map<Clash, EntrySearch> searches = new LinkedHashMap<>();
       clashes.forEach(
           clash ->
               clash.entry().ifPresent(entry -> searches.put(clash, new EntrySearch(clash, entry))));
-      culprits.run(searches.values());
+      culprits.run(searches.values(), state.shared.session);
       return clashes.stream()
           .map(clash -> culprits.name(clash, types, searches.get(clash)))
           .toList();
@@ -106,9 +117,21 @@ public final class Culprits implements AutoCloseable {
   }
 
   /** The stored type of each of these objects that still exists. */
-  private Map<Long, String> presentTypes(long[] ids) {
+  private Map<Long, String> presentTypes(long[] all, SessionState state) {
     Map<Long, String> types = new HashMap<>();
-    if (ids.length > 0 && StoredForms.ifInstalled().isPresent()) {
+    if (StoredForms.ifInstalled().isEmpty()) {
+      return types;
+    }
+    Cache cache = state.log.cache;
+    for (long id : all) {
+      state
+          .shared
+          .session
+          .callInOrder(() -> Optional.ofNullable(cache.find(id, cache.through())).map(Copy::value))
+          .ifPresent(value -> types.put(id, StoredForms.installed().typeOf(value)));
+    }
+    long[] ids = LongStream.of(all).filter(id -> !types.containsKey(id)).toArray();
+    if (ids.length > 0) {
       View present = past.asOf(history.newest());
       present.prefetch(ids);
       for (long id : ids) {
@@ -133,10 +156,26 @@ public final class Culprits implements AutoCloseable {
         .orElse("");
   }
 
-  private void run(Collection<EntrySearch> searches) {
+  private void run(Collection<EntrySearch> searches, Session session) {
+    if (!session.roundTrips.isDistant()) {
+      run(searches, () -> true);
+      return;
+    }
+    long start = session.platform.nanoTime();
+    List<EntrySearch> all = List.copyOf(searches);
+    for (int from = 0; from < all.size(); from += DISTANT_KEYS) {
+      run(
+          all.subList(from, Math.min(all.size(), from + DISTANT_KEYS)),
+          () -> session.platform.nanoTime() - start < DISTANT_NANOS);
+    }
+  }
+
+  private void run(Collection<EntrySearch> searches, BooleanSupplier hasTime) {
     List<EntrySearch> open = new ArrayList<>(searches);
     open.removeIf(EntrySearch::isOver);
-    for (int probes = 0; probes < MOST_COMMITS && !open.isEmpty(); probes++) {
+    for (int probes = 0;
+        probes < MOST_COMMITS && !open.isEmpty() && hasTime.getAsBoolean();
+        probes++) {
       long commit = open.getFirst().nextProbe();
       Optional<Boolean> done =
           attempt(

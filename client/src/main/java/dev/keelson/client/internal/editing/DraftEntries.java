@@ -135,5 +135,8 @@ final class DraftEntries extends MergedEntries {
   private void record(Object key, long id, long leaf) {
     use.leaves().computeIfAbsent(leaf, committed::storedBytes);
     use.changed().put(key, id);
+    if (id != Entry.NONE) {
+      onPut(key);
+    }
   }
 }

@@ -106,7 +106,7 @@ public final class Editor implements EditingSession {
   public List<Clash> clashes() {
     return lock.online(
         () -> {
-          listed = Culprits.name(state.history, state.findClashes());
+          listed = Culprits.name(state, state.findClashes());
           return listed;
         });
   }

@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
  * its leaf is the first guess, but that may have changed another key.
  */
 final class EntrySearch {
+  /** Most leaves are written seldom, so a few steps back beat a bisection of all commits. */
+  private static final int MOST_STEPS_BACK = 8;
+
   private final IndexId index;
   private final EntryChange entry;
 
@@ -23,7 +26,9 @@ final class EntrySearch {
   private long low;
 
   private long high;
-  private boolean hasProbed;
+
+  /** How often it has looked just before the last write of the leaf. */
+  private int stepsBack;
 
   EntrySearch(Clash clash, EntryChange entry) {
     this.entry = entry;
@@ -56,12 +61,12 @@ final class EntrySearch {
     return high <= low + 1;
   }
 
-  private boolean spans(long commit) {
+  boolean spans(long commit) {
     return low < commit && commit < high;
   }
 
   long nextProbe() {
-    return hasProbed ? low + (high - low) / 2 : high - 1;
+    return stepsBack < MOST_STEPS_BACK ? high - 1 : low + (high - low) / 2;
   }
 
   /** The commit, or 0 if it has not been found. */
@@ -70,7 +75,7 @@ final class EntrySearch {
   }
 
   private void narrow(Tree then, long commit) {
-    hasProbed |= commit == high - 1;
+    stepsBack += commit == high - 1 ? 1 : 0;
     Tree.Stored leaf = then.leafFor(entry.key());
     if (leaf.node().idOf(entry.key()) == entry.currentId()) {
       high = then.version(leaf.id());

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -8,8 +9,10 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.view.BaseView;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +22,22 @@ import org.jspecify.annotations.Nullable;
  * reports which keys and ranges it has read of the committed ones.
  */
 abstract class MergedEntries implements Entries {
+  private record Start(Cut cut, boolean ascending) {}
+
+  private static final int MOST_STARTS = 16;
+
   final IndexId index;
   final Tree committed;
 
   private final BaseView view;
   private final int entriesAReport;
+
+  /**
+   * By where a scan starts, the last of the removed keys that come before any entry. An earlier
+   * scan has reported those, so taking the first entry again and again passes each only once.
+   */
+  private final Map<Start, Object> removedThrough = new HashMap<>();
+
   private final Set<MergedScan> unreported = new LinkedHashSet<>();
 
   /**
@@ -67,14 +81,27 @@ abstract class MergedEntries implements Entries {
     return new MergedScan(range, ascending);
   }
 
+  /** Must be told of each key that gets an unsaved entry. */
+  final void onPut(Object key) {
+    removedThrough
+        .entrySet()
+        .removeIf(
+            run -> {
+              Start start = run.getKey();
+              return new KeyRange(start.cut, start.cut)
+                  .through(run.getValue(), start.ascending)
+                  .contains(key);
+            });
+  }
+
   /** Reports what the scans that were not consumed to their ends have read. */
   final void endScans() {
     List.copyOf(unreported).forEach(MergedScan::reportSoFar);
   }
 
   private final class MergedScan implements Scan {
-    private final TreeScan stored;
     private final boolean ascending;
+    private TreeScan stored;
 
     /** The range from the last report on, and the part of that which is still to come. */
     private KeyRange sinceReport;
@@ -99,6 +126,7 @@ abstract class MergedEntries implements Entries {
     @Override
     public @Nullable Entry next() {
       view.checkOpen();
+      Start start = lastKey == null && !ended ? skipRemoved() : null;
       while (!ended) {
         if (!hasLookedAhead) {
           ahead = stored.next();
@@ -121,10 +149,24 @@ abstract class MergedEntries implements Entries {
           pass(key, onUnsavedRead(key));
           if (unsaved.id() != Entry.NONE) {
             return new Entry(key, unsaved.id());
+          } else if (start != null) {
+            removedThrough.put(start, key);
           }
         }
       }
       return null;
+    }
+
+    private Start skipRemoved() {
+      Start start = new Start(ascending ? rest.from() : rest.to(), ascending);
+      if (removedThrough.get(start) instanceof Object key) {
+        rest = rest.beyond(key, ascending);
+        sinceReport = rest;
+        stored = committed.scan(rest, ascending);
+      } else if (removedThrough.size() == MOST_STARTS) {
+        removedThrough.clear();
+      }
+      return start;
     }
 
     private boolean isBefore(Entry first, Entry second) {

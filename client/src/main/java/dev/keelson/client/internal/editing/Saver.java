@@ -8,7 +8,10 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,21 @@ import org.jspecify.annotations.Nullable;
 final class Saver {
   /** A save that threw {@link InDoubtException}. */
   private record Doubted(SaveAttempt save, String transactionId, boolean hadBody) {}
+
+  /**
+   * Ends the update first, since naming a clash takes round trips that no reservation should wait
+   * for.
+   */
+  private static final class Clashed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient List<Clash> clashes;
+
+    Clashed(List<Clash> clashes) {
+      super(null, null, true, false);
+      this.clashes = clashes;
+    }
+  }
 
   private final SessionState state;
   private final SaveOutcomes outcomes;
@@ -113,6 +131,8 @@ final class Saver {
               tx -> attempt(tx, log, changes, last),
               number -> outcomes.onSaved(state.lastSave, number))
           .commitNumber();
+    } catch (Clashed e) {
+      throw state.conflict(e.clashes);
     } catch (InDoubtException e) {
       // One that the last body throws is about some other commit.
       SaveAttempt save = state.lastSave;
@@ -135,7 +155,7 @@ final class Saver {
     state.keeper.beginSave(tx);
     List<Clash> clashes = ClashFinder.find(log, tx);
     if (!clashes.isEmpty()) {
-      throw state.conflict(clashes);
+      throw new Clashed(clashes);
     }
     SaveAttempt.Replaced replaced = log.objects.replacedIn(tx);
     log.objects.writeIn(tx);
@@ -152,13 +172,39 @@ final class Saver {
     tx.setJoinedMessage(log.size.messagesAnd(tx.message()));
     SaveAttempt save =
         new SaveAttempt(
-            tx.snapshot(), tx.writtenIds(), log.witness(), replaced, log.structures.keys());
+            tx.snapshot(),
+            tx.writtenIds(),
+            log.witness(),
+            withShownWrites(replaced, tx),
+            log.structures.keys());
     if (state.lastSave.equals(lastDoubted)) {
       lastDoubted = state.lastSave.outcomeOnly(); // Or it would keep every later attempt alive.
     }
     state.lastSave.next = save;
     state.lastSave = save;
     return true;
+  }
+
+  /** Adds the shown objects that the last body and the additions write. */
+  private SaveAttempt.Replaced withShownWrites(SaveAttempt.Replaced byEdits, Tx tx) {
+    Map<Long, Long> versions = new TreeMap<>();
+    tx.writtenIds()
+        .forEach(
+            id -> {
+              if (Arrays.binarySearch(byEdits.ids(), id) < 0
+                  && state.shownVersions.of(id).isPresent()) {
+                tx.versionReplacedBy(id).ifPresent(version -> versions.put(id, version));
+              }
+            });
+    if (versions.isEmpty()) {
+      return byEdits;
+    }
+    for (int i = 0; i < byEdits.ids().length; i++) {
+      versions.put(byEdits.ids()[i], byEdits.versions()[i]);
+    }
+    return new SaveAttempt.Replaced(
+        versions.keySet().stream().mapToLong(id -> id).toArray(),
+        versions.values().stream().mapToLong(version -> version).toArray());
   }
 
   private static InDoubtException refusal(String id) {

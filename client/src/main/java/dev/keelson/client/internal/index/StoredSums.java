@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * change one of those. The total is that of the root and all parts.
  */
 public final class StoredSums {
-  /** They share a page. Each takes a few hundred additions a second. */
-  private static final int PARTS = 32;
+  /** They fill a page. */
+  private static final int PARTS = 64;
 
   // While the root and every part are within these, the total fits a long.
   private static final long MOST_IN_ROOT = 1L << 62;

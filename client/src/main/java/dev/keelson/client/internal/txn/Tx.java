@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -492,7 +491,7 @@ public sealed class Tx extends Attempt
 
   @Override
   public int choose(int bound) {
-    return new SplittableRandom(beganNanos + snapshot()).nextInt(bound);
+    return Math.floorMod(session.platform.randomLong(), bound);
   }
 
   @Override
@@ -630,6 +629,15 @@ public sealed class Tx extends Attempt
     if (creates) {
       created.add(write.id());
     }
+  }
+
+  /** The version that a write will replace, unless it is blind or may follow a deferred commit. */
+  public OptionalLong versionReplacedBy(long id) {
+    return changing(
+        () ->
+            deferred == null && reads.contains(id) && !created.contains(id)
+                ? OptionalLong.of(inspectVersion(id))
+                : OptionalLong.empty());
   }
 
   /** The objects and buckets of roots that it has written so far. */

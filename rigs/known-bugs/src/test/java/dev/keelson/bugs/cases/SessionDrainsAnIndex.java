@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** An edit that takes the first entry of an index again and again costs what an update does. */
+/** Edits that each take the first entry of an index take no more room than any others. */
 final class SessionDrainsAnIndex {
   private static final int JOBS = 6000;
 
@@ -24,15 +24,14 @@ final class SessionDrainsAnIndex {
           Index<Integer, Job> queue = db.update(tx -> tx.createIndex(Integer.class, Job.class));
           var jobs = IntStream.range(0, JOBS).boxed().collect(Collectors.toMap(i -> i, i -> job));
           db.write(tx -> queue.putAll(tx, jobs));
-          Consumer<ObjectTransaction> drain =
-              tx -> {
-                for (int i = 0; i < JOBS; i++) {
-                  queue.remove(tx, queue.entries(tx).findFirst().orElseThrow().getKey());
-                }
-              };
+          var session = db.edit();
+          Consumer<ObjectTransaction> take =
+              tx -> queue.remove(tx, queue.entries(tx).findFirst().orElseThrow().getKey());
 
-          Throwable refusal = Rig.thrownBy(() -> db.edit().write("drain", drain));
-          Rig.expect(refusal == null, "an edit drains 6,000 entries", String.valueOf(refusal));
+          Throwable refusal =
+              Rig.thrownBy(
+                  () -> IntStream.range(0, JOBS).forEach(_ -> session.write("take", take)));
+          Rig.expect(refusal == null, "6,000 edits drain as many entries", String.valueOf(refusal));
         });
   }
 }
