@@ -81,6 +81,7 @@ final class Reserver {
   private long holdNanos;
   private long commitNanos;
   private long limitMillis;
+  private long choice;
   private int losses;
 
   private int misses;
@@ -103,6 +104,12 @@ final class Reserver {
   /** The reservation of the current attempt, if it has one. */
   @Nullable Reservation reservation() {
     return reservation;
+  }
+
+  /** A random number that all attempts share, so that a retry writes what it has reserved. */
+  long choice() {
+    choice = choice == 0 ? shared.session.platform.randomLong() : choice;
+    return choice;
   }
 
   /** Whether an earlier attempt lost on this object, or found it hot. */

@@ -491,7 +491,8 @@ public sealed class Tx extends Attempt
 
   @Override
   public int choose(int bound) {
-    return Math.floorMod(session.platform.randomLong(), bound);
+    return Math.floorMod(
+        reserver == null ? session.platform.randomLong() : reserver.choice(), bound);
   }
 
   @Override
