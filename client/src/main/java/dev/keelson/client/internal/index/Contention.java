@@ -2,7 +2,10 @@ package dev.keelson.client.internal.index;
 
 /** A transaction that lets the structures keep its writes apart from other clients'. */
 public interface Contention {
-  /** Whether an object changes often, or an earlier attempt of this update has lost on it. */
+  /**
+   * Whether an object changes often, or an earlier attempt of this update has lost on it. Never
+   * true in a large transaction.
+   */
   boolean isContested(long id);
 
   /** A number below the bound that other transactions are unlikely to get. */

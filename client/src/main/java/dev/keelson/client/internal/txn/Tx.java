@@ -47,6 +47,9 @@ public sealed class Tx extends Attempt
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
+  /** Past this, it spreads no sums and halves no leaves, which could take it over its limits. */
+  private static final int MOST_WRITES_TO_SPREAD = 1024;
+
   /** What the cache has heard just before a transaction begins. */
   public enum Start {
     STALE,
@@ -486,7 +489,8 @@ public sealed class Tx extends Attempt
 
   @Override
   public boolean isContested(long id) {
-    return hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id));
+    return (hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id)))
+        && writes.ids().size() < MOST_WRITES_TO_SPREAD;
   }
 
   @Override

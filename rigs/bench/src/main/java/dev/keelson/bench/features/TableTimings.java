@@ -6,10 +6,12 @@ import dev.keelson.client.internal.table.TableCheck;
 import dev.keelson.objects.BoxIndex;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Shared;
+import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Builds, queries, checks and copies a table, and has 3,000 writers add parts with rising tags. */
 final class TableTimings {
+  private record Round(int rate, boolean addsToSum) {}
+
   record Item(int number) {}
 
   record Box(float x0, float y0, float z0, float x1, float y1, float z1) {}
@@ -40,6 +44,14 @@ final class TableTimings {
   private static final int QUERIES = 200;
   private static final int WRITERS = 3000;
   private static final int COMMITS_EACH = 2;
+  private static final List<Round> ROUNDS =
+      List.of(
+          new Round(250, false),
+          new Round(500, false),
+          new Round(1000, false),
+          new Round(2000, false),
+          new Round(500, true),
+          new Round(1000, true));
 
   private final Trial trial;
   private final Keelson db;
@@ -140,7 +152,10 @@ final class TableTimings {
     try {
       Parallel.run(
           WRITERS, 16, _ -> writers.add(Keelson.connect(trial.options().withCacheBytes(2 << 20))));
-      for (int rate : new int[] {250, 500, 1000, 2000}) {
+      Sum total = db.update(ObjectTransaction::createSum);
+      for (Round round : ROUNDS) {
+        int rate = round.rate;
+        List<Long> waits = Collections.synchronizedList(new ArrayList<>());
         long before = writers.stream().mapToLong(writer -> writer.stats().retries()).sum();
         long start = System.nanoTime();
         Parallel.run(
@@ -161,18 +176,33 @@ final class TableTimings {
                 Part atHome =
                     new Part(
                         part.tag, part.item, box((int) ((long) writer * trial.size() / WRITERS)));
-                writers.get(writer).write(tx -> parts.create(tx, atHome));
+                long began = System.nanoTime();
+                writers
+                    .get(writer)
+                    .write(
+                        tx -> {
+                          parts.create(tx, atHome);
+                          if (round.addsToSum) {
+                            total.add(tx, 1);
+                          }
+                        });
+                waits.add(System.nanoTime() - began);
               }
             });
         long lost = writers.stream().mapToLong(writer -> writer.stats().retries()).sum() - before;
         trial.note(
-            "%,d writers, rising tags, one item: %,.0f of %,d commits a second, %.1f%% of attempts lost"
+            "%,d writers, rising tags, one item%s: %,.0f of %,d commits a second, %.1f%% of attempts lost, p99 %.0f ms"
                 .formatted(
                     WRITERS,
+                    round.addsToSum ? ", one sum" : "",
                     1e9 * WRITERS * COMMITS_EACH / (System.nanoTime() - start),
                     rate,
-                    100.0 * lost / (lost + (long) WRITERS * COMMITS_EACH)));
+                    100.0 * lost / (lost + (long) WRITERS * COMMITS_EACH),
+                    waits.stream().sorted().toList().get(waits.size() * 99 / 100) / 1e6));
       }
+      Trial.check(
+          db.read(total::get),
+          ROUNDS.stream().filter(Round::addsToSum).count() * WRITERS * COMMITS_EACH);
     } finally {
       writers.forEach(Keelson::close);
     }
