@@ -146,6 +146,27 @@ class EntryClashTest {
   }
 
   @Test
+  void aNestedReadClashesByKeyAndSeesNoUnsavedEntry() {
+    session.write("tag", tx -> index.put(tx, 25, pipe));
+    session.write(
+        "look",
+        _ ->
+            ann.read(
+                view -> {
+                  assertThat(index.get(view, 1)).isEmpty();
+                  return assertThat(
+                          index.range(view, 20, 90).limit(2).map(Map.Entry::getKey).toList())
+                      .containsExactly(20, 30);
+                }));
+    IntStream.of(2, 31).forEach(this::put);
+    assertThat(session.clashes()).isEmpty();
+    IntStream.of(1, 29).forEach(this::put);
+    assertThat(session.clashes())
+        .extracting(Clash::key)
+        .containsExactly(Optional.of(1), Optional.of(29));
+  }
+
+  @Test
   void discardFollowsKeysAndRanges() {
     Edit first = session.write("first", tx -> index.remove(tx, 20));
     Edit neighbour = session.write("same leaf", tx -> index.put(tx, 21, pipe));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An index in an edit's body. It records what is read and changed, and writes no node. */
 final class DraftEntries extends MergedEntries {
-  private static final int ENTRIES_A_REPORT = 4096;
+  static final int ENTRIES_A_REPORT = 4096;
 
   final IndexUse use = new IndexUse();
   final List<StripedScan> stripedScans = new ArrayList<>();

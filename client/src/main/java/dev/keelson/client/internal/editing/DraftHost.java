@@ -9,9 +9,12 @@ import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.view.BaseView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -33,6 +36,8 @@ final class DraftHost implements Draft.Host, Structures {
   private final UnseenEntries unseen;
   private final Map<IndexId, DraftEntries> indexes = new LinkedHashMap<>();
 
+  private final List<NestedStructures> nested = new ArrayList<>();
+
   DraftHost(SessionState state, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
     this.earlier = earlier.soFar();
     this.ids = ids;
@@ -44,6 +49,7 @@ final class DraftHost implements Draft.Host, Structures {
   /** What the body, which has ended, did with each index. */
   Map<IndexId, IndexUse> uses() {
     Map<IndexId, IndexUse> uses = new LinkedHashMap<>();
+    nested.forEach(NestedStructures::endScans);
     indexes.values().forEach(entries -> entries.stripedScans.forEach(StripedScan::report));
     for (DraftEntries entries : indexes.values()) {
       entries.endScans();
@@ -63,6 +69,12 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public Structures structures() {
     return this;
+  }
+
+  @Override
+  public Structures committedStructures(View objects, BaseView nodes) {
+    nested.add(new NestedStructures(objects, nodes, this));
+    return nested.getLast();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
@@ -53,6 +54,9 @@ public final class Draft extends Tx {
     Structures structures();
 
     TableReader tables();
+
+    /** For a nested read, which has these views. */
+    Structures committedStructures(View objects, BaseView nodes);
 
     /** The id that a new object is to have again, or 0 for a new one. */
     long formerId(byte[] value);
@@ -133,12 +137,21 @@ public final class Draft extends Tx {
    * of the versions that the edit rests on.
    */
   public BaseView nodeView() {
-    return new OverlayView(this, id -> null) {
+    return nodesOf(this);
+  }
+
+  Structures structuresOf(BaseView nestedRead, BaseView itsNodes) {
+    return host.committedStructures(nestedRead, itsNodes);
+  }
+
+  /** A {@link #nodeView} over this draft or a nested read of it. */
+  BaseView nodesOf(BaseView source) {
+    return new OverlayView(source, id -> null) {
       @Override
       protected void locateBelow(long id, Need need) {
         readsNode = true;
         try {
-          Draft.this.locate(id, need);
+          source.locate(id, need);
         } finally {
           readsNode = false;
         }
@@ -212,6 +225,10 @@ public final class Draft extends Tx {
   @Override
   public void locate(long id, Need need) {
     locateOverEdits(id, need);
+    onLocated(id, need);
+  }
+
+  private void onLocated(long id, Need need) {
     if (!readsNode && need != Need.EXISTENCE) {
       restOnNode(id);
     }
@@ -223,7 +240,7 @@ public final class Draft extends Tx {
   @Override
   void locateCommitted(long id, Need need) {
     super.locateCommitted(id, need);
-    restOnNode(id);
+    onLocated(id, need);
   }
 
   @Override

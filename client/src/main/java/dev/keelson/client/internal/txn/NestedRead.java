@@ -1,8 +1,12 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * old snapshot, so that the next attempt can reserve all that the body needs. An edit is never
  * thrown away, so in one that cannot move the {@link Runner} reads the present apart from it.
  */
-final class NestedRead extends OverlayView {
+sealed class NestedRead extends OverlayView {
   private static final long LONGEST_LOST_NANOS = Limits.RESERVATION_LIFE_MILLIS * 1_000_000L;
 
   private final Tx run;
@@ -50,7 +54,7 @@ final class NestedRead extends OverlayView {
   }
 
   static <T extends @Nullable Object> T run(Tx run, Function<View, T> body) {
-    NestedRead view = new NestedRead(run);
+    NestedRead view = run instanceof Draft edit ? new InEdit(edit) : new NestedRead(run);
     try {
       return body.apply(view);
     } finally {
@@ -109,6 +113,29 @@ final class NestedRead extends OverlayView {
       }
     } finally {
       viewLock.holder = outer;
+    }
+  }
+
+  /** Reads indexes by entry, as the edit itself does. */
+  private static final class InEdit extends NestedRead
+      implements Structures.Holder, TableReader.Holder {
+    private final BaseView nodes;
+    private final Structures structures;
+
+    InEdit(Draft edit) {
+      super(edit);
+      nodes = edit.nodesOf(this);
+      structures = edit.structuresOf(this, nodes);
+    }
+
+    @Override
+    public Structures structures() {
+      return structures;
+    }
+
+    @Override
+    public TableReader tables() {
+      return new TableReader(this::get, nodes, structures::entries, id -> false, List.of());
     }
   }
 }
