@@ -8,7 +8,6 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
@@ -127,7 +126,10 @@ public final class Culprits implements AutoCloseable {
       state
           .shared
           .session
-          .callInOrder(() -> Optional.ofNullable(cache.find(id, cache.through())).map(Copy::value))
+          .callInOrder(
+              () ->
+                  Optional.ofNullable(cache.find(id, cache.through()))
+                      .flatMap(copy -> Optional.ofNullable(copy.value())))
           .ifPresent(value -> types.put(id, StoredForms.installed().typeOf(value)));
     }
     long[] ids = LongStream.of(all).filter(id -> !types.containsKey(id)).toArray();
