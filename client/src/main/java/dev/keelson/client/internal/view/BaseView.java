@@ -84,9 +84,12 @@ public abstract class BaseView implements View {
   public final byte @Nullable [] get(long id) {
     long outer = viewLock.acquire();
     try {
-      return find(id) ? at.copyOfValue() : null;
-    } finally {
+      byte[] value = find(id) ? at.copyOfValue() : null;
+      viewLock.release(outer);
+      return value;
+    } catch (Throwable thrown) {
       viewLock.holder = outer;
+      throw thrown;
     }
   }
 
@@ -94,13 +97,16 @@ public abstract class BaseView implements View {
   public final int read(long id, byte[] into) {
     long outer = viewLock.acquire();
     try {
-      if (!find(id)) {
-        return -1;
+      int length = -1;
+      if (find(id)) {
+        length = at.length;
+        System.arraycopy(at.bytes, at.offset, into, 0, Math.min(length, into.length));
       }
-      System.arraycopy(at.bytes, at.offset, into, 0, Math.min(at.length, into.length));
-      return at.length;
-    } finally {
+      viewLock.release(outer);
+      return length;
+    } catch (Throwable thrown) {
       viewLock.holder = outer;
+      throw thrown;
     }
   }
 
@@ -109,12 +115,15 @@ public abstract class BaseView implements View {
   public final <T> @Nullable T get(long id, Decoder<T> decoder) {
     long outer = viewLock.acquire();
     try {
-      if (readDecoded(id, decoder) instanceof Object kept) {
-        return (T) kept;
+      T value = (T) readDecoded(id, decoder);
+      if (value == null && find(id)) {
+        value = decode(id, decoder);
       }
-      return find(id) ? decode(id, decoder) : null;
-    } finally {
+      viewLock.release(outer);
+      return value;
+    } catch (Throwable thrown) {
       viewLock.holder = outer;
+      throw thrown;
     }
   }
 

@@ -8,8 +8,8 @@ import java.util.concurrent.locks.LockSupport;
  * A reentrant lock that makes the threads which share a view take turns. Every cached read takes
  * it, and almost always finds it free. So a waiter polls instead of queueing.
  *
- * <p>It has no method to release it, since any call can overflow the application's stack, however
- * little it does. Nothing is called between taking it and the {@code try}, or to release it:
+ * <p>Any call can overflow the application's stack, however little it does. So nothing is called
+ * between taking it and the {@code try}, or to release it afterwards:
  *
  * {@snippet :
  * long outer = lock.acquire();
@@ -50,6 +50,14 @@ public final class ViewLock {
       awaitFree();
     }
     return FREE;
+  }
+
+  /**
+   * Releases it without the fence that assigning to {@link #holder} has. If it throws, the lock is
+   * still held. So it comes last in the {@code try}, and a {@code catch} does the assigning.
+   */
+  void release(long outer) {
+    HOLDER.setRelease(this, outer);
   }
 
   /** Whether the calling thread holds it. */
