@@ -6,6 +6,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Platform threads for timers and writes. Virtual threads are never preempted, so an application
@@ -33,12 +34,28 @@ final class OwnThreads {
 
   private OwnThreads() {}
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The clock only hands the task on.
   static void schedule(long delayNanos, Runnable task) {
     if (delayNanos <= 0) {
       WORKERS.execute(task);
     } else {
-      CLOCK.schedule(() -> WORKERS.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+      schedule(delayNanos, task, () -> false);
     }
+  }
+
+  /** Waking a worker costs more than a tick does. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is reported as a worker's would be.
+  static void schedule(long delayNanos, Runnable task, BooleanSupplier atOnce) {
+    Runnable whenDue =
+        () -> {
+          try {
+            if (!atOnce.getAsBoolean()) {
+              WORKERS.execute(task);
+            }
+          } catch (RuntimeException | Error e) {
+            Thread clock = Thread.currentThread();
+            clock.getUncaughtExceptionHandler().uncaughtException(clock, e);
+          }
+        };
+    CLOCK.schedule(whenDue, delayNanos, TimeUnit.NANOSECONDS);
   }
 }

@@ -28,6 +28,14 @@ public interface Platform {
   /** Runs a task once, after a delay. */
   void schedule(long delayNanos, Runnable task);
 
+  /**
+   * The same for a brief and frequent task. The timer's own thread may first run {@code atOnce},
+   * which must not wait even for a lock, and tells whether it has done the task.
+   */
+  default void schedule(long delayNanos, Runnable task, BooleanSupplier atOnce) {
+    schedule(delayNanos, task);
+  }
+
   /** Repeats a check until it returns false, if this platform can lose a scheduled task. */
   default void supervise(BooleanSupplier check) {}
 

@@ -67,6 +67,11 @@ public final class SocketPlatform implements Platform {
   }
 
   @Override
+  public void schedule(long delayNanos, Runnable task, BooleanSupplier atOnce) {
+    OwnThreads.schedule(delayNanos, task, atOnce);
+  }
+
+  @Override
   public void supervise(BooleanSupplier check) {
     WATCHDOG.add(
         () -> {

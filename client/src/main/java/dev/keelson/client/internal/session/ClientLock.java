@@ -2,6 +2,7 @@ package dev.keelson.client.internal.session;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reentrant lock that cannot be left idle by a waiter that is unable to run.
@@ -28,6 +29,11 @@ public final class ClientLock implements AutoCloseable {
       await();
     }
     return this;
+  }
+
+  /** Like {@link #acquire}, but null if another thread holds the lock. */
+  @Nullable ClientLock tryAcquire() {
+    return lock.tryLock() ? this : null;
   }
 
   @Override

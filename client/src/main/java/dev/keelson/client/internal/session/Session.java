@@ -954,7 +954,19 @@ public final class Session {
     resting = skipped > 0;
     long delayNanos = (1 + skipped) * Liveness.TICK_NANOS;
     tickDueNanos = platform.nanoTime() + delayNanos;
-    platform.schedule(delayNanos, () -> runInOrder(() -> onTimer(number)));
+    Runnable tick = () -> runInOrder(() -> onTimer(number));
+    platform.schedule(delayNanos, tick, () -> runIfBrief(tick));
+  }
+
+  /** All clients share the timer's thread, so a tick that may wait or dial goes to another. */
+  private boolean runIfBrief(Runnable tick) {
+    try (var held = lock.tryAcquire()) {
+      boolean isBrief = held != null && isOpen() && sent.isEmpty() && !isRelying();
+      if (isBrief) {
+        tick.run();
+      }
+      return isBrief;
+    }
   }
 
   /** Repeats a tick that is overdue, and tells whether to look again. Needs no lock. */
