@@ -88,6 +88,12 @@ public class Attempt extends OnlineView {
   private long hotSlots;
   private long firstHotRead;
   private int pagesAtLastCheck;
+  private boolean risksHotCopies;
+  private boolean hasFetched;
+
+  /** The hot object whose newest value comes with the read index, or 0. */
+  private long wantedWithIndex;
+
   private volatile boolean numberShown;
   private boolean mayRunAgain = true;
   private boolean interrupted;
@@ -194,6 +200,26 @@ public class Attempt extends OnlineView {
   /** Lets a read-only attempt take its place at any moment from now on, and not only at its end. */
   final void settleForPresentAtStart() {
     afterCall = session.lastCallId();
+  }
+
+  /**
+   * Has a read-only attempt use the copies of hot objects that it finds. It will probably run
+   * again, but takes one round trip instead of two. See journal/cpu-of-a-read.md.
+   *
+   * @param favourite the hot object whose copy the next attempt should find, or 0
+   */
+  final void riskHotCopies(long favourite) {
+    risksHotCopies = true;
+    wantedWithIndex = favourite;
+  }
+
+  final boolean hasRiskedHotCopy() {
+    return risksHotCopies && firstHotRead != 0;
+  }
+
+  /** Whether it has needed more than the cache had, other than a hot object. */
+  final boolean hasFetched() {
+    return hasFetched;
   }
 
   /** Refreshes before the body runs, so the wait counts against the deadline of the whole call. */
@@ -314,7 +340,7 @@ public class Attempt extends OnlineView {
 
   /** Syncs, and advances to the present unless something that was read has changed. */
   final boolean catchUp() {
-    onReadIndex(fetcher.readIndex(cache, 0, afterCall, deadline()));
+    onReadIndex(fetcher.readIndex(cache, wantedWithIndex, afterCall, deadline()));
     return advance(true);
   }
 
@@ -438,6 +464,9 @@ public class Attempt extends OnlineView {
   boolean movesForHotObject(long id) {
     if (isConfirmed()) {
       return false;
+    } else if (risksHotCopies && isCached(id, Need.VALUE)) {
+      wantedWithIndex = firstHotRead;
+      return false;
     }
     onReadIndex(fetcher.readIndex(cache, id, afterCall, deadline()));
     return true;
@@ -496,6 +525,7 @@ public class Attempt extends OnlineView {
    */
   private void pull(long id) {
     session.counters.onPull();
+    hasFetched = true;
     if (afterCall != Request.Sync.NOW && mayAdvance()) {
       long start = session.platform.nanoTime();
       onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
@@ -521,6 +551,7 @@ public class Attempt extends OnlineView {
     if (isCached(id, need)) {
       countHit(id);
     } else {
+      hasFetched |= !hot;
       load(id, need);
     }
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {

@@ -4,6 +4,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -27,6 +28,9 @@ final class Heat implements Session.Tenant {
   /** Far away, asking first costs as much as losing, and a reservation several times that. */
   private static final double DISTANT_CHANGES = 1;
 
+  /** What a hot object may add to the answers of reads that do not need it. */
+  private static final int SMALL_CHANGE_BYTES = 2 << 10;
+
   private static final double GAP_WEIGHT = 1.0 / 8;
 
   private record Heard(long id, int changesPerSecond, long nanos) {}
@@ -41,6 +45,7 @@ final class Heat implements Session.Tenant {
   // Threads share these without a lock, since they are only a guess.
   private double gapNanos = LIFE_NANOS / 20.0;
   private long beganNanos;
+  private boolean areChangesSmall = true;
 
   Heat(Platform platform) {
     this.platform = platform;
@@ -49,6 +54,9 @@ final class Heat implements Session.Tenant {
 
   @Override
   public void onNews(Answer answer) {
+    if (answer.reply() instanceof Reply.Synced synced && !synced.wanted().isEmpty()) {
+      areChangesSmall = synced.wanted().getFirst().bytes().length <= SMALL_CHANGE_BYTES;
+    }
     if (answer.changes() instanceof Answer.Changes changes && !changes.hot().isEmpty()) {
       long now = platform.nanoTime();
       for (Answer.Hot hot : changes.hot()) {
@@ -64,6 +72,11 @@ final class Heat implements Session.Tenant {
   @Override
   public boolean isRelying() {
     return false;
+  }
+
+  /** Whether the last hot object that came with a read index took few bytes. */
+  boolean areChangesSmall() {
+    return areChangesSmall;
   }
 
   /** Those that may well change during an update that takes this long. */

@@ -159,6 +159,8 @@ public final class Runner {
       boolean first = earlier == null;
       if (earlier != null) {
         attempt.beLastAfter(earlier);
+      } else if (reads.prefersReruns(session.roundTrips.shortestNanos())) {
+        attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.favourite() : 0);
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
@@ -175,7 +177,9 @@ public final class Runner {
       long computeNanos = attempt.computeNanos();
       boolean committed = attempt.commitReadOnly();
       if (first) {
-        reads.record(computeNanos, present != Attempt.NO_READ_INDEX, !committed);
+        boolean failed = !committed && !attempt.hasRiskedHotCopy();
+        reads.record(computeNanos, present != Attempt.NO_READ_INDEX, failed);
+        reads.recordFetching(attempt.hasFetched());
       }
       if (committed) {
         session.counters.onCommit();

@@ -15,11 +15,29 @@ final class StartPolicy {
 
   private static final double WEIGHT = 1.0 / 16;
 
+  /** A round trip within a site takes about this long, and a rerun under half a first run. */
+  private static final long QUICK_NANOS = 1_000_000;
+
+  /** A run that waits for data moves the cache, and with a stale copy could not follow it. */
+  private static final double MAX_FETCHING = 0.2;
+
   private double bodyNanos;
   private double failures;
 
+  /** The share of first runs that wait for data. A new client's all do. */
+  private double fetching = 1;
+
   boolean asksReadIndexFirst() {
     return hasLongBodies() || failures > MAX_FAILURES;
+  }
+
+  /** Whether running a body again is better than a round trip in the middle of it. */
+  boolean prefersReruns(long roundTripNanos) {
+    return bodyNanos < Math.max(QUICK_NANOS, roundTripNanos) && fetching < MAX_FETCHING;
+  }
+
+  void recordFetching(boolean hasFetched) {
+    fetching += WEIGHT * ((hasFetched ? 1 : 0) - fetching);
   }
 
   boolean hasLongBodies() {

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -32,12 +33,18 @@ class TrafficTest extends ScriptedTest {
   }
 
   @Test
-  void aHotObjectIsSyncedWhenTouchedSoThatBodiesRunOnce() {
+  void aHotObjectIsSyncedWhenTouchedSoThatSlowBodiesRunOnce() {
     cluster.model.hot = List.of(new Answer.Hot(X, 1_000_000));
     Database db = cluster.connect();
     for (int i = 1; i <= 50; i++) {
       set(i, X);
-      assertThat(read(db, X)).isEqualTo(i);
+      long seen =
+          db.read(
+              view -> {
+                cluster.compute(Duration.ofMillis(5));
+                return value(view, X);
+              });
+      assertThat(seen).isEqualTo(i);
     }
     assertThat(db.stats().retries()).isLessThanOrEqualTo(4);
   }
