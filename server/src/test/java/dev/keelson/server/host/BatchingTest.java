@@ -40,6 +40,31 @@ class BatchingTest {
     }
   }
 
+  @Test
+  void onlyAFollowerWithACrowdOfReadersWaitsLonger() {
+    Crowd crowd = batching.crowd();
+    Runnable read = () -> crowd.onCall(now - 50_000);
+    assertThat(intervalWithOneCallEach(read)).isEqualTo(400);
+
+    batching.allowStretching(true);
+    assertThat(intervalWithOneCallEach(read)).isEqualTo(800);
+    assertThat(intervalWithOneCallEach(() -> crowd.onCall(now - 800))).isEqualTo(400);
+    assertThat(intervalWithOneCallEach(read)).isEqualTo(800);
+    assertThat(intervalWithOneCallEach(crowd::onCommit)).isEqualTo(400);
+  }
+
+  private long intervalWithOneCallEach(Runnable call) {
+    Batching.Pace pace = batching.batches();
+    for (int batch = 0; batch < 1000; batch++) {
+      now = Math.max(now, pace.dueMicros());
+      pace.begin(now);
+      batching.crowd().advanceTo(now);
+      call.run();
+      batching.onWorked(20);
+    }
+    return pace.dueMicros() - now;
+  }
+
   private long steadyInterval(Batching.Pace pace, long workMicros) {
     for (int batch = 0; batch < 500; batch++) {
       now = Math.max(now, pace.dueMicros());

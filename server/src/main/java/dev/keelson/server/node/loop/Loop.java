@@ -129,7 +129,9 @@ final class Loop {
     for (long micros; (micros = microsToRest()) > 0; ) {
       LockSupport.parkNanos(1000 * micros);
     }
-    batching.batches().begin(clock.nowMicros());
+    long nowMicros = clock.nowMicros();
+    batching.batches().begin(nowMicros);
+    batching.crowd().advanceTo(nowMicros);
   }
 
   private long microsToRest() {

@@ -151,6 +151,8 @@ public final class Scheduler {
       if (now - sampledMicros >= SAMPLE_MICROS) {
         balance(now - sampledMicros, leading.getAsBoolean() && idleCores.arePlenty(now));
         sampledMicros = now;
+        main.loop.batching.allowStretching(
+            !leading.getAsBoolean() && seats.stream().noneMatch(this::isApart));
       }
     }
   }
