@@ -18,7 +18,7 @@ public final class Crowd {
   private long nowMicros;
   private long periodBeganMicros;
   private int surplus;
-  private double size;
+  private volatile double size;
 
   /** When the present batch began. It spares each call a look at the clock. */
   public long nowMicros() {
@@ -46,8 +46,8 @@ public final class Crowd {
     }
   }
 
-  /** From 0 to 1, by the last period. */
-  double size() {
+  /** From 0 to 1, by the last period. Any thread may ask. */
+  public double size() {
     return size;
   }
 }

@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
  *
  * <p>Every transaction waits for the leader's core, which needs slack to catch up after a pause. So
  * a leader with idle cores moves its sockets away sooner, once the main thread is half busy. Its
- * sequencer stays until that thread is full, since moving it saves the core little.
+ * sequencer stays until that thread is full, since moving it saves the core little. A {@link Crowd}
+ * of readers leaves no backlog of conflicts after a pause, so it needs less slack.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -50,6 +51,7 @@ public final class Scheduler {
   // The same for a leader with idle cores, whose main thread counts as busy by its CPU time.
   private static final double LEADER_SPREAD_ABOVE = 0.55;
   private static final double LEADER_GATHER_BELOW = 0.55;
+  private static final double MORE_WITH_CROWD = 0.2;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
@@ -233,14 +235,15 @@ public final class Scheduler {
     main.sample(micros);
     List<Seat> apart = seats.stream().filter(this::isApart).toList();
     apart.forEach(seat -> seat.own.sample(micros));
+    double more = MORE_WITH_CROWD * crowdSize(apart);
     Seat idlest =
         apart.stream()
-            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack))
+            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack, more))
             .min(Comparator.comparingDouble(seat -> seat.own.load))
             .orElse(null);
     boolean full =
         main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros && main.load > STARVED_BELOW;
-    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE && mainHasSockets();
+    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE + more && mainHasSockets();
     sampledBusyMicros = main.loop.busyMicros;
     fullSamples = full || lacksSlack ? fullSamples + 1 : 0;
     roomySamples = idlest != null ? roomySamples + 1 : 0;
@@ -274,9 +277,15 @@ public final class Scheduler {
             seat -> seat.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(seat.runner));
   }
 
-  private boolean fits(Seat seat, boolean keepsSlack) {
+  private double crowdSize(List<Seat> apart) {
+    return apart.stream()
+        .mapToDouble(seat -> seat.own.loop.batching.crowd().size())
+        .reduce(main.loop.batching.crowd().size(), Math::max);
+  }
+
+  private boolean fits(Seat seat, boolean keepsSlack, double more) {
     double usual = seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
-    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
+    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW + more : usual);
   }
 
   private void spread(Seat seat) {
