@@ -129,8 +129,9 @@ final class Gateways implements LedgerView.Listener {
   }
 
   void publish(ToGateway message) {
+    long bytes = message.bytes();
     for (Link link : links) {
-      link.send(message);
+      link.mailbox.send(message, bytes);
     }
   }
 

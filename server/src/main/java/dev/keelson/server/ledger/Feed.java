@@ -125,7 +125,7 @@ public final class Feed extends LedgerView implements StateMachine {
                 new Batch(batch.timeMillis(), lasting), ledger().version(), scratch);
     // Before the batch is applied, since a replica that it places here replays its decisions.
     if (through > before) {
-      unsettled.add(new Unsettled(before, through, shards.stream().asLongStream().toArray(), kept));
+      unsettled.add(new Unsettled(before, through, ascending(shards), kept));
     }
     apply(batch);
     if (settles) {
@@ -174,6 +174,15 @@ public final class Feed extends LedgerView implements StateMachine {
     unsettled = new ArrayList<>(image.unsettled);
     voterChanges = image.voterChanges;
     skipTo(later);
+  }
+
+  private static long[] ascending(BitSet shards) {
+    long[] numbers = new long[shards.cardinality()];
+    for (int i = 0, shard = -1; i < numbers.length; i++) {
+      shard = shards.nextSetBit(shard + 1);
+      numbers[i] = shard;
+    }
+    return numbers;
   }
 
   private boolean isSettled(Unsettled entry) {

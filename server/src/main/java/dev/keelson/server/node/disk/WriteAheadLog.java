@@ -224,8 +224,13 @@ final class WriteAheadLog implements Closeable {
   private static long weight(WalRecord record) {
     return switch (record) {
       case WalRecord.Term _ -> 16;
-      case WalRecord.Entries entries ->
-          entries.entries().stream().mapToLong(LogEntry::weight).sum();
+      case WalRecord.Entries entries -> {
+        long weight = 0;
+        for (LogEntry entry : entries.entries()) {
+          weight += entry.weight();
+        }
+        yield weight;
+      }
       case WalRecord.Snapshot snapshot -> snapshot.snapshot().state().length;
       case WalRecord.Piece piece -> piece.piece().bytes().length;
       case WalRecord.Stage stage -> stage.staged().weight();
