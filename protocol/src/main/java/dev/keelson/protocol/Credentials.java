@@ -59,7 +59,7 @@ public final class Credentials {
   private static final Pattern KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
 
-  /** Who holds a certificate. The role is reader, writer, admin or node. */
+  /** Who holds a certificate. The role is reader, writer, admin, node or site. */
   public record Subject(String name, String role) {
     public boolean isNode() {
       return role.equals("node");
@@ -68,6 +68,11 @@ public final class Credentials {
     /** The subject of a node's certificate. */
     public static Subject ofNode(int node) {
       return new Subject("node-" + node, "node");
+    }
+
+    /** The subject of a site node's certificate. */
+    public static Subject ofSite(String name) {
+      return new Subject(name, "site");
     }
   }
 
@@ -159,14 +164,28 @@ public final class Credentials {
 
   /** Starts TLS on a connected socket, as the caller, and checks that a node is at its far end. */
   public SSLSocket secure(Socket socket) throws IOException {
+    SSLSocket secure = shakeHands(socket);
+    if (!peerOf(secure.getSession()).isNode()) {
+      throw new SSLPeerUnverifiedException("its certificate is not a node's");
+    }
+    return secure;
+  }
+
+  /** Like {@link #secure}, and checks that this site node is at the far end. */
+  public SSLSocket secureToSite(Socket socket, String name) throws IOException {
+    SSLSocket secure = shakeHands(socket);
+    if (!peerOf(secure.getSession()).equals(Subject.ofSite(name))) {
+      throw new SSLPeerUnverifiedException("its certificate is not that of " + name);
+    }
+    return secure;
+  }
+
+  private SSLSocket shakeHands(Socket socket) throws IOException {
     String host = socket.getInetAddress().getHostAddress();
     SSLSocket secure =
         (SSLSocket) context.getSocketFactory().createSocket(socket, host, socket.getPort(), true);
     secure.setEnabledProtocols(new String[] {PROTOCOL});
     secure.startHandshake();
-    if (!peerOf(secure.getSession()).isNode()) {
-      throw new SSLPeerUnverifiedException("its certificate is not a node's");
-    }
     return secure;
   }
 

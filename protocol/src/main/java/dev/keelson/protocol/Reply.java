@@ -328,6 +328,35 @@ public sealed interface Reply {
   @Tag(73)
   record Revoked() implements Reply {}
 
+  /**
+   * The site nodes. Also sent unasked, before a {@link Welcome} if there are any, and on a change.
+   */
+  @Tag(150)
+  record Sites(List<SiteAddress> sites) implements Reply {}
+
+  /** Sent unasked to a site node, before any later commit: all the names that it must not serve. */
+  @Tag(151)
+  record RevokedNames(List<String> names) implements Reply {}
+
+  /**
+   * A site node's state, with counts since its start.
+   *
+   * @param trouble why it has no session with the cluster, or empty if it has one
+   * @param localFetches those of its workstations' fetches that did not wait for the cluster
+   * @param linkBytes sent to the cluster and received from it
+   */
+  @Tag(152)
+  record SiteReport(
+      String trouble,
+      int workstations,
+      long roundTripMicros,
+      long memoryBytes,
+      long diskBytes,
+      long fetches,
+      long localFetches,
+      long linkBytes)
+      implements Reply {}
+
   /** Why a request was refused. */
   enum Reason {
     /** A leader changed or a shard did not answer. Try again soon, through the same gateway. */

@@ -349,6 +349,20 @@ public sealed interface Request {
   @Tag(9)
   record Release(long reservation) implements Request {}
 
+  /**
+   * Holds back the later calls, but for heartbeats, until the receiver has seen this commit. A
+   * client with a site node hears of commits from two sides, and either may be ahead. Not answered.
+   */
+  @Tag(150)
+  record Await(long number) implements Request {}
+
+  /**
+   * Makes this a site node's session. It is then pushed every change that it tracks, every new
+   * commit number, and {@link Reply.RevokedNames}. Answered {@link Reply.Done}, after those names.
+   */
+  @Tag(151)
+  record Follow() implements Request {}
+
   /** A request that the gateway passes to the sequencer. Each may safely be sent again. */
   sealed interface Sequenced extends Request
       permits Register,
@@ -493,6 +507,20 @@ public sealed interface Request {
       return with(shared, ObjectSet.EMPTY, slowMillis);
     }
 
+    public Reserve withNothingWanted() {
+      return new Reserve(
+          reservation,
+          shared,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          List.of(),
+          defers,
+          firm,
+          optional,
+          slowMillis);
+    }
+
     public Reserve asQuick() {
       return with(shared, optional, 0);
     }
@@ -622,6 +650,18 @@ public sealed interface Request {
     /** Shuts out every certificate with this name. */
     @Tag(34)
     record Revoke(String name) implements Change {}
+
+    /** Adds a site node, or changes its address. Revoking its name removes it. */
+    @Tag(152)
+    record AddSite(SiteAddress site) implements Change {}
+
+    /** Answered {@link Reply.Sites}. */
+    @Tag(153)
+    record Sites() implements Local {}
+
+    /** Answered {@link Reply.SiteReport}, by a site node only. */
+    @Tag(154)
+    record DescribeSite() implements Local {}
 
     /** Raises the cluster version to the newest of the release that every node runs. */
     @Tag(110)

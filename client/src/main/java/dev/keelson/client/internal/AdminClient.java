@@ -20,6 +20,7 @@ import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.time.Duration;
@@ -249,6 +250,22 @@ public final class AdminClient implements Admin {
    */
   public Reply.OwnLog describe(String address, Runnable onNode) {
     return Caller.expect(ask(address, new Request.Admin.DescribeOwn(), onNode), Reply.OwnLog.class);
+  }
+
+  public void addSite(SiteAddress site) {
+    change(new Request.Admin.AddSite(site));
+  }
+
+  /** The site nodes, as one node knows them. It needs no quorum. */
+  public List<SiteAddress> sites(String address) {
+    return Caller.expect(ask(address, new Request.Admin.Sites()), Reply.Sites.class).sites();
+  }
+
+  /** What a site node says of itself. */
+  public Reply.SiteReport reportOf(SiteAddress site) {
+    try (var call = new NodeCall(platform, hello, site, client.timeoutNanos)) {
+      return Caller.expect(call.reply(), Reply.SiteReport.class);
+    }
   }
 
   /** Who answers at an address. It needs no quorum. */

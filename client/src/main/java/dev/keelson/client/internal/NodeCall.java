@@ -6,7 +6,9 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SiteAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One call to one node, on a connection of its own and with no session. */
 final class NodeCall implements AutoCloseable {
@@ -25,10 +27,37 @@ final class NodeCall implements AutoCloseable {
       Request.Admin.Local request,
       long timeoutNanos,
       Runnable onNode) {
+    this(
+        platform,
+        address,
+        listener -> platform.connect(address, hello, listener),
+        request,
+        timeoutNanos,
+        onNode);
+  }
+
+  /** Asks a site node for its report. */
+  NodeCall(Platform platform, Hello.Client hello, SiteAddress site, long timeoutNanos) {
+    this(
+        platform,
+        site.address(),
+        listener -> platform.connectToSite(site, hello, listener),
+        new Request.Admin.DescribeSite(),
+        timeoutNanos,
+        () -> {});
+  }
+
+  private NodeCall(
+      Platform platform,
+      String address,
+      Function<Platform.Listener, Platform.Link> dial,
+      Request.Admin.Local request,
+      long timeoutNanos,
+      Runnable onNode) {
     this.address = address;
     done = platform.newSignal();
     endNanos = platform.nanoTime() + timeoutNanos;
-    link = platform.connect(address, hello, new Listener(onNode));
+    link = dial.apply(new Listener(onNode));
     link.send(new Call(1, request));
     link.flush();
   }

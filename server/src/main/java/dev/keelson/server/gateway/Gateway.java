@@ -68,6 +68,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Heartbeats heartbeats;
   private final Revocations revocations;
   private final Openings openings;
+  private final SiteFeeds siteFeeds;
+  private final EarlyCalls earlyCalls;
   private final ClientReleases releases;
   private final Workstations workstations;
   private final ReservationWaits reservationWaits;
@@ -109,6 +111,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.reservationWaits = new ReservationWaits(hot);
     this.releases = new ClientReleases(feed, sessions);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
+    this.siteFeeds = new SiteFeeds(context, feed, sessions);
+    this.earlyCalls = new EarlyCalls(feed, sessions, this::takeUp);
     feed.subscribe(hotReaders);
     feed.subscribe(this);
     feed.subscribe(openings);
@@ -165,8 +169,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       public void onCall(Call call) {
         session.heardMicros = context.now();
         if (!session.closed) {
-          dispatch(session, call.id(), call.request());
-          readIndex.onCall(session, call.id());
+          earlyCalls.onCall(session, call);
         }
       }
 
@@ -186,6 +189,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   @Override
   public void onDecision(Decision decision) {
     revocations.catchUp();
+    siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
     if (decision.isKept()) {
       writes.stream()
@@ -201,6 +205,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       tick();
     }
     revocations.catchUp();
+    siteFeeds.step();
+    earlyCalls.step();
     core.runWaiters();
     commits.step();
 
@@ -278,6 +284,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         Gauge.UPDATE_LIMIT.of(commits.windowLimit()));
   }
 
+  private void takeUp(Session session, Call call) {
+    dispatch(session, call.id(), call.request());
+    readIndex.onCall(session, call.id());
+  }
+
   private void dispatch(Session session, long call, Request request) {
     if (revocations.shutsOut(session)) {
       revocations.turnAway(session, call);
@@ -317,7 +328,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Request.Claims(ClaimCall.Query _), Request.Ticket _ -> Role.READER;
       case Request.Pin _ -> Role.READER;
       case Request.Pins _ -> Role.ADMIN;
-      case Admin.Sessions _ -> Role.READER;
+      case Admin.Sessions _, Admin.Sites _ -> Role.READER;
       case Request.Ticketed ticketed -> roleFor(ticketed.change());
       case Admin _, Request.Claims(ClaimCall.Break _) -> Role.ADMIN;
       case Request.Commit _, Request.Sequenced _ -> Role.WRITER;
@@ -336,6 +347,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         core.ask(ToCore.AskSessions::new, reply -> sessions.answer(session, call, reply));
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
+      case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
       case Admin.Vouch _ ->
           core.ask(
               asked -> new ToCore.Vouch(asked, session.name),
@@ -353,6 +365,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
               asked -> new ToCore.Retire(asked, session.name, retire),
               reply -> sessions.answer(session, call, reply));
       case Request.Open open when !session.open -> openings.open(session, call, open);
+      case Request.Follow _ when session.open -> siteFeeds.follow(session, call);
       case Request.Describe _ when session.open ->
           sessions.answer(session, call, openings.describe());
       case Request.Sync sync when session.open ->

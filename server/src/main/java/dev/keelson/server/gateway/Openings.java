@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -118,6 +119,9 @@ final class Openings implements LedgerView.Listener {
       return;
     }
     revocations.inform(session);
+    if (!ledger.sites().isEmpty()) {
+      session.link.send(new Answer(0, null, new Reply.Sites(ledger.sites())));
+    }
     session.open = true;
     context.count(Counter.SESSIONS_OPENED);
     boolean trusted =

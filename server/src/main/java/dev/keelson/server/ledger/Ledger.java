@@ -7,6 +7,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Since;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Command;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_4) Times.Image times,
       @Since(FormatVersion.V0_4) List<Command.Silent> silent,
       @Since(FormatVersion.V0_5) Releases releases,
-      @Since(FormatVersion.V0_5) KeptHistory.Image history) {
+      @Since(FormatVersion.V0_5) KeptHistory.Image history,
+      @Since(FormatVersion.V0_5) List<SiteAddress> sites) {
 
     public FormatVersion version() {
       return releases.version();
@@ -98,7 +101,8 @@ public final class Ledger {
           Times.Image.NONE,
           List.of(),
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
-          identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW);
+          identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
+          List.of());
     }
   }
 
@@ -114,6 +118,7 @@ public final class Ledger {
 
   private final KeptHistory history;
   private Releases releases;
+  private List<SiteAddress> sites;
   private Times times;
   private ClientOutcomes clients;
   private Locks locks;
@@ -141,6 +146,7 @@ public final class Ledger {
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
     releases = image.releases;
+    sites = List.copyOf(image.sites);
     history = new KeptHistory(image.history);
     times = new Times(image.times);
     image.silent.forEach(note -> silent.put(note.node(), note));
@@ -216,7 +222,8 @@ public final class Ledger {
         times.image(),
         List.copyOf(silent.values()),
         releases,
-        history.image());
+        history.image(),
+        sites);
   }
 
   private List<String> revokedAndMarks() {
@@ -247,6 +254,11 @@ public final class Ledger {
 
   public Releases releases() {
     return releases;
+  }
+
+  /** The site nodes that have been added and not revoked. */
+  public List<SiteAddress> sites() {
+    return sites;
   }
 
   public long timeMillis() {
@@ -513,11 +525,18 @@ public final class Ledger {
       case Command.Revoke revoke -> {
         revoked.add(revoke.name());
         claims.removeAllOf(revoke.name());
+        sites = sitesBut(revoke.name()).toList();
       }
+      case Command.AddSite(SiteAddress site) ->
+          sites = Stream.concat(sitesBut(site.name()), Stream.of(site)).toList();
       case Command.TakeClaim take -> claims.put(take.claim());
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
+  }
+
+  private Stream<SiteAddress> sitesBut(String name) {
+    return sites.stream().filter(site -> !site.name().equals(name));
   }
 
   private void checkIsWhole() {

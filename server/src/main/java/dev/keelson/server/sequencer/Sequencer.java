@@ -431,6 +431,7 @@ final class Sequencer {
       case Admin.FinishUpgrade _ -> upgrades.finish();
       case Admin.SetOldestClient oldest -> upgrades.setOldestClient(oldest.release());
       case Admin.Revoke revoke -> placer.revoke(revoke.name());
+      case Admin.AddSite add -> SiteRules.add(speculative, add.site());
     };
   }
 

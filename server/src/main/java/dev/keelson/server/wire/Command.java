@@ -6,6 +6,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Since;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Write;
@@ -102,6 +103,11 @@ public sealed interface Command {
 
   @Tag(11)
   record Revoke(String name) implements Command {}
+
+  /** Adds a site node, in place of any with its name. */
+  @Tag(150)
+  @Since(V0_5)
+  record AddSite(SiteAddress site) implements Command {}
 
   /** Whether the database serves only operators, because a restore is awaited or under way. */
   @Tag(15)

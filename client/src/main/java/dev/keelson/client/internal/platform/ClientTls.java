@@ -84,6 +84,11 @@ final class ClientTls {
     return new Handshake(address, listener);
   }
 
+  /** Whether the site node has been removed is for the client's gateway to say. */
+  SocketLink.Security forSite(String name) {
+    return connected -> credentials.get().secureToSite(connected, name);
+  }
+
   /** A node that is only accused is polled even if it is alone, since it can name others to ask. */
   private void pollAbout(Cluster cluster, String node, Platform.Listener listener) {
     RevokedNodes revoked = cluster.revoked;

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.SiteAddress;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -24,6 +25,11 @@ public interface Platform {
 
   /** Starts a connection and returns at once. Calls may be sent before it is up. */
   Link connect(String address, Hello.Client hello, Listener listener);
+
+  /** Like {@link #connect}. With TLS, the other side must have that site node's certificate. */
+  default Link connectToSite(SiteAddress site, Hello.Client hello, Listener listener) {
+    return connect(site.address(), hello, listener);
+  }
 
   /** Runs a task once, after a delay. */
   void schedule(long delayNanos, Runnable task);

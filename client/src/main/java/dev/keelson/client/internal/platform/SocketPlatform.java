@@ -3,6 +3,7 @@ package dev.keelson.client.internal.platform;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.SiteAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -50,13 +51,20 @@ public final class SocketPlatform implements Platform {
 
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
-    SocketLink link =
-        new SocketLink(
-            address,
-            tls == null ? null : tls.forLink(address, listener),
-            hello,
-            listener,
-            task -> schedule(0, task));
+    return dial(address, tls == null ? null : tls.forLink(address, listener), hello, listener);
+  }
+
+  @Override
+  public Link connectToSite(SiteAddress site, Hello.Client hello, Listener listener) {
+    return dial(site.address(), tls == null ? null : tls.forSite(site.name()), hello, listener);
+  }
+
+  private Link dial(
+      String address,
+      SocketLink.@Nullable Security security,
+      Hello.Client hello,
+      Listener listener) {
+    SocketLink link = new SocketLink(address, security, hello, listener, task -> schedule(0, task));
     start("keelson-reader", link::run);
     return link;
   }

@@ -25,6 +25,12 @@ public final class Exchange {
 
   long sentNanos;
 
+  /** Whether it tests the gateway, so that no site node may answer it. */
+  boolean isProbe;
+
+  /** Whether it went to a site node. Its answer then says nothing about the gateway or its link. */
+  boolean isAtSite;
+
   /** Whether the session ended with the call unanswered. */
   boolean lost;
 

@@ -6,7 +6,7 @@ package dev.keelson.client.internal.session;
  */
 public final class RoundTrips {
   /** No network within a site takes this long for every call, even under load. */
-  private static final long DISTANT_NANOS = 18_000_000;
+  static final long DISTANT_NANOS = 18_000_000;
 
   private static final long PERIOD_NANOS = 2_000_000_000;
 

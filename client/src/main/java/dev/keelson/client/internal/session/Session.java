@@ -57,6 +57,9 @@ public final class Session {
   /** How long calls in flight may take once their gateway has told the client to leave. */
   private static final long LEAVING_NANOS = 100_000_000;
 
+  /** A move to a site node waits this long for calls in flight, and is put off for longer ones. */
+  private static final long LONG_CALL_NANOS = 1_000_000_000;
+
   /** While a transaction fetches, evicted pages are forgotten this many at a time. */
   private static final int FORGET_PAGES = 256;
 
@@ -69,6 +72,9 @@ public final class Session {
   /** A part of the client with business of its own. Called under the lock; it may post. */
   public interface Tenant {
     default void onOpened() {}
+
+    /** The open session has ended. */
+    default void onLost() {}
 
     default void onAnswer() {}
 
@@ -98,6 +104,7 @@ public final class Session {
   private final Liveness liveness = new Liveness();
   private final Lifeline lifeline;
   private final ParallelDials dials;
+  private final SiteFinder sites;
   private final List<Tenant> tenants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
   private final SendWindow window = new SendWindow();
@@ -146,6 +153,7 @@ public final class Session {
     this.gateways = new Gateways(platform, options.addresses());
     this.lifeline = new Lifeline(this, hello, gateways);
     this.dials = new ParallelDials(this, hello, gateways);
+    this.sites = new SiteFinder(this, hello);
     this.succession = new Succession(options.addresses());
     this.cache = cache;
     this.wanted = options.rehearsal() ? Wanted.REHEARSAL : Wanted.LIVE;
@@ -285,6 +293,13 @@ public final class Session {
     return current != null && current.open;
   }
 
+  /** Whether the session reads through a site node. Needs the lock. */
+  public boolean hasSite() {
+    return connection instanceof Connection current
+        && current.link instanceof SiteLink both
+        && both.isJoined();
+  }
+
   /** Whether calls wait in the client because its link is full. */
   public boolean isBackedUp() {
     try (var held = lock()) {
@@ -300,7 +315,7 @@ public final class Session {
   }
 
   /** In plain words, why a call may have gone unanswered. */
-  String trouble() {
+  public String trouble() {
     try (var held = lock()) {
       Connection current = connection;
       return current != null && current.open ? current.address + " has not answered" : trouble;
@@ -449,6 +464,7 @@ public final class Session {
       closeProbes();
       dials.reset();
       lifeline.rest();
+      sites.endSearch();
       Connection current = connection;
       if (current != null) {
         drop(current, "the client was closed", false);
@@ -505,12 +521,12 @@ public final class Session {
 
     Connection(String address) {
       this.address = address;
-      this.link = platform.connect(address, hello, this);
+      this.link = sites.connect(listener -> platform.connect(address, hello, listener), this);
     }
 
     Connection(Standby standby) {
       this.address = standby.address;
-      this.link = standby.adopt(this);
+      this.link = sites.connect(standby::adopt, this);
     }
 
     @Override
@@ -609,6 +625,13 @@ public final class Session {
     standby = new Standby(this, hello, address, motive);
   }
 
+  /** Tracking cannot move within a session, so the client opens another. */
+  void onSiteFound() {
+    if (standby == null && connection instanceof Connection current) {
+      prepareToMove(current.address, Motive.SITE_FOUND);
+    }
+  }
+
   /**
    * A writer in a hot object's queue is never idle, and its referral is what shortens the queue.
    */
@@ -649,8 +672,25 @@ public final class Session {
               || (next.motive == Motive.REFERRED && queuesToWrite()))) {
         current.leaving = true;
         platform.schedule(LEAVING_NANOS, () -> current.onClosed(next.motive.reason, false));
+      } else if (!current.leaving && next.motive == Motive.SITE_FOUND && !hasLongCall()) {
+        current.leaving = true;
+        platform.schedule(LONG_CALL_NANOS, () -> current.onClosed(next.motive.reason, false));
       }
     }
+  }
+
+  private boolean hasLongCall() {
+    long now = platform.nanoTime();
+    return sent.values().stream().anyMatch(call -> now - call.sentNanos > LONG_CALL_NANOS);
+  }
+
+  private boolean awaitsGateway() {
+    for (Exchange exchange : sent.values()) {
+      if (!exchange.isAtSite) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void closeStandby() {
@@ -676,24 +716,27 @@ public final class Session {
     Answer.Changes changes = answer.changes();
     // A push shows only that the gateway can speak, not that it hears.
     long now = platform.nanoTime();
-    if (answer.id() != 0) {
+    // It stays among the sent until all is done, so that it is lost if anything here throws.
+    Exchange exchange = sent.get(answer.id());
+    boolean isGateways = exchange == null || !exchange.isAtSite;
+    if (answer.id() != 0 && isGateways) {
       quietSinceNanos = now;
       liveness.onReply(reply);
     }
-    // It stays among the sent until all is done, so that it is lost if anything here throws.
-    Exchange exchange = sent.get(answer.id());
     if (exchange != null && exchange.request instanceof Request.Open) {
       sent.remove(answer.id());
       open(from, reply, changes);
       return null;
     }
-    if (exchange != null) {
+    if (exchange != null && isGateways) {
       roundTrips.onAnswer(exchange.sentNanos, now, exchange.request instanceof Request.Heartbeat);
       window.onDistance(roundTrips.shortestNanos());
     }
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, now);
-    } else if (from.open && Liveness.showsQuorum(reply)) {
+    } else if (reply instanceof Reply.Sites listed && !operator) {
+      sites.onListed(listed.sites());
+    } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {
       lifeline.onQuorum();
     }
     if (changes != null && from.open) {
@@ -701,7 +744,9 @@ public final class Session {
       movedAtNanos = now;
     }
     if (exchange != null) {
-      window.onAnswered(answer.id(), exchange.request, reply, now);
+      if (isGateways) {
+        window.onAnswered(answer.id(), exchange.request, reply, now);
+      }
       usage.onAnswered(exchange, reply, now);
       if (exchange.onReply != null) {
         exchange.onReply.accept(reply);
@@ -904,7 +949,7 @@ public final class Session {
     exchange.sent = true;
     exchange.sentNanos = platform.nanoTime();
     long id = takeCallId();
-    if (sent.isEmpty()) {
+    if (!awaitsGateway()) {
       quietSinceNanos = exchange.sentNanos;
     }
     if (!(request instanceof Request.Forget || request instanceof Request.Release)) {
@@ -913,12 +958,18 @@ public final class Session {
     if (!(request instanceof Request.Heartbeat)) {
       counters.onRequest();
     }
-    leases.onCall(request);
-    window.onSent(exchange, id, exchange.sentNanos);
+
     if (resting) {
       scheduleTick(0);
     }
-    current.link.send(new Call(id, request));
+    if (current.link instanceof SiteLink both && both.isForSite(request) && !exchange.isProbe) {
+      exchange.isAtSite = true;
+      both.sendToSite(new Call(id, request));
+    } else {
+      leases.onCall(request);
+      window.onSent(exchange, id, exchange.sentNanos);
+      current.link.send(new Call(id, request));
+    }
     unflushed = true;
   }
 
@@ -988,7 +1039,7 @@ public final class Session {
       tick();
     } finally {
       boolean quiet = isOpen() && sent.isEmpty() && !cache.hasReaders() && !isRelying();
-      scheduleTick(quiet ? leases.skipIdleTicks() : 0);
+      scheduleTick(quiet && !hasSite() ? leases.skipIdleTicks() : 0);
     }
   }
 
@@ -1014,9 +1065,19 @@ public final class Session {
       }
       return;
     }
+    if (current.link instanceof SiteLink both) {
+      both.tick();
+      if (!current.equals(connection)) {
+        return;
+      }
+    }
+    if (current.open && standby == null && !hasSite()) {
+      sites.tick();
+    }
     boolean workDue =
-        sent.values().stream().anyMatch(call -> !(call.request instanceof Request.Heartbeat));
-    long quietNanos = sent.isEmpty() ? 0 : platform.nanoTime() - quietSinceNanos;
+        sent.values().stream()
+            .anyMatch(call -> !call.isAtSite && !(call.request instanceof Request.Heartbeat));
+    long quietNanos = awaitsGateway() ? platform.nanoTime() - quietSinceNanos : 0;
     String failure = liveness.tick(quietNanos, workDue);
     if (standby != null) {
       standby.tick();
@@ -1045,13 +1106,16 @@ public final class Session {
     if (leases.tick(cache.pins(platform.nanoTime()))
         || hasUsage
         || liveness.wantsPing()
+        || (current.open && sites.wantsPing())
         || roundTrips.takePing()) {
       postHeartbeat();
     }
     if (current.open) {
       if (!probing && liveness.wantsProbe(isRelying())) {
         probing = true;
-        post(Request.Sync.PLAIN, ignored -> probing = false);
+        Exchange probe = new Exchange(Request.Sync.PLAIN, null, ignored -> probing = false, null);
+        probe.isProbe = true;
+        send(probe);
       }
       sendForget();
       tenants.forEach(Tenant::onTick);

@@ -26,7 +26,8 @@ final class Standby implements Platform.Listener {
     REFERRED("it referred the client to another", 1),
     SENT_AWAY("it is slow or about to stop", 3),
     SILENCE(Liveness.FELL_SILENT, 3),
-    NO_ANSWER("another node answered first", 1);
+    NO_ANSWER("another node answered first", 1),
+    SITE_FOUND("the client has found a site node", 1);
 
     final String reason;
 

@@ -263,7 +263,7 @@ final class ClientConnection extends Connection implements ClientLink {
         intake.takeBack(ticket);
         send(new Answer(call.id(), null, Reply.DONE));
       }
-      case Request.Forget _, Request.Release _ -> {
+      case Request.Forget _, Request.Release _, Request.Await _ -> {
         Claim credit = intake.charge(heapBytes);
         tell(listener -> listener.onCall(call));
         traffic.runner.post(credit::release);

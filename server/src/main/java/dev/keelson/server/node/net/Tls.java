@@ -141,7 +141,7 @@ public final class Tls {
   static Principal principalOf(Credentials.Subject subject) throws SSLPeerUnverifiedException {
     Principal.Role role =
         switch (subject.role()) {
-          case "reader" -> Principal.Role.READER;
+          case "reader", "site" -> Principal.Role.READER;
           case "writer" -> Principal.Role.WRITER;
           case "admin", "node" -> Principal.Role.ADMIN;
           default -> throw new SSLPeerUnverifiedException("the certificate has no known role");

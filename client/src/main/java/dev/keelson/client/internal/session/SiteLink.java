@@ -1,0 +1,329 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform.Link;
+import dev.keelson.client.internal.platform.Platform.Listener;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SiteAddress;
+import dev.keelson.protocol.Version;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A connection to a gateway and one to a site node, which together look like one to a gateway.
+ *
+ * <p>The site node tracks the cache, and answers all that reads into it. Everything else goes to
+ * the gateway, in the client's own name. Only the site node's answers move the cache, so their
+ * order is the order of I5. A gateway's answer waits until the site node has seen as much as the
+ * gateway had, and then takes the site node's changes in place of its own, which are empty.
+ *
+ * <p>If the site node fails before the session is open, the link goes on without it. After that,
+ * either side's failure ends both. The client's lock guards it.
+ */
+final class SiteLink implements Link {
+  private static final int SILENT_TICKS = 6;
+  private static final int PING_TICKS = 16;
+
+  /** The site node may be opening a new session of its own. */
+  private static final int JOINING_TICKS = 16;
+
+  /** After this many pings in a row that took longer than the gateway's, the client has moved. */
+  private static final int SLOW_PINGS = 8;
+
+  /** The session numbers its calls from 1. */
+  private static final long PING_CALL = Long.MAX_VALUE;
+
+  private enum State {
+    AWAITING_GATEWAY,
+    JOINING,
+    JOINED,
+    WITHOUT_SITE,
+    CLOSED
+  }
+
+  private final Session session;
+  private final SiteFinder finder;
+  private final SiteAddress address;
+  private final Listener listener;
+  private final Link gateway;
+  private final Link site;
+
+  /** By call, the gateway's answers that wait for the site node. */
+  private final Map<Long, Answer> held = new HashMap<>();
+
+  /** By call, the values that a reservation wants. They must come with the changes. */
+  private final Map<Long, List<Request.Held>> wanted = new HashMap<>();
+
+  private State state = State.AWAITING_GATEWAY;
+  private boolean isListed;
+  private long gatewayThrough;
+  private long siteThrough;
+
+  /** The calls that the site node has yet to answer. */
+  private int unanswered;
+
+  private int ticksInState;
+  private int silentTicks;
+  private boolean isPinging;
+  private long pingNanos;
+  private int slowPings;
+
+  SiteLink(
+      Session session,
+      SiteFinder finder,
+      SiteAddress address,
+      Hello.Client hello,
+      Function<Listener, Link> toGateway,
+      Listener listener) {
+    this.session = session;
+    this.finder = finder;
+    this.address = address;
+    this.listener = listener;
+    this.gateway = toGateway.apply(new FromGateway());
+    this.site = session.platform.connectToSite(address, hello, new FromSite());
+  }
+
+  boolean isJoined() {
+    return state == State.JOINED;
+  }
+
+  /** Whether this is a request for {@link #sendToSite}. */
+  boolean isForSite(Request request) {
+    return isJoined()
+        && (request instanceof Request.Sync
+            || request instanceof Request.Fetch
+            || request instanceof Request.Refresh
+            || request instanceof Request.Forget
+            || request instanceof Request.Watch);
+  }
+
+  void sendToSite(Call call) {
+    unanswered += call.request() instanceof Request.Forget ? 0 : 1;
+    site.send(call);
+  }
+
+  @Override
+  public void send(Call call) {
+    Request request = call.request();
+    if (isJoined() && !(request instanceof Request.Heartbeat)) {
+      if (siteThrough > gatewayThrough) {
+        gatewayThrough = siteThrough;
+        gateway.send(new Call(call.id(), new Request.Await(siteThrough)));
+      }
+      if (request instanceof Request.Reserve reserve) {
+        wanted.put(call.id(), reserve.wanted());
+        call = new Call(call.id(), reserve.withNothingWanted());
+      }
+    }
+    gateway.send(call);
+  }
+
+  @Override
+  public void flush() {
+    site.flush();
+    gateway.flush();
+  }
+
+  @Override
+  public void close() {
+    state = State.CLOSED;
+    site.close();
+    gateway.close();
+  }
+
+  @Override
+  public boolean isLookingUp() {
+    return gateway.isLookingUp();
+  }
+
+  @Override
+  public long bytesSent() {
+    return gateway.bytesSent() + site.bytesSent();
+  }
+
+  @Override
+  public long bytesReceived() {
+    return gateway.bytesReceived() + site.bytesReceived();
+  }
+
+  /** Like {@link Liveness}, it counts ticks and not time. */
+  void tick() {
+    if (state != State.JOINING && state != State.JOINED) {
+      return;
+    }
+    ticksInState++;
+    silentTicks = unanswered > 0 ? silentTicks + 1 : 0;
+    if (silentTicks > SILENT_TICKS) {
+      giveUp("fell silent", false);
+    } else if (state == State.JOINING && ticksInState > JOINING_TICKS) {
+      giveUp("is behind the cluster", false);
+    } else {
+      if (state == State.JOINING) {
+        listener.onProgress(); // The gateway has answered, and is not to blame.
+      }
+      if (!isPinging && (silentTicks > 1 || ticksInState % PING_TICKS == 0)) {
+        isPinging = true;
+        pingNanos = session.platform.nanoTime();
+        sendToSite(new Call(PING_CALL, Request.Heartbeat.PING));
+        session.platform.schedule(0, site::flush);
+      }
+    }
+  }
+
+  private void onGatewayAnswer(Answer answer) {
+    Answer.Changes changes = answer.changes();
+    if (answer.reply() instanceof Reply.Sites(List<SiteAddress> sites)) {
+      isListed = sites.contains(address);
+    }
+    if (!isListed && (state != State.AWAITING_GATEWAY || changes != null)) {
+      giveUp("has been removed", false);
+    }
+    if (changes == null || state == State.WITHOUT_SITE || state == State.CLOSED) {
+      listener.onAnswer(answer);
+      return;
+    }
+    gatewayThrough = Math.max(gatewayThrough, changes.through());
+    if (answer.reply() instanceof Reply.Welcome welcome) {
+      enter(State.JOINING);
+      hold(
+          answer,
+          changes,
+          new Request.Open(welcome.identity(), changes.epoch(), changes.through()));
+    } else if (answer.id() == 0 || answer.reply() instanceof Reply.Synced) {
+      listener.onAnswer(
+          new Answer(answer.id(), null, answer.reply())); // News, or a probe's answer.
+    } else {
+      List<Request.Held> values = wanted.remove(answer.id());
+      hold(answer, changes, new Request.Refresh(values == null ? List.of() : values));
+    }
+  }
+
+  private void hold(Answer answer, Answer.Changes changes, Request forChanges) {
+    held.put(answer.id(), answer);
+    site.send(new Call(answer.id(), new Request.Await(changes.through())));
+    sendToSite(new Call(answer.id(), forChanges));
+    session.platform.schedule(0, site::flush);
+  }
+
+  private void onSiteAnswer(Answer answer) {
+    if (state != State.JOINING && state != State.JOINED) {
+      return;
+    } else if (answer.id() != 0) {
+      unanswered--;
+      silentTicks = 0;
+    }
+    Answer.Changes changes = answer.changes();
+    if (answer.id() == PING_CALL) {
+      onPinged();
+    } else if (changes == null) {
+      giveUp("refused: " + answer.reply(), false);
+    } else {
+      siteThrough = changes.through();
+      if (state == State.JOINING) {
+        enter(State.JOINED);
+      }
+      Answer waiting = held.remove(answer.id());
+      listener.onAnswer(waiting == null ? answer : merge(waiting, changes, answer.reply()));
+    }
+  }
+
+  /** The gateway's reply, with the site node's changes and values. */
+  private static Answer merge(Answer ofGateway, Answer.Changes changes, Reply ofSite) {
+    Answer.Changes replaced = Objects.requireNonNull(ofGateway.changes());
+    if (changes.through() < replaced.through()) {
+      throw new MalformedException("the site node answered before it had seen the commit");
+    }
+    List<Version> values = ofSite instanceof Reply.Moved moved ? moved.wanted() : List.of();
+    Reply reply =
+        switch (ofGateway.reply()) {
+          case Reply.Refreshed plain -> new Reply.Refreshed(values);
+          case Reply.Granted grant -> new Reply.Granted(values, grant.number(), grant.deferred());
+          case Reply.Shown shown ->
+              new Reply.Shown(values, shown.number(), shown.deferred(), shown.micros());
+          default -> ofGateway.reply();
+        };
+    List<Answer.Hot> hot = Stream.concat(changes.hot().stream(), replaced.hot().stream()).toList();
+    return new Answer(
+        ofGateway.id(),
+        new Answer.Changes(changes.epoch(), changes.through(), changes.versions(), hot),
+        reply);
+  }
+
+  private void onPinged() {
+    isPinging = false;
+    boolean isSlow = session.platform.nanoTime() - pingNanos > session.roundTrips.shortestNanos();
+    slowPings = isSlow ? slowPings + 1 : 0;
+    if (slowPings >= SLOW_PINGS) {
+      giveUp("is further away than the cluster", false);
+    }
+  }
+
+  private void enter(State next) {
+    state = next;
+    ticksInState = 0;
+  }
+
+  /** With {@code mayServeAgain}, the site node may only have lost its own session. */
+  private void giveUp(String why, boolean mayServeAgain) {
+    switch (state) {
+      case AWAITING_GATEWAY, JOINING -> {
+        enter(State.WITHOUT_SITE);
+        site.close();
+        finder.onFailed(why, 0);
+        List.copyOf(held.values()).forEach(listener::onAnswer);
+      }
+      case JOINED -> {
+        finder.onFailed(why, mayServeAgain ? ticksInState : 0);
+        listener.onClosed("the site node " + address.name() + " " + why, false);
+      }
+      case WITHOUT_SITE, CLOSED -> {}
+    }
+  }
+
+  private final class FromGateway implements Listener {
+    @Override
+    public void onAnswer(Answer answer) {
+      session.runInOrder(() -> onGatewayAnswer(answer));
+    }
+
+    @Override
+    public void onProgress() {
+      listener.onProgress();
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      listener.onClosed(reason, denied);
+    }
+
+    @Override
+    public void onStranger(String reason) {
+      listener.onStranger(reason);
+    }
+  }
+
+  private final class FromSite implements Listener {
+    @Override
+    public void onAnswer(Answer answer) {
+      session.runInOrder(() -> onSiteAnswer(answer));
+    }
+
+    @Override
+    public void onProgress() {
+      session.runInOrder(() -> silentTicks = 0);
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      session.runInOrder(() -> giveUp("is gone: " + reason, true));
+    }
+  }
+}
