@@ -12,6 +12,7 @@
     <module>client</module>
     <module>objects</module>
     <module>server</module>
+    <module>site</module>
     <module>testkit</module>
     <module>bridge</module>
     <module>examples</module>
@@ -59,6 +60,11 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>it.unimi.dsi</groupId>
+        <artifactId>fastutil-core</artifactId>
+        <version>8.5.18</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -112,7 +112,7 @@ final class CredentialsCommand {
       return 0;
     }
 
-    private static void listRevokedNodes(Path credentials, List<String> names) throws IOException {
+    static void listRevokedNodes(Path credentials, List<String> names) throws IOException {
       List<String> nodes =
           names.stream().filter(one -> one.startsWith("node-")).distinct().toList();
       Path file = credentials.resolve(Credentials.REVOKED_FILE);

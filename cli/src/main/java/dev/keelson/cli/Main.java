@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       CredentialsCommand.class,
       AddNodeCommand.class,
       DrainNodeCommand.class,
+      SiteCommand.class,
       MaintenanceCommand.class,
       ReplaceNodeCommand.class,
       MoveNodesCommand.class,

@@ -1,10 +1,15 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.deploy.FoundingTicket;
+import dev.keelson.cli.deploy.SiteConfig;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.site.host.SiteServer;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +18,7 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node, until it is told to stop.")
+@Command(name = "node", description = "Run one node or site node, until it is told to stop.")
 final class NodeCommand extends Subcommand {
   private static final Duration LAST_MESSAGE_PATIENCE = Duration.ofSeconds(2);
 
@@ -32,9 +37,12 @@ final class NodeCommand extends Subcommand {
   long parent;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (parent != 0) {
       Thread.ofPlatform().daemon().name("parent-watch").start(this::followParent);
+    }
+    if (SiteConfig.isIn(file)) {
+      return runSite(SiteConfig.read(file));
     }
     NodeConfig config = NodeConfig.read(file);
     FoundingTicket.redeem(file, config, Instant.now());
@@ -58,6 +66,35 @@ final class NodeCommand extends Subcommand {
       throw new CommandException("The node stopped itself: " + failure.get());
     }
     return 0;
+  }
+
+  private int runSite(SiteConfig config) throws IOException, InterruptedException {
+    ClientOptions cluster =
+        ClientOptions.of(config.cluster().toArray(String[]::new))
+            .withName(config.site())
+            .withCacheBytes(Runtime.getRuntime().maxMemory() / 2)
+            .withCredentials(
+                config.credentials() instanceof String folder ? file.resolveSibling(folder) : null);
+    Runnable endLog = Main.ownsProcess() ? Logging.queue() : () -> {};
+    SiteServer site =
+        new SiteServer(
+            cluster,
+            Addresses.resolve(config.listen()),
+            file.resolveSibling(config.data()),
+            config.diskLimitBytes());
+    Runnable stop =
+        () -> {
+          try (site) {
+            endLog.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
+    site.awaitRemoval();
+    stop.run();
+    failWith(NEEDS_OPERATOR);
+    throw new CommandException(config.site() + " has been removed, and has erased its cache.");
   }
 
   /**

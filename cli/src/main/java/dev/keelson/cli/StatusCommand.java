@@ -40,15 +40,20 @@ final class StatusCommand extends Subcommand {
   Duration wait = Duration.ZERO;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     ClientOptions cluster = connection.clientOptions();
     warnOf(expiriesIn(cluster.credentials()));
     Health health = progress().await(cluster, wait, Health::settled);
     warnOf(Expiry.ofNodes(health, Instant.now()));
+    List<SiteStatus> sites =
+        SiteStatus.survey(
+            cluster,
+            health.nodes().stream().filter(Health.Member::up).map(Health.Member::address).toList());
     if (json) {
-      out().println(health.toJson());
+      out().println(SiteStatus.addTo(health.toJson(), sites));
     } else {
       print(health, out());
+      SiteStatus.print(sites, out());
       if (health.nodes().isEmpty()
           && cluster.credentials() == null
           && connection.isClusterGiven()) {

@@ -40,6 +40,7 @@ class ArchitectureTest {
     "objects, protocol client",
     "bridge, protocol client objects",
     "server, protocol",
+    "site, protocol client",
   })
   void modulesAreLayered(String module, String below) {
     assertUsesOnly("dev.keelson..", packages("", module)[0], packages("", below));

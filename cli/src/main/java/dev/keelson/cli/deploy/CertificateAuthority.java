@@ -279,6 +279,15 @@ public final class CertificateAuthority {
     return finish(draftLeaf(name, unit, keys, life, KeyPurposeId.id_kp_clientAuth), keys);
   }
 
+  /** Certifies a site node, which may read the database and serve it to workstations. */
+  Issued issueSite(String name) throws IOException {
+    KeyPair keys = newKeys();
+    return finish(
+        draftLeaf(
+            name, "site", keys, LIFE, KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth),
+        keys);
+  }
+
   /** Certifies a node. Only browsers and metrics scrapers check the host. */
   public Issued issueNode(int node, String host) throws IOException {
     KeyPair keys = newKeys();

@@ -1,6 +1,7 @@
 package dev.keelson.cli.deploy;
 
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.net.Addresses;
@@ -247,6 +248,33 @@ public record ClusterFolder(Path path) {
     PrivateFiles.syncFolderOf(Files.move(folder, nodeFolder(config.node())));
   }
 
+  /** Writes a site node's folder, unless it is there, and returns it. Like {@link #addNode}. */
+  public Path addSite(String name, String listen, List<String> cluster) throws IOException {
+    Path target = path.resolve(name);
+    if (Files.exists(target.resolve(CONFIG))) {
+      return target;
+    }
+    String credentials = isSecured() ? "credentials" : null;
+    SiteConfig config =
+        new SiteConfig(
+            name,
+            listen,
+            cluster,
+            DEFAULT_DATA.toString(),
+            credentials,
+            SiteConfig.DEFAULT_DISK_LIMIT_BYTES);
+    Path folder = PrivateFiles.newFolder(path.resolve(PARTIAL + UUID.randomUUID()));
+    if (credentials != null) {
+      authority().issueSite(name).writeTo(folder.resolve(credentials));
+    }
+    PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
+    PrivateFiles.syncFolderOf(Files.move(folder, target));
+    if (Files.isWritable(issuedFile())) {
+      PrivateFiles.append(issuedFile(), List.of(name));
+    }
+    return target;
+  }
+
   /** Changes the addresses in a node's settings, and leaves its other lines as they are. */
   public void readdress(int node, String listen, String advertise) throws IOException {
     String rest =
@@ -334,6 +362,13 @@ public record ClusterFolder(Path path) {
   public void delete() throws IOException {
     for (int node : nodes()) {
       deleteNode(node);
+    }
+    try (DirectoryStream<Path> sites = Files.newDirectoryStream(path, SiteAddress.PREFIX + "*")) {
+      for (Path folder : sites) {
+        if (SiteConfig.isIn(folder.resolve(CONFIG))) {
+          FileTrees.delete(folder);
+        }
+      }
     }
     if (isSecured()) {
       FileTrees.delete(admin());

@@ -256,6 +256,10 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.AddSite(site));
   }
 
+  public List<SiteAddress> sites() {
+    return call(new Request.Admin.Sites(), Reply.Sites.class).sites();
+  }
+
   /** The site nodes, as one node knows them. It needs no quorum. */
   public List<SiteAddress> sites(String address) {
     return Caller.expect(ask(address, new Request.Admin.Sites()), Reply.Sites.class).sites();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * record is its length, that length's complement, its checksum and its bytes. Appending does not
  * sync: a record that did not reach the disk whole is skipped.
  */
-final class RecordFile implements AutoCloseable {
+public final class RecordFile implements AutoCloseable {
   private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
   private static final int FORMAT = 4;
 
@@ -43,13 +43,13 @@ final class RecordFile implements AutoCloseable {
       PosixFilePermissions.fromString("rw-------");
 
   /** A record whose first bytes have been read, and not checked. */
-  record Skimmed(long position, int length, int checksum, byte[] start) {}
+  public record Skimmed(long position, int length, int checksum, byte[] start) {}
 
   private final RandomAccessFile file;
   private long size;
 
   /** Opens or makes a file. One with our magic and an unknown format is emptied. */
-  RecordFile(Path path) throws IOException {
+  public RecordFile(Path path) throws IOException {
     checkOurs(path);
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
@@ -86,7 +86,7 @@ final class RecordFile implements AutoCloseable {
    * Whether there is nothing to lose here but a cache: no file, one of ours, or what a crash leaves
    * of a new one. That is part of the magic, if anything, or the header's length in zeros.
    */
-  static boolean isOurs(Path path) throws IOException {
+  public static boolean isOurs(Path path) throws IOException {
     if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
     }
@@ -132,12 +132,12 @@ final class RecordFile implements AutoCloseable {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
   /** Finds the records without reading them whole, and cuts off what cannot be followed. */
-  void skim(int startBytes, Consumer<Skimmed> found) throws IOException {
+  public void skim(int startBytes, Consumer<Skimmed> found) throws IOException {
     long position = START;
     for (Skimmed next; (next = skimAt(position, startBytes)) != null; ) {
       found.accept(next);
@@ -148,7 +148,7 @@ final class RecordFile implements AutoCloseable {
   }
 
   /** The record at a position, or null if it is damaged. */
-  byte @Nullable [] read(long position) throws IOException {
+  public byte @Nullable [] read(long position) throws IOException {
     return read(position, NO_BYTES);
   }
 
@@ -165,7 +165,7 @@ final class RecordFile implements AutoCloseable {
     return head.checksum == checksum(start, rest) ? rest : null;
   }
 
-  void append(byte[] record) throws IOException {
+  public void append(byte[] record) throws IOException {
     append(NO_BYTES, record);
   }
 

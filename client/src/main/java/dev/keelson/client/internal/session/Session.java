@@ -132,6 +132,7 @@ public final class Session {
   private @Nullable Connection abandoned;
   private boolean resting;
   private boolean operator;
+  private boolean usesSites = true;
   private Wanted wanted;
   private boolean started;
   private volatile boolean closed;
@@ -168,6 +169,14 @@ public final class Session {
   public void openAsOperator() {
     try (var held = lock()) {
       operator = true;
+      usesSites = false;
+    }
+  }
+
+  /** Reads from gateways alone. Call it before the first call. */
+  public void neverUseSite() {
+    try (var held = lock()) {
+      usesSites = false;
     }
   }
 
@@ -277,6 +286,7 @@ public final class Session {
     }
     trouble = "the client ran out of memory or stack";
     cache.mend();
+    tenants.forEach(Tenant::onLost);
     loseSent();
     failed = false;
     connect();
@@ -734,7 +744,7 @@ public final class Session {
     }
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, now);
-    } else if (reply instanceof Reply.Sites listed && !operator) {
+    } else if (reply instanceof Reply.Sites listed && usesSites) {
       sites.onListed(listed.sites());
     } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {
       lifeline.onQuorum();
@@ -872,6 +882,7 @@ public final class Session {
     }
     if (gone.open) {
       cache.onGap();
+      tenants.forEach(Tenant::onLost);
     } else {
       succession.onTried(gone.address);
     }

@@ -116,7 +116,7 @@ final class SiteLink implements Link {
     if (isJoined() && !(request instanceof Request.Heartbeat)) {
       if (siteThrough > gatewayThrough) {
         gatewayThrough = siteThrough;
-        gateway.send(new Call(call.id(), new Request.Await(siteThrough)));
+        gateway.send(await(siteThrough));
       }
       if (request instanceof Request.Reserve reserve) {
         wanted.put(call.id(), reserve.wanted());
@@ -208,9 +208,14 @@ final class SiteLink implements Link {
 
   private void hold(Answer answer, Answer.Changes changes, Request forChanges) {
     held.put(answer.id(), answer);
-    site.send(new Call(answer.id(), new Request.Await(changes.through())));
+    site.send(await(changes.through()));
     sendToSite(new Call(answer.id(), forChanges));
     session.platform.schedule(0, site::flush);
+  }
+
+  /** It has no number, so that refusing it ends the connection, and no later call runs early. */
+  private static Call await(long commit) {
+    return new Call(0, new Request.Await(commit));
   }
 
   private void onSiteAnswer(Answer answer) {

@@ -1,0 +1,81 @@
+package dev.keelson.site;
+
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.PageImage;
+import dev.keelson.protocol.PageQuery;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/**
+ * Fills a site node's cache from its disk and from the cluster, and reads nothing twice at once.
+ */
+final class Loads {
+  private final SiteCache cache;
+  private final PageStore store;
+  private final Uplink uplink;
+  private final Executor inOrder;
+  private final Map<CachedPage, List<Runnable>> diskReads = new HashMap<>();
+
+  /** {@code inOrder} runs a task as one event of the site node. */
+  Loads(SiteCache cache, PageStore store, Uplink uplink, Executor inOrder) {
+    this.cache = cache;
+    this.store = store;
+    this.uplink = uplink;
+    this.inOrder = inOrder;
+  }
+
+  /** Brings back what the disk has of a page, which stays pinned until the task runs. */
+  void readBack(CachedPage page, Runnable then) {
+    List<Runnable> waiters = diskReads.computeIfAbsent(page, _ -> new ArrayList<>());
+    waiters.add(then);
+    if (waiters.size() == 1) {
+      store.read(
+          page.id,
+          saved ->
+              inOrder.execute(
+                  () -> {
+                    diskReads.remove(page);
+                    cache.restore(page, saved);
+                    waiters.forEach(Runnable::run);
+                  }));
+    }
+  }
+
+  /** Sends loads, with the meanings of a {@link Request.Fetch}. */
+  void send(List<Load> loads, long snapshot, boolean guess, boolean orLater) {
+    for (int from = 0, to = 0; from < loads.size(); from = to) {
+      for (int objects = 0;
+          to < loads.size() && to - from < Limits.FETCH_PAGES && objects < Uplink.CALL_OBJECTS;
+          to++) {
+        Load load = loads.get(to);
+        objects += load.query.likelyObjects();
+        cache.pages.pin(load.page.id).loads.add(load);
+      }
+      List<Load> call = loads.subList(from, to);
+      List<PageQuery> queries = call.stream().map(load -> load.query).toList();
+      uplink.fetch(
+          new Request.Fetch(snapshot, queries, guess, orLater), reply -> onReply(call, reply));
+    }
+  }
+
+  private void onReply(List<Load> call, Reply reply) {
+    for (int i = 0; i < call.size(); i++) {
+      Load load = call.get(i);
+      load.page.loads.remove(load);
+      if (reply instanceof Reply.Pages(long snapshot, List<PageImage> images)) {
+        cache.install(load, snapshot, images.get(i));
+      } else {
+        load.refusal = (Reply.Refused) reply;
+      }
+    }
+    for (Load load : call) {
+      load.waiters.forEach(Runnable::run);
+      cache.pages.unpin(load.page);
+    }
+  }
+}

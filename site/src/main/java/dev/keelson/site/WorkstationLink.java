@@ -1,0 +1,23 @@
+package dev.keelson.site;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+
+/** A workstation's connection to a site node. Answers arrive in order, or the connection ends. */
+public interface WorkstationLink {
+  /** Hears from one workstation, on any thread. */
+  interface Listener {
+    void onCall(Call call);
+
+    void onClosed();
+  }
+
+  /** The name in the workstation's certificate. */
+  String name();
+
+  /** Queues an answer, without waiting. */
+  void send(Answer answer);
+
+  /** Ends the connection, without waiting. */
+  void close();
+}

@@ -1,0 +1,128 @@
+package dev.keelson.site.host;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.platform.SocketPlatform;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Renewable;
+import dev.keelson.protocol.Reply;
+import dev.keelson.site.SiteNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running site node: its logic, its files and its port. */
+public final class SiteServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteServer.class);
+
+  /** Any more workstations are turned away, and use the cluster directly. */
+  private static final int MAX_CONNECTIONS = 4096;
+
+  private static final long PAUSE_NANOS = 10_000_000;
+
+  private final @Nullable Renewable<Credentials> credentials;
+  private final ServerSocket port;
+  private final PageFiles files;
+  private final SiteNode node;
+  private final Set<WorkstationSocket> connections = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch removed = new CountDownLatch(1);
+
+  /**
+   * Starts to serve. It need not reach the cluster yet.
+   *
+   * @param cluster its name and credentials, some nodes, and as the cache's size its memory for
+   *     pages
+   */
+  public SiteServer(ClientOptions cluster, InetSocketAddress listen, Path data, long diskLimitBytes)
+      throws IOException {
+    Path folder = cluster.credentials();
+    if (folder == null && (listen.isUnresolved() || !listen.getAddress().isLoopbackAddress())) {
+      throw new IOException(
+          "Without `credentials`, a site node listens only on a loopback address");
+    }
+    credentials =
+        folder == null ? null : new Renewable<>(folder, _ -> load(folder, cluster.name()));
+    SocketPlatform platform = new SocketPlatform(cluster);
+    files = new PageFiles(data, diskLimitBytes);
+    port = new ServerSocket();
+    try {
+      port.setReuseAddress(true);
+      port.bind(listen, MAX_CONNECTIONS);
+    } catch (IOException e) {
+      port.close();
+      files.close();
+      throw new IOException(
+          "Cannot listen on %s:%s: %s"
+              .formatted(listen.getHostString(), listen.getPort(), e.getMessage()),
+          e);
+    }
+    node = new SiteNode(platform, cluster, files, removed::countDown);
+    node.start();
+    Thread.ofPlatform().name("site-acceptor").daemon().start(this::accept);
+  }
+
+  public Reply.SiteReport report() {
+    return node.report();
+  }
+
+  /**
+   * Waits until an operator has removed the site node. Closing it then finishes erasing its cache.
+   */
+  public void awaitRemoval() throws InterruptedException {
+    removed.await();
+  }
+
+  /** Sends its workstations away, and saves its cache. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (!port.isClosed()) {
+      port.close();
+      node.stop();
+      connections.forEach(WorkstationSocket::close);
+      while (node.saveSome()) {
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+      files.close();
+    }
+  }
+
+  private static Credentials load(Path folder, String name) throws IOException {
+    Credentials loaded = Credentials.load(folder);
+    if (!Credentials.subjectOf(loaded.certificate()).equals(Credentials.Subject.ofSite(name))) {
+      throw new IOException(folder + " does not hold the credentials of " + name);
+    }
+    return loaded;
+  }
+
+  private void accept() {
+    while (!port.isClosed()) {
+      try {
+        WorkstationSocket connection = new WorkstationSocket(port.accept());
+        if (connections.size() < MAX_CONNECTIONS) {
+          connections.add(connection);
+          Thread.ofPlatform().name("site-reader").daemon().start(() -> serve(connection));
+        } else {
+          connection.close();
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot accept a connection", e);
+        LockSupport.parkNanos(PAUSE_NANOS); // It may be out of file descriptors.
+      }
+    }
+  }
+
+  private void serve(WorkstationSocket connection) {
+    try {
+      connection.serve(node, credentials == null ? null : credentials.get());
+    } finally {
+      connections.remove(connection);
+    }
+  }
+}
