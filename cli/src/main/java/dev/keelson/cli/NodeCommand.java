@@ -74,7 +74,7 @@ final class NodeCommand extends Subcommand {
             .withName(config.site())
             .withCacheBytes(Runtime.getRuntime().maxMemory() / 2)
             .withCredentials(
-                config.credentials() instanceof String folder ? file.resolveSibling(folder) : null);
+                config.credentials() == null ? null : file.resolveSibling(config.credentials()));
     Runnable endLog = Main.ownsProcess() ? Logging.queue() : () -> {};
     SiteServer site =
         new SiteServer(

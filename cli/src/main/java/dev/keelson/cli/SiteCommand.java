@@ -65,8 +65,8 @@ final class SiteCommand {
       }
       ClientOptions options = connection.clientOptions();
       ClusterFolder cluster = folder.get();
-      if (options.credentials() instanceof Path own
-          ? !cluster.hasIssued(own)
+      if (options.credentials() != null
+          ? !cluster.hasIssued(options.credentials())
           : cluster.isSecured() || !Files.isDirectory(cluster.path())) {
         throw new CommandException(
             cluster.path() + " is not this cluster's folder. Give the --folder that `init` made.");

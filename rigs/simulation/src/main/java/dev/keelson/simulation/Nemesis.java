@@ -14,6 +14,7 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Network.Cut;
 import dev.keelson.simulation.world.Program;
+import dev.keelson.simulation.world.SiteMachine;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
@@ -76,6 +77,17 @@ final class Nemesis implements Tap {
     }
   }
 
+  /** What may also go wrong with a site node, or with its link to the cluster. */
+  enum SiteFault {
+    CRASH,
+    FREEZE,
+    CUT_OFF,
+    CUT_FROM_WORKSTATION,
+    RESET,
+    LOSS,
+    NARROW_LINK
+  }
+
   /** A disk as it was, and the commits that had been called too old by then. */
   private record OldCopy(Disk disk, Set<Long> calledTooOld) {}
 
@@ -128,6 +140,7 @@ final class Nemesis implements Tap {
       Fault fault = faults.next();
       world.trace().note("nemesis", "fault " + fault.name().toLowerCase(Locale.ROOT));
       inflict(fault, target(), world.pick(workload.seats()));
+      workload.office().filter(_ -> world.chance(0.15)).map(Office::site).ifPresent(this::disturb);
     }
   }
 
@@ -261,6 +274,36 @@ final class Nemesis implements Tap {
       case CLIENT_FREEZE -> freeze(workstation.program());
       case CLIENT_CUT_OFF -> cutOff(workstation);
       case RESET -> cluster.connections(workstation.site()).forEach(Connection::reset);
+    }
+  }
+
+  private void disturb(SiteMachine machine) {
+    SiteFault fault = world.pick(List.of(SiteFault.values()));
+    world.trace().note("nemesis", "fault site_" + fault.name().toLowerCase(Locale.ROOT));
+    int site = machine.host().site();
+    switch (fault) {
+      case CRASH -> {
+        machine.crash();
+        later(machine::start);
+      }
+      case FREEZE -> freeze(machine.host().program());
+      case CUT_OFF -> cutOff(machine.host());
+      case CUT_FROM_WORKSTATION -> {
+        int other = world.pick(workload.seats()).workstation().site();
+        cut(
+            List.<int[]>of(world.chance(0.5) ? new int[] {site, other} : new int[] {other, site}),
+            Cut.STALLS);
+      }
+      case RESET -> cluster.connections(site).forEach(Connection::reset);
+      case LOSS -> {
+        network.setLoss(site, world.spread(1, 20) / 100.0);
+        later(() -> network.setLoss(site, 0));
+      }
+      case NARROW_LINK -> {
+        long bytesPerSecond = world.spread(4 << 10, 1 << 20);
+        cluster.machines().forEach(node -> network.narrow(node.id(), site, bytesPerSecond));
+        later(() -> cluster.machines().forEach(node -> network.narrow(node.id(), site, 0)));
+      }
     }
   }
 

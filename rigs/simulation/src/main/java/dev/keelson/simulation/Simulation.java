@@ -2,6 +2,7 @@ package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.SECONDS;
 
+import dev.keelson.server.wire.Command;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.SyncCheck;
 import dev.keelson.simulation.world.Cluster;
@@ -10,6 +11,7 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Trace;
 import dev.keelson.simulation.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -85,11 +87,7 @@ public final class Simulation {
     } else {
       cluster.limitHistory(Duration.ofDays(1).toMillis(), Long.MAX_VALUE);
     }
-    if (setup.grows()) {
-      cluster.found(Collections.nCopies(setup.nodes(), ""), setup.shards(), setup.nodes());
-    } else {
-      cluster.found(setup.nodes(), setup.shards(), setup.replication());
-    }
+    found();
     cluster.machines().forEach(workload.clocks()::mend);
     cluster.network().setConditions(setup.conditions().calmed());
     audit.awaitHealth();
@@ -104,6 +102,7 @@ public final class Simulation {
     if (ballastBytes > 0) {
       loadBallast(ballastBytes);
     }
+    workload.office().ifPresent(office -> office.start(cluster));
     for (int i = 0; i < setup.workstations() + setup.indexKeepers(); i++) {
       workload.addSeat(i >= setup.workstations());
     }
@@ -127,6 +126,21 @@ public final class Simulation {
       audit.checkGarbage();
     }
     cluster.running().forEach(Machine::tally);
+  }
+
+  private void found() {
+    List<Command> opening = new ArrayList<>();
+    if (!setup.grows()) {
+      opening.add(new Command.FixCopies());
+    }
+    workload
+        .office()
+        .ifPresent(office -> opening.add(new Command.AddSite(office.site().address())));
+    cluster.found(
+        Collections.nCopies(setup.nodes(), ""),
+        setup.shards(),
+        setup.grows() ? setup.nodes() : setup.replication(),
+        opening.toArray(Command[]::new));
   }
 
   private int drawBallastBytes() {

@@ -8,6 +8,7 @@ import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.SiteMachine;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class Workload implements AutoCloseable {
   private final Menu<Writer.Way> ways;
   private final long rushMicros;
   private final double distantShare;
+  private final @Nullable Office office;
   private final long longestPauseMicros;
   private final List<Seat> seats = new ArrayList<>();
   private final ArrayDeque<Doubt> doubts = new ArrayDeque<>();
@@ -64,7 +67,8 @@ final class Workload implements AutoCloseable {
     this.tasks = new Menu<>(world, Seat.Task.values(), task -> task.weight);
     this.ways = new Menu<>(world, Writer.Way.values(), _ -> 1);
     this.rushMicros = setup.rushMicros();
-    this.distantShare = world.chance(0.25) ? 0.7 : 0;
+    this.distantShare = world.chance(0.35) ? 0.7 : 0;
+    this.office = distantShare > 0 && world.chance(0.6) ? Office.draw(cluster) : null;
     this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
   }
 
@@ -78,6 +82,11 @@ final class Workload implements AutoCloseable {
 
   Oracle oracle() {
     return oracle;
+  }
+
+  /** The office in which most distant workstations are, if the run has one. */
+  Optional<Office> office() {
+    return Optional.ofNullable(office);
   }
 
   Catalogue catalogue() {
@@ -261,11 +270,12 @@ final class Workload implements AutoCloseable {
     return doubts.poll();
   }
 
-  /** Crashes every application. */
+  /** Crashes every application, and the site node. */
   @Override
   public void close() {
     seats.forEach(Seat::crash);
     seats.clear();
+    office().map(Office::site).ifPresent(SiteMachine::crash);
     cacheFiles.close();
   }
 
@@ -275,10 +285,21 @@ final class Workload implements AutoCloseable {
             addresses(), like.name(), like.cacheBytes(), like.cacheFile(), like.timeout(), null);
     Seat seat = new Seat(this, cluster.addWorkstation(), options, keepsIndex);
     seat.workstation().forceRarePaths(world.pick(List.of(0.0, 0.0, 0.3, 1.0)));
+    boolean isInOffice = false;
     if (world.chance(distantShare)) {
       // Connecting takes three round trips, which must fit in the timeout on a fast clock too.
       long farthestMicros = Math.min(240, like.timeout().toMillis() / 4) * MILLIS;
-      cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, farthestMicros));
+      if (office != null && office.roundTripMicros() <= farthestMicros) {
+        cluster.moveAway(seat.workstation(), office.roundTripMicros());
+        isInOffice = true;
+      } else {
+        cluster.moveAway(seat.workstation(), world.spread(20 * MILLIS, farthestMicros));
+      }
+    }
+    if (office != null && !isInOffice) {
+      cluster
+          .network()
+          .delay(seat.workstation().site(), office.site().host().site(), office.roundTripMicros());
     }
     seat.startThreads(seat.onlyGlances() ? 1 : world.random().nextInt(1, 4));
     return seat;

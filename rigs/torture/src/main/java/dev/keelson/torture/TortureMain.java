@@ -142,6 +142,9 @@ public final class TortureMain implements Callable<Integer> {
         new Rig(root, founders == null ? nodes : founders, nodes, replication, history.clock())) {
       history.add(new Event.Supervised());
       rig.start();
+      if (kinds.stream().anyMatch(FaultKind::needsSite)) {
+        rig.openDistantOffice();
+      }
       ClientOptions options = ClientOptions.of(rig.addresses().toArray(String[]::new));
       try (Supervisor supervisor = new Supervisor(options, DATASET, history);
           Fleet fleet = workload.start(supervisor, histories, "w", rig.addresses());

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.core.Genesis;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Tuning;
@@ -16,7 +17,10 @@ import dev.keelson.server.wire.WalRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The machines and workstations of one simulation, and the network between them. */
@@ -39,6 +43,7 @@ public final class Cluster {
   private final Tuning tuning;
   private final List<Machine> machines = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
+  private final Map<SiteAddress, SiteMachine> siteMachines = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Tap tap = new AllTaps();
   private int workstations;
@@ -77,6 +82,17 @@ public final class Cluster {
 
   public Workstation addWorkstation() {
     return new Workstation(this, FIRST_WORKSTATION + workstations++);
+  }
+
+  /** A machine for a site node, which is not started, and which the ledger does not know yet. */
+  public SiteMachine addSiteMachine(String name, long memoryBytes) {
+    SiteMachine added = new SiteMachine(this, name, memoryBytes);
+    siteMachines.put(added.address(), added);
+    return added;
+  }
+
+  SiteMachine siteMachine(SiteAddress address) {
+    return Objects.requireNonNull(siteMachines.get(address));
   }
 
   public void addTap(Tap added) {

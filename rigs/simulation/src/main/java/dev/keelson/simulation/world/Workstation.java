@@ -2,6 +2,7 @@ package dev.keelson.simulation.world;
 
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.SiteAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -104,6 +105,11 @@ public final class Workstation implements Platform {
   @Override
   public Link connect(String address, Hello.Client hello, Listener listener) {
     return cluster.connect(this, address, hello, listener).link();
+  }
+
+  @Override
+  public Link connectToSite(SiteAddress address, Hello.Client hello, Listener listener) {
+    return cluster.siteMachine(address).connect(this, hello, listener);
   }
 
   @Override

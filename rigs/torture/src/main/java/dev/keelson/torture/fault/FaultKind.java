@@ -48,6 +48,13 @@ public enum FaultKind {
   PAUSE_CLIENT(Target.CLIENT),
   /** A client loses every node, one way or both. */
   CUT_CLIENT(Target.CLIENT),
+  /** The distant office's site node gets kill -9, and perhaps loses part of its disk. */
+  KILL_SITE(Target.SITE),
+  PAUSE_SITE(Target.SITE),
+  /** The site node loses the cluster or its workstations, one way or both. */
+  CUT_SITE(Target.SITE),
+  /** The distant office's whole link is narrow, and loses packets. */
+  SLOW_SITE(Target.SITE),
   /** A node joins, and one is killed while shards move. */
   ADD_NODE(Target.MEMBERSHIP),
   /** A node is drained, and one is killed while shards move. */
@@ -63,6 +70,7 @@ public enum FaultKind {
     /** A node whose disk is lost, which only a minority may be at a time. */
     DISK,
     CLIENT,
+    SITE,
     /** Every node that no other fault has. */
     CLUSTER,
     MEMBERSHIP,
@@ -81,6 +89,11 @@ public enum FaultKind {
     return this == FULL_DISK || this == SMALL_DISKS;
   }
 
+  /** Whether a run with it has a distant office. */
+  public boolean needsSite() {
+    return target == Target.SITE;
+  }
+
   boolean mayLoseDisk() {
     return target == Target.DISK || target == Target.MEMBERSHIP;
   }
@@ -96,7 +109,7 @@ public enum FaultKind {
 
   /** Callers are promised no error while only one fault does. */
   boolean hindersNodes() {
-    return target != Target.CLIENT && this != CLOCK_SKEW;
+    return target != Target.CLIENT && target != Target.SITE && this != CLOCK_SKEW;
   }
 
   /** Its name on the command line and in reports. */

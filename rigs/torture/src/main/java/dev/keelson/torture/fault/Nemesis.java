@@ -135,7 +135,11 @@ public final class Nemesis {
       }
       FaultKind kind = keepingSize(deck.removeLast());
       int victim =
-          kind.target == Target.CLIENT ? random.nextInt(scene.fleet().size()) : nodes.removeFirst();
+          switch (kind.target) {
+            case CLIENT -> random.nextInt(scene.fleet().size());
+            case SITE -> 0;
+            default -> nodes.removeFirst();
+          };
       strikes.add(new Strike(scene, kind, victim, random.split()));
     }
     boolean diskToSpare = hasDiskToSpare(strikes);
@@ -153,7 +157,7 @@ public final class Nemesis {
     return switch (kind.target) {
       case DISK -> hasDiskToSpare(others);
       case ALONE -> others.isEmpty();
-      case CLIENT -> alike == 0;
+      case CLIENT, SITE -> alike == 0;
       case NODE, CLUSTER, MEMBERSHIP -> !(touchesBystanders(kind) && sharesBystanders);
     };
   }
@@ -207,9 +211,12 @@ public final class Nemesis {
 
   private void record(Strike strike, Span span, int leader, List<Strike> all) {
     List<String> words = new ArrayList<>(strike.notes);
-    boolean atClient = strike.kind.target == Target.CLIENT;
     words.addFirst(
-        atClient ? strike.client : (strike.victim == leader ? "leader " : "node ") + strike.victim);
+        switch (strike.kind.target) {
+          case CLIENT -> strike.client;
+          case SITE -> DistantOffice.SITE;
+          default -> (strike.victim == leader ? "leader " : "node ") + strike.victim;
+        });
     if (all.size() > 1) {
       words.add("overlapping");
     }

@@ -12,12 +12,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 
 /**
@@ -42,6 +44,9 @@ public final class Network implements AutoCloseable {
 
     /** This share of the pieces arrives so much later. Those behind it keep their order. */
     record Late(int millis, int percent) implements Effect {}
+
+    /** All the connections together carry no more than this. */
+    record Narrow(int bytesPerMilli) implements Effect {}
   }
 
   /** In force until it is closed. */
@@ -64,6 +69,7 @@ public final class Network implements AutoCloseable {
   }
 
   private final List<ServerSocket> proxies = new CopyOnWriteArrayList<>();
+  private final AtomicInteger nodes = new AtomicInteger();
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
@@ -77,11 +83,15 @@ public final class Network implements AutoCloseable {
 
   /** Opens the proxy of the next node, counting from 1, and returns its address. */
   public String proxy(String listenAddress) {
+    return proxy(listenAddress, node(nodes.incrementAndGet()));
+  }
+
+  String proxy(String listenAddress, String callee) {
     int port = Integer.parseInt(listenAddress.substring(listenAddress.lastIndexOf(':') + 1));
     try {
       ServerSocket proxy = new ServerSocket(0, 1024, LOOPBACK);
       proxies.add(proxy);
-      String callee = node(proxies.size());
+
       start(() -> accept(proxy, callee, port));
       return LOOPBACK.getHostAddress() + ":" + proxy.getLocalPort();
     } catch (IOException e) {
@@ -166,7 +176,7 @@ public final class Network implements AutoCloseable {
       try (DelayLine out = new DelayLine(sink.getOutputStream())) {
         InputStream in = source.getInputStream();
         for (int count = first.length; count >= 0; count = read(in, buffer)) {
-          dropping |= count > 0 && !admit(from, to);
+          dropping |= count > 0 && !admit(from, to, count);
           if (!dropping) {
             out.write(buffer, count, lateness(from, to));
           } else if (rules.stream().noneMatch(rule -> rule.fromTo.test(from, to))) {
@@ -185,13 +195,18 @@ public final class Network implements AutoCloseable {
     }
 
     /** Waits as long as the rules say, and returns whether the bytes then pass. */
-    private boolean admit(String from, String to) throws InterruptedException {
+    private boolean admit(String from, String to, int bytes) throws InterruptedException {
       for (Rule rule : rules) {
         if (rule.fromTo.test(from, to)) {
           switch (rule.effect) {
             case Effect.Delay(int millis) ->
                 Thread.sleep(ThreadLocalRandom.current().nextInt(millis + 1));
             case Effect.Late _ -> {}
+            case Effect.Narrow(int bytesPerMilli) -> {
+              synchronized (rule) {
+                Thread.sleep(Duration.ofMillis(bytes).dividedBy(bytesPerMilli));
+              }
+            }
             case Effect.Hold _ -> {
               while (rules.contains(rule)) {
                 Thread.sleep(5);

@@ -1,6 +1,8 @@
 package dev.keelson.torture.fault;
 
+import dev.keelson.cli.CommandException;
 import dev.keelson.cli.LocalCluster;
+import dev.keelson.cli.LocalSite;
 import dev.keelson.client.Admin;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;
@@ -13,10 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster under test with its network, as an operator sees and handles it. */
 public final class Rig implements AutoCloseable {
@@ -51,6 +55,8 @@ public final class Rig implements AutoCloseable {
   /** The nodes that should be running whenever no fault is in force. */
   final Set<Integer> members = new ConcurrentSkipListSet<>();
 
+  private @Nullable LocalSite site;
+
   /** Makes a cluster of the founders in the folder, and starts nothing. */
   public Rig(Path folder, int founders, int size, int replication, Clock clock) {
     this.folder = folder;
@@ -78,6 +84,25 @@ public final class Rig implements AutoCloseable {
   public void start() throws InterruptedException {
     cluster.start();
     await("the cluster to form", this::complaints);
+  }
+
+  /** Puts some workstations far away, with a site node. */
+  public void openDistantOffice() throws IOException {
+    site = DistantOffice.open(cluster, network);
+  }
+
+  /** The site node, once it serves so many workstations. */
+  LocalSite awaitSite(int workstations) {
+    LocalSite running = Objects.requireNonNull(site);
+    if (running.pid().isEmpty()) {
+      throw new StuckException("The site node died unasked; see " + running.logFile());
+    }
+    try {
+      running.awaitReady(workstations, PATIENCE);
+    } catch (CommandException e) {
+      throw new StuckException("Waited for the site node. " + e.getMessage());
+    }
+    return running;
   }
 
   public List<String> addresses() {
@@ -183,7 +208,8 @@ public final class Rig implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (network;
-        cluster) {
+        cluster;
+        LocalSite _ = site) {
       admin.close();
     }
   }

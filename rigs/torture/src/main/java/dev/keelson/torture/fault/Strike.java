@@ -1,6 +1,8 @@
 package dev.keelson.torture.fault;
 
 import dev.keelson.cli.LocalCluster;
+import dev.keelson.cli.LocalSite;
+import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.torture.fault.Network.Effect;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;
@@ -115,6 +117,10 @@ final class Strike {
       case KILL_CLIENT -> killClient();
       case PAUSE_CLIENT -> pauseClient();
       case CUT_CLIENT -> cutClient();
+      case KILL_SITE -> killSite();
+      case PAUSE_SITE -> freeze(siteInUse().pid().orElseThrow(), anyWhile());
+      case CUT_SITE -> cutSite();
+      case SLOW_SITE -> slowSite();
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode();
       case BACKUP -> backUp();
@@ -391,7 +397,7 @@ final class Strike {
 
   private void cutClient() throws InterruptedException {
     client = scene.fleet.at(victim).name();
-    BiPredicate<String, String> fromTo = anyWay(client::equals, Network::isNode);
+    BiPredicate<String, String> fromTo = anyWay(client::equals, _ -> true);
     try (Network.Rule _ = rig.network.disturb(fromTo, blockage())) {
       Span span = sleep(anyWhile());
       if (fromTo.test(client, Network.node(1))) {
@@ -402,6 +408,39 @@ final class Strike {
 
   private void silenced(Span span) {
     scene.history.add(new Event.Silenced(client, span));
+  }
+
+  // The distant office
+
+  private LocalSite siteInUse() {
+    return rig.awaitSite(Math.min(1, scene.fleet.size() - 1));
+  }
+
+  private void killSite() throws IOException, InterruptedException {
+    LocalSite site = siteInUse();
+    site.close();
+    if (choose("damaged")) {
+      notes.add(Disks.corrupt(site.logFile().resolveSibling(ClusterFolder.DEFAULT_DATA), random));
+    }
+    Thread.sleep(random.nextLong(2500));
+    site.start();
+  }
+
+  private void cutSite() throws InterruptedException {
+    var _ = siteInUse();
+    cut(
+        anyWay(
+            DistantOffice.SITE::equals,
+            choose("from the cluster") ? Network::isNode : Strike::isWorkstation));
+  }
+
+  private void slowSite() throws InterruptedException {
+    var _ = siteInUse();
+    int bytesPerMilli = 250 << random.nextInt(4);
+    notes.add(bytesPerMilli / 125 + " Mbit/s");
+    try (Network.Rule _ = rig.network.disturb(DistantOffice::crosses, new Effect.Late(200, 2))) {
+      disturb(DistantOffice::crosses, new Effect.Narrow(bytesPerMilli));
+    }
   }
 
   // Operations
