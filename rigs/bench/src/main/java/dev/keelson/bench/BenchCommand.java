@@ -135,6 +135,9 @@ final class BenchCommand implements Callable<Integer> {
     Require.that(
         traffic.farOffice().share() == 0 || (raise == Raise.RATE && !store.name().equals("ignite")),
         "--far-share goes with neither --raise workstations nor --store ignite");
+    Require.that(
+        !traffic.farOffice().siteNode() || store.name().equals(KeelsonStore.NAME),
+        "Only Keelson has a --site-node");
     Ship wanted = shipOptions.ship(size);
     // A dry run, so that a mistake in the options is named before anything starts.
     roster(wanted, traffic)

@@ -7,6 +7,7 @@ import dev.keelson.bench.load.Swarm;
 import dev.keelson.bench.load.Traffic;
 import dev.keelson.bench.load.Upheaval;
 import dev.keelson.bench.load.Workload;
+import dev.keelson.bench.run.FarSite;
 import dev.keelson.bench.run.Load;
 import dev.keelson.bench.ship.Ship;
 import dev.keelson.bench.store.Store;
@@ -241,10 +242,26 @@ final class TrafficOptions {
       description = "What that link adds to their round trips.")
   double farRoundTripMillis;
 
+  @Option(
+      names = "--far-slices",
+      paramLabel = "N",
+      description =
+          "In place of --far-share: the last N machines are really that far away, so no delay is added.")
+  int farSlices;
+
+  @Option(names = "--site-node", description = "Run a site node for each machine's far engineers.")
+  boolean siteNode;
+
   Traffic traffic(FleetSize size) {
     Require.that(
-        (farShare == 0) == (farRoundTripMillis == 0),
+        (farShare == 0 && farSlices == 0) == (farRoundTripMillis == 0),
         "--far-share and --far-round-trip-ms go together");
+    Require.that(farShare == 0 || farSlices == 0, "Give --far-share or --far-slices, not both");
+    Require.that(
+        !siteNode || farRoundTripMillis >= FarSite.LEAST_ROUND_TRIP_MILLIS,
+        "--site-node needs a --far-round-trip-ms of "
+            + FarSite.LEAST_ROUND_TRIP_MILLIS
+            + " or more");
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
     Workload workload = size.workload;
     Require.that(
@@ -286,7 +303,9 @@ final class TrafficOptions {
         Require.within("--report-objects", reportObjects, 1, Limits.TRANSACTION_READS),
         new FarOffice(
             share("--far-share", farShare),
-            Require.within("--far-round-trip-ms", farRoundTripMillis, 0, 2000)),
+            Require.within("--far-round-trip-ms", farRoundTripMillis, 0, 2000),
+            siteNode,
+            Require.within("--far-slices", farSlices, 0, 100_000)),
         new Upheaval(
             restart,
             Require.within("--latecomers", latecomers, 0, workload.working(size.workstations()))));

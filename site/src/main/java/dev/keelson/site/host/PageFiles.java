@@ -1,6 +1,5 @@
 package dev.keelson.site.host;
 
-import java.nio.file.StandardOpenOption;
 import dev.keelson.client.internal.cachefile.RecordFile;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Input;
@@ -13,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -74,7 +74,9 @@ final class PageFiles implements PageStore, AutoCloseable {
   PageFiles(Path folder, long limitBytes) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.limitBytes = limitBytes;
-    this.lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    this.lock =
+        FileChannel.open(
+            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException(folder + " is in use by another site node");

@@ -57,6 +57,25 @@ public final class LongLink implements AutoCloseable {
         }
       };
 
+  private final LongAdder received = new LongAdder();
+
+  /** The port of the office's own site node, or 0. */
+  private volatile int sitePort;
+
+  /** A line within the office, which only counts. */
+  private record ShortLine(LongAdder count) implements Pipe.Line {
+    @Override
+    public long departure(ByteBuf bytes, long now) {
+      count.add(bytes.readableBytes());
+      return now;
+    }
+
+    @Override
+    public long delayNanos() {
+      return 0;
+    }
+  }
+
   /** Opens the link, with no delay as yet. */
   public LongLink() {
     Channel listener =
@@ -95,6 +114,16 @@ public final class LongLink implements AutoCloseable {
 
   public void setRoundTrip(double millis) {
     oneWayNanos = (long) (millis * 500_000);
+  }
+
+  /** Connections to this port stay within the office. */
+  public void setSitePort(int port) {
+    sitePort = port;
+  }
+
+  /** The bytes that the site node has sent its workstations so far. */
+  public long siteBytes() {
+    return received.sum();
   }
 
   /** The bytes that have crossed so far, in both directions. */
@@ -137,21 +166,24 @@ public final class LongLink implements AutoCloseable {
     }
 
     private void connect(Channel caller, Socks5CommandRequest request) {
+      boolean isLocal = request.dstPort() == sitePort && request.dstAddr().equals(LOOPBACK);
+      Pipe.Line up = isLocal ? new ShortLine(new LongAdder()) : line;
       new Bootstrap()
           .group(caller.eventLoop())
           .channel(EpollSocketChannel.class)
-          .handler(new Pipe(caller, line))
+          .handler(new Pipe(caller, isLocal ? new ShortLine(received) : line))
           .connect(request.dstAddr(), request.dstPort())
           .addListener(
-              (ChannelFutureListener) callee -> join(caller, callee.channel(), callee.isSuccess()));
+              (ChannelFutureListener)
+                  callee -> join(caller, callee.channel(), callee.isSuccess(), up));
     }
 
-    private void join(Channel caller, Channel callee, boolean reached) {
+    private void join(Channel caller, Channel callee, boolean reached, Pipe.Line up) {
       var status = reached ? Socks5CommandStatus.SUCCESS : Socks5CommandStatus.CONNECTION_REFUSED;
       var answered =
           caller.writeAndFlush(new DefaultSocks5CommandResponse(status, Socks5AddressType.IPv4));
       if (reached && caller.isActive()) {
-        caller.pipeline().replace(this, "pipe", new Pipe(callee, line));
+        caller.pipeline().replace(this, "pipe", new Pipe(callee, up));
         caller.pipeline().remove(Socks5CommandRequestDecoder.class);
       } else {
         answered.addListener(ChannelFutureListener.CLOSE);

@@ -8,6 +8,8 @@ public enum Count {
   FAR_COMMITTED,
   /** What crossed that link, in both directions. */
   FAR_LINK_BYTES,
+  /** What those workstations received from their site node. */
+  FAR_SITE_BYTES,
   /** Changes of the deck plan acknowledged while measuring. */
   HOT_WRITES,
   /** This and the next count those that were acknowledged during an overload. */

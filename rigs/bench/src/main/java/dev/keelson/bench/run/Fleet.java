@@ -3,6 +3,7 @@ package dev.keelson.bench.run;
 import dev.keelson.bench.link.LongLink;
 import dev.keelson.bench.load.Assignment;
 import dev.keelson.bench.load.Count;
+import dev.keelson.bench.load.FarOffice;
 import dev.keelson.bench.load.Result;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.store.Endpoint;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's worker processes. */
@@ -29,6 +31,8 @@ public final class Fleet implements AutoCloseable {
 
   private double linkRoundTripMillis;
   private CompletableFuture<Long> linkBytes = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<Long> siteBytes = linkBytes;
+  private volatile @Nullable FarSite site;
 
   public Fleet() throws IOException {
     // In memory where possible: writing the ledger back would compete with the servers' fsyncs.
@@ -48,12 +52,11 @@ public final class Fleet implements AutoCloseable {
     long working = assignments.stream().filter(assignment -> !assignment.late()).count();
     int coresEach = (int) Math.ceilDiv(cores, working);
     try {
+      openFarOffice(endpoint, assignments.stream().filter(Assignment::far).toList());
       for (Assignment assignment : assignments) {
         List<String> options = new ArrayList<>(WorkerJvm.options(assignment, coresEach, extra));
         if (assignment.far()) {
-          link = Objects.requireNonNullElseGet(link, LongLink::new);
-          linkRoundTripMillis = assignment.traffic().farOffice().roundTripMillis();
-          options.addAll(link.jvmOptions());
+          options.addAll(Objects.requireNonNull(link).jvmOptions());
         }
         var worker = new WorkerProcess(options);
         synchronized (workers) {
@@ -64,8 +67,27 @@ public final class Fleet implements AutoCloseable {
             new Worker.Setup(endpoint.withConnections(connections), assignment, ledger.toString()));
       }
       receive(Boolean.class);
+      if (site instanceof FarSite started) {
+        started.awaitWorkstations();
+      }
     } finally {
       Files.deleteIfExists(ledger);
+    }
+  }
+
+  private void openFarOffice(Endpoint endpoint, List<Assignment> far) throws IOException {
+    if (far.isEmpty()) {
+      return;
+    }
+    FarOffice office = far.getFirst().traffic().farOffice();
+    LongLink opened = new LongLink();
+    link = opened;
+    linkRoundTripMillis = office.addedMillis();
+    if (office.siteNode()) {
+      opened.setRoundTrip(Math.min(linkRoundTripMillis, 2 * FarSite.LEAST_ROUND_TRIP_MILLIS));
+      site =
+          new FarSite(
+              endpoint, opened, far.stream().mapToInt(one -> one.workstations().size()).sum());
     }
   }
 
@@ -84,18 +106,17 @@ public final class Fleet implements AutoCloseable {
     if (link instanceof LongLink far) {
       // Not before the first step, or filling the far caches would take minutes.
       far.setRoundTrip(linkRoundTripMillis);
-      linkBytes =
-          bytesAt(far, step.startMillis())
-              .thenCombine(
-                  bytesAt(far, step.startMillis() + step.seconds() * 1000L),
-                  (first, last) -> last - first);
+      linkBytes = bytesIn(step, far::bytes);
+      siteBytes = bytesIn(step, far::siteBytes);
     }
     send(step);
   }
 
   /** Waits for the step's end. */
   Result finish() throws IOException {
-    return Result.merge(receive(Result.class)).with(Count.FAR_LINK_BYTES, linkBytes.join());
+    return Result.merge(receive(Result.class))
+        .with(Count.FAR_LINK_BYTES, linkBytes.join())
+        .with(Count.FAR_SITE_BYTES, siteBytes.join());
   }
 
   @Override
@@ -104,15 +125,25 @@ public final class Fleet implements AutoCloseable {
       workers.forEach(WorkerProcess::dismiss);
       workers.forEach(WorkerProcess::awaitEnd);
     }
+    if (site instanceof FarSite started) {
+      started.close();
+    }
     if (link instanceof LongLink far) {
       far.close();
     }
     Files.deleteIfExists(ledger);
   }
 
-  private static CompletableFuture<Long> bytesAt(LongLink link, long millis) {
+  private static CompletableFuture<Long> bytesIn(Step step, Supplier<Long> count) {
+    return bytesAt(count, step.startMillis())
+        .thenCombine(
+            bytesAt(count, step.startMillis() + step.seconds() * 1000L),
+            (first, last) -> last - first);
+  }
+
+  private static CompletableFuture<Long> bytesAt(Supplier<Long> count, long millis) {
     return CompletableFuture.supplyAsync(
-        link::bytes,
+        count,
         CompletableFuture.delayedExecutor(
             millis - System.currentTimeMillis(), TimeUnit.MILLISECONDS));
   }

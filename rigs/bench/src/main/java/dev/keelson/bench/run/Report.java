@@ -85,7 +85,7 @@ public final class Report implements Figures {
             "full_cache_mb",
             (double) result.count(Count.FULL_CACHE_BYTES) / caches.full().size() / (1 << 20));
       }
-      if (roster.traffic().farOffice().share() > 0) {
+      if (roster.traffic().farOffice().exists()) {
         addFarOffice(roster.traffic().farOffice());
       }
       if (run.step().overload().seconds() > 0) {
@@ -194,6 +194,12 @@ public final class Report implements Figures {
           out,
           "far link",
           "{far_committed_per_s} tx/s behind {far_round_trip_ms} ms; {far_link_bytes_per_tx} bytes per tx");
+    }
+    if (fields.containsKey("far_link_percent")) {
+      row(
+          out,
+          "site node",
+          "{far_site_bytes_per_tx} bytes per tx, of which the link carries {far_link_percent}%");
     }
     if (result.count(FROZEN_WORKSTATIONS) > 0) {
       row(
@@ -304,6 +310,11 @@ public final class Report implements Figures {
     add("far_round_trip_ms", office.roundTripMillis());
     add("far_committed_per_s", committed / run.step().seconds());
     add("far_link_bytes_per_tx", ratio((double) result.count(Count.FAR_LINK_BYTES), committed));
+    if (office.siteNode()) {
+      double received = (double) result.count(Count.FAR_SITE_BYTES);
+      add("far_site_bytes_per_tx", ratio(received, committed));
+      add("far_link_percent", ratio(100.0 * result.count(Count.FAR_LINK_BYTES), received));
+    }
     addAttempts("far_update_", Kind.FAR_UPDATE);
   }
 

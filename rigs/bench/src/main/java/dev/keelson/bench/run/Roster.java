@@ -38,27 +38,32 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     List<Integer> awake = byFreezing.getOrDefault(false, List.of());
     // The far office has adjoining homes: the last of each slice's.
     int[] working = slice.of(0, traffic.working()).toArray();
-    double farShare = traffic.farOffice().share();
+    int nearSlices = slice.count() - traffic.farOffice().slices();
+    if (nearSlices < 1) {
+      throw new IllegalArgumentException("--far-slices must leave a machine at the head office");
+    }
+    boolean isAllFar = slice.index() >= nearSlices;
+    double farShare = isAllFar ? 1 : traffic.farOffice().share();
     int near = working.length - (int) Math.round(farShare * working.length);
     IntPredicate isFar = number -> Arrays.binarySearch(working, number) >= near;
     List<Integer> far = awake.stream().filter(isFar::test).toList();
     List<Integer> others = awake.stream().filter(number -> !isFar.test(number)).toList();
     int freezing = Math.min(frozen.size(), Math.ceilDiv(processes, 10));
     int distant = Math.min(far.size(), (int) Math.ceil(farShare * processes));
-    int steady = Math.clamp(processes - freezing - distant, 1, Math.max(1, others.size()));
-    // Every slice has a writer of the deck plan, so that each checks its readers against one.
-    int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, slice.count());
-    int reviewers = traffic.reviewRate() == 0 ? 0 : Math.ceilDiv(REVIEWERS, slice.count());
+    int steady =
+        isAllFar ? 0 : Math.clamp(processes - freezing - distant, 1, Math.max(1, others.size()));
+    // Every near slice has a writer of the deck plan, so that it checks its readers against one.
+    int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, nearSlices);
+    int reviewers = traffic.reviewRate() == 0 ? 0 : Math.ceilDiv(REVIEWERS, nearSlices);
     int reports = (int) slice.of(0, traffic.reports()).count();
     List<Assignment> assignments = new ArrayList<>();
     for (int process = 0; process < steady; process++) {
       var share = new Slice(process, steady);
       int ownWriters = (int) share.of(0, writers).count();
-      double hotRate =
-          ownWriters == 0 ? 0 : traffic.hotRate() / slice.count() * ownWriters / writers;
+      double hotRate = ownWriters == 0 ? 0 : traffic.hotRate() / nearSlices * ownWriters / writers;
       int ownReviewers = (int) share.of(0, reviewers).count();
       double reviewRate =
-          ownReviewers == 0 ? 0 : traffic.reviewRate() / slice.count() * ownReviewers / reviewers;
+          ownReviewers == 0 ? 0 : traffic.reviewRate() / nearSlices * ownReviewers / reviewers;
       int ownReports = (int) share.of(0, reports).count();
       List<Integer> own = dealt(others, share);
       assignments.add(
