@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ final class SlowLink implements AutoCloseable {
   private final ServerSocket listener;
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private volatile long bytesPerSecond = Long.MAX_VALUE;
+  private volatile long delayNanos;
 
   SlowLink(String node) {
     try {
@@ -26,6 +28,11 @@ final class SlowLink implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     Thread.ofPlatform().daemon().start(() -> accept(node));
+  }
+
+  /** Has each packet take this much longer. */
+  void delayBy(Duration delay) {
+    delayNanos = delay.toNanos();
   }
 
   void limitTo(long bytesPerSecond) {
@@ -72,7 +79,7 @@ final class SlowLink implements AutoCloseable {
       InputStream in = from.getInputStream();
       byte[] packet = new byte[PACKET_BYTES];
       for (int count; (count = in.read(packet)) > 0; ) {
-        TimeUnit.NANOSECONDS.sleep(count * 1_000_000_000L / bytesPerSecond);
+        TimeUnit.NANOSECONDS.sleep(delayNanos + count * 1_000_000_000L / bytesPerSecond);
         to.getOutputStream().write(packet, 0, count);
       }
     } catch (IOException | InterruptedException ended) {

@@ -4,14 +4,12 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Asks the cluster for read indexes in numbered <i>rounds</i>, each of which serves all the
- * workstations that called before it was sent (I3). Rounds overlap, so nobody waits for the one in
- * flight.
+ * Asks the cluster for read indexes in <i>rounds</i>, each of which serves all the workstations
+ * that called before it was sent (I3). Rounds overlap, so nobody waits for the one in flight.
  */
 final class SharedReadIndex {
   private static final long SHORTEST_GAP_NANOS = 1_000_000;
@@ -25,16 +23,9 @@ final class SharedReadIndex {
   private final Uplink uplink;
   private final Timers timers;
   private final LongSupplier roundTripNanos;
-
-  /** By round, who waits for it or any later one. */
-  private final TreeMap<Long, List<Consumer<Reply>>> waiters = new TreeMap<>();
-
-  private long sent;
-  private long completed;
-  private long completedNanos;
+  private final List<Consumer<Reply>> waiters = new ArrayList<>();
   private long nextNanos;
   private int inFlight;
-  private boolean isWanted;
   private boolean isScheduled;
 
   SharedReadIndex(Uplink uplink, Timers timers, LongSupplier roundTripNanos) {
@@ -44,33 +35,13 @@ final class SharedReadIndex {
     this.nextNanos = timers.now();
   }
 
-  /** The first round that will be sent after now. */
-  long nextRound() {
-    return sent + 1;
-  }
-
-  /** The latest round that was answered. The cache covers all that was acknowledged before it. */
-  long completedRound() {
-    return completed;
-  }
-
-  long nanosSinceCompleted() {
-    return timers.now() - completedNanos;
-  }
-
-  /** Has the next round sent, since somebody is likely to need it. */
-  void expectCall() {
-    isWanted = true;
-  }
-
-  /** Gives {@link Reply.Synced} once this round or a later one is complete, or else its refusal. */
-  void await(long round, Consumer<Reply> then) {
-    isWanted |= round > sent || inFlight == 0;
-    waiters.computeIfAbsent(round, _ -> new ArrayList<>()).add(then);
+  /** Gives the reply to the next round, once the cache has taken in its changes. */
+  void await(Consumer<Reply> then) {
+    waiters.add(then);
   }
 
   void step() {
-    if (!isWanted || isScheduled || inFlight >= MAX_IN_FLIGHT) {
+    if (waiters.isEmpty() || isScheduled || inFlight >= MAX_IN_FLIGHT) {
       return;
     }
     long now = timers.now();
@@ -80,28 +51,20 @@ final class SharedReadIndex {
       return;
     }
     nextNanos = now + Math.max(SHORTEST_GAP_NANOS, roundTripNanos.getAsLong() / ROUNDS_A_TRIP);
-    isWanted = false;
+    List<Consumer<Reply>> round = List.copyOf(waiters);
+    waiters.clear();
     inFlight++;
-    long round = ++sent;
-    uplink.call(new Request.Sync(List.of(), Request.Sync.NOW), reply -> onReply(round, reply));
+    uplink.call(
+        new Request.Sync(List.of(), Request.Sync.NOW),
+        reply -> {
+          inFlight--;
+          round.forEach(waiter -> waiter.accept(reply));
+        });
   }
 
   /** The session has ended, and so have those of all who waited. */
   void onLost() {
     waiters.clear();
     inFlight = 0;
-    isWanted = false;
-  }
-
-  private void onReply(long round, Reply reply) {
-    inFlight--;
-    if (reply instanceof Reply.Synced && round > completed) {
-      completed = round;
-      completedNanos = timers.now();
-    }
-    while (!waiters.isEmpty() && waiters.firstKey() <= round) {
-      waiters.pollFirstEntry().getValue().forEach(waiter -> waiter.accept(reply));
-    }
-    isWanted |= inFlight == 0 && !waiters.isEmpty();
   }
 }

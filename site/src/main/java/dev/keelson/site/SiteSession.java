@@ -3,7 +3,6 @@ package dev.keelson.site;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -25,9 +24,6 @@ final class SiteSession {
   private static final long MAX_PENDING_BYTES = 2 << 20;
   private static final long WATCH_INTERVAL_NANOS = 50_000_000;
 
-  /** A call, and the first round of the read index that was sent after it had arrived. */
-  private record Arrival(long call, long round) {}
-
   final WorkstationLink link;
 
   /** The calls behind a {@link Request.Await} for a commit that has not come, that one first. */
@@ -40,7 +36,7 @@ final class SiteSession {
   private final Supplier<SiteCache> cache;
   private final Timers timers;
   private final Set<CachedPage> held = new LinkedHashSet<>();
-  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+
   private Long2ObjectOpenHashMap<Update> pending = new Long2ObjectOpenHashMap<>();
   private long pendingBytes;
   private ObjectSet watched = ObjectSet.EMPTY;
@@ -58,31 +54,6 @@ final class SiteSession {
 
   boolean isClosed() {
     return isClosed;
-  }
-
-  /** Notes that this round, and any later one, is sent after the call has arrived. */
-  void onArrival(long call, long round, long completedRound) {
-    arrivals.add(new Arrival(call, round));
-    // Of the calls whose rounds are complete, the last stands for all.
-    Arrival proven = null;
-    while (arrivals.element().round <= completedRound || arrivals.size() > Limits.CALLS_IN_FLIGHT) {
-      proven = arrivals.remove();
-    }
-    if (proven != null) {
-      arrivals.addFirst(proven);
-    }
-  }
-
-  /**
-   * An early round that was sent after a call with a higher number had arrived, or else this one.
-   */
-  long roundAfter(long call, long otherwise) {
-    for (Arrival arrival : arrivals) {
-      if (arrival.call > call) {
-        return arrival.round;
-      }
-    }
-    return otherwise;
   }
 
   /** Tells it of changes to these tracked slots from now on, if there is room for that. */

@@ -20,9 +20,6 @@ final class SiteSessions {
   private static final long LEASE_TICKS =
       Limits.SESSION_LEASE_MILLIS * 1_000_000 / Liveness.TICK_NANOS;
 
-  /** After a longer quiet the link may be cut, so that an earlier round confirms nothing more. */
-  private static final long RECENT_ROUND_NANOS = 100_000_000;
-
   private final SiteNode node;
   private final SharedReadIndex readIndex;
   private final Set<SiteSession> all = new LinkedHashSet<>();
@@ -111,10 +108,7 @@ final class SiteSessions {
       case Request.Sync sync when session.isOpen -> sync(session, call, sync);
       case Request.Refresh refresh when session.isOpen ->
           session.answer(call, new Reply.Refreshed(newerThan(refresh.wanted())));
-      case Request.Fetch fetch when session.isOpen -> {
-        node.fetches().add(session, call, fetch);
-        readIndex.expectCall(); // It then travels beside any load, and not after it.
-      }
+      case Request.Fetch fetch when session.isOpen -> node.fetches().add(session, call, fetch);
       case Request.Watch watch when session.isOpen -> {
         session.watch(watch.objects());
         session.answer(call, Reply.DONE);
@@ -125,7 +119,6 @@ final class SiteSessions {
               Reason.INVALID,
               "This is a site node. Give the addresses of the cluster's nodes");
     }
-    session.onArrival(call, readIndex.nextRound(), readIndex.completedRound());
   }
 
   /**
@@ -148,27 +141,18 @@ final class SiteSessions {
     if (node.hasPassed(request)) {
       decide.run();
     } else {
-      readIndex.await(readIndex.nextRound(), _ -> decide.run());
+      readIndex.await(_ -> decide.run());
     }
   }
 
   private void sync(SiteSession session, long call, Request.Sync request) {
-    Runnable confirm = () -> session.answer(call, new Reply.Synced(newerThan(request.wanted())));
-    long round = session.roundAfter(request.afterCall(), readIndex.nextRound());
-    if (round <= readIndex.completedRound()
-        && readIndex.nanosSinceCompleted() < RECENT_ROUND_NANOS) {
-      confirm.run();
-      return;
-    }
     readIndex.await(
-        Math.max(round, readIndex.completedRound() + 1),
-        reply -> {
-          if (reply instanceof Reply.Synced) {
-            confirm.run();
-          } else {
-            session.answer(call, reply);
-          }
-        });
+        reply ->
+            session.answer(
+                call,
+                reply instanceof Reply.Synced
+                    ? new Reply.Synced(newerThan(request.wanted()))
+                    : reply));
   }
 
   /** The newer versions of objects that a workstation wants, as far as they are at hand. */

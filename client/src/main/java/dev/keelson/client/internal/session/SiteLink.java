@@ -95,12 +95,14 @@ final class SiteLink implements Link {
     return state == State.JOINED;
   }
 
-  /** Whether this is a request for {@link #sendToSite}. */
+  /**
+   * Whether this is a request for {@link #sendToSite}. A refresh is not, since it may be all that a
+   * commit asks, and that must reach a server (promise 4).
+   */
   boolean isForSite(Request request) {
     return isJoined()
         && (request instanceof Request.Sync
             || request instanceof Request.Fetch
-            || request instanceof Request.Refresh
             || request instanceof Request.Forget
             || request instanceof Request.Watch);
   }
@@ -121,6 +123,9 @@ final class SiteLink implements Link {
       if (request instanceof Request.Reserve reserve) {
         wanted.put(call.id(), reserve.wanted());
         call = new Call(call.id(), reserve.withNothingWanted());
+      } else if (request instanceof Request.Refresh refresh) {
+        wanted.put(call.id(), refresh.wanted());
+        call = new Call(call.id(), new Request.Refresh(List.of()));
       }
     }
     gateway.send(call);

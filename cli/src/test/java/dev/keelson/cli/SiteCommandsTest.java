@@ -1,0 +1,88 @@
+package dev.keelson.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.SiteAddress;
+import dev.keelson.server.node.net.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site node's life, with real processes and TLS. */
+class SiteCommandsTest {
+  private static final byte[] VALUE = {4, 2};
+
+  @TempDir Path folder;
+
+  @Test
+  void isAddedFoundAndRemoved() throws IOException {
+    List<SlowLink> links = new ArrayList<>();
+    UnaryOperator<String> behindLink =
+        listen -> {
+          links.add(new SlowLink(listen));
+          return links.getLast().address();
+        };
+    try (LocalCluster cluster =
+            Clusters.started(
+                folder.resolve("cluster"),
+                Clusters.small(1).withTls(true).withAdvertise(behindLink));
+        SlowLink link = links.getFirst()) {
+      List<String> at = Clusters.at(cluster);
+      String home = "--folder=" + cluster.folder().path();
+      SiteAddress busan = new SiteAddress("site-busan", LoopbackPorts.reserve());
+      Run.keelson("site", "add", "Busan!", busan.address(), at, home).failsWith("lower-case");
+      Run.keelson("site", "add", "busan", "nowhere", at, home).failsWith("host:port");
+      Run.keelson("site", "remove", "busan", at, home).failsWith("There is no site-busan");
+
+      Run.keelson("site", "add", "busan", busan.address(), at, home).succeeds();
+
+      Path made = cluster.folder().path().resolve(busan.name());
+      ClientOptions options = cluster.clientOptions();
+      awaitStatus(at, "site-busan .* unreachable");
+      try (Database asSite =
+          Database.connect(options.withCredentials(made.resolve("credentials")))) {
+        assertThatThrownBy(() -> asSite.write(tx -> tx.create(VALUE)))
+            .isInstanceOf(AccessDeniedException.class);
+      }
+      link.delayBy(Duration.ofMillis(25));
+      try (LocalSite site =
+              new LocalSite(cluster.folder(), options, busan, busan.address(), Clusters.small(1));
+          Database engineer = Database.connect(options);
+          AdminClient admin = AdminClient.connect(options)) {
+        long part = admin.database().update(tx -> tx.create(VALUE));
+        site.awaitReady(1, Clusters.PATIENCE);
+        assertThat(engineer.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
+        awaitStatus(at, "site-busan .* \\d+ ms +1 .*% +up");
+        assertThatThrownBy(() -> admin.reportOf(new SiteAddress("site-other", busan.address())))
+            .hasMessageContaining("not that of site-other");
+
+        Run.keelson("site", "remove", "busan", at, home).succeeds();
+
+        assertThat(Waiting.until(Clusters.PATIENCE, () -> site.pid().isEmpty())).isTrue();
+        assertThat(made.resolve("data")).isDirectoryNotContaining("glob:**/pages-*");
+        assertThat(engineer.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
+      }
+      Run.keelson("site", "add", "busan", busan.address(), at, home).failsWith("another name");
+    }
+  }
+
+  private static void awaitStatus(List<String> at, String line) {
+    assertThat(
+            Waiting.poll(
+                Clusters.PATIENCE,
+                () -> Run.keelson("status", at).out(),
+                Pattern.compile(line).asPredicate()))
+        .containsPattern(line);
+  }
+}

@@ -1,0 +1,231 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.Database;
+import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.Watch;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.SiteMachine;
+import dev.keelson.simulation.world.Workstation;
+import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** An office that is 100 ms from the cluster, with a site node, on the simulation's clock. */
+final class SitesTest {
+  private static final long ROUND_TRIP = 100 * MILLIS;
+  private static final int PART_BYTES = 1000;
+
+  private final Scene scene = new Scene();
+  private final World world = scene.world;
+  private final Cluster cluster = scene.cluster;
+  private final SiteMachine site = cluster.addSiteMachine("site-far", 64 << 20);
+  private final User headOffice = scene.connect(scene.leader());
+  private final long counter = headOffice.create(1)[0];
+
+  SitesTest() {
+    scene.order(scene.leader(), new Request.Admin.AddSite(site.address()));
+    cluster.moveAway(site.host(), ROUND_TRIP);
+    site.start();
+  }
+
+  @Test
+  void aPageCrossesTheLinkOnceAndAColleaguesMissIsLocal() {
+    long[] parts = createParts();
+    readAll(engineer("ann"), parts);
+    User bob = engineer("bob");
+    long bytes = site.report().linkBytes();
+    long start = world.nowMicros();
+
+    readAll(bob, parts);
+
+    assertThat(site.report().linkBytes() - bytes).isLessThan(PART_BYTES);
+    assertThat(world.nowMicros() - start).isBetween(ROUND_TRIP, 2 * ROUND_TRIP);
+    assertThat(site.report().workstations()).as("the head office stays away").isEqualTo(2);
+  }
+
+  @Test
+  void aChangeCrossesTheLinkOnce() {
+    long[] parts = createParts();
+    List<User> office = Stream.of("ann", "bob", "cy", "di").map(this::engineer).toList();
+    office.forEach(user -> readAll(user, parts));
+    long bytes = site.report().linkBytes();
+    byte[] changed = randomPart();
+
+    headOffice.call(
+        db ->
+            db.write(
+                tx ->
+                    LongStream.of(parts)
+                        .limit(20)
+                        .forEach(id -> tx.put(id, id == parts[0] ? changed : randomPart()))));
+
+    assertThat(office)
+        .allSatisfy(user -> assertThat(readAll(user, parts).getFirst()).isEqualTo(changed));
+    assertThat(site.report().linkBytes() - bytes).isBetween(20L * PART_BYTES, 25L * PART_BYTES);
+  }
+
+  @Test
+  void theCacheSurvivesARestartAndWhatChangedMeanwhileIsFoundOut() {
+    long[] parts = createParts();
+    User ann = engineer("ann");
+    readAll(ann, parts);
+    ann.workstation.crash();
+    world.run(SECONDS);
+    site.crash();
+    headOffice.call(db -> db.write(tx -> tx.put(parts[0], new byte[] {7})));
+    site.start();
+
+    assertThat(readAll(engineer("bob"), parts).getFirst()).containsExactly(7);
+    assertThat(site.report().linkBytes()).isLessThan(parts.length * PART_BYTES / 2L);
+  }
+
+  @Test
+  void workstationsDoWithoutAFrozenSiteNodeAndComeBack() {
+    User ann = engineer("ann");
+    ann.increment(counter);
+    site.host().program().freeze();
+    long start = world.nowMicros();
+
+    ann.increment(counter); // Its answer waits for the site node, so it is in doubt and resolved.
+
+    assertThat(world.nowMicros() - start).isLessThan(3 * SECONDS);
+    assertThat(ann.read(counter)).isEqualTo(2);
+    site.host().program().thaw();
+    scene.await("return", () -> ann.read(counter) == 2 && site.report().workstations() == 1);
+  }
+
+  @Test
+  void aSiteNodeThatIsCutOffServesNothingStale() {
+    User ann = engineer("ann");
+    assertThat(ann.read(counter)).isZero();
+    cutOff(site.host());
+
+    headOffice.increment(counter);
+
+    assertThat(ann.read(counter)).isEqualTo(1);
+  }
+
+  @Test
+  void anOfficeThatIsCutOffCommitsNothing() {
+    User ann = engineer("ann");
+    OpenTransaction open = ann.call(Database::begin);
+    ann.call(_ -> open.get(counter));
+    cutOff(site.host());
+    cutOff(ann.workstation);
+
+    assertThatThrownBy(() -> ann.call(_ -> open.commit())).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aCommitWaitsForAGatewayThatIsBehindTheSiteNode() {
+    scene.await("session", () -> site.report().trouble().isEmpty());
+    Machine ofSite = cluster.connections(site.host().site()).getFirst().gateway();
+    Machine lagging =
+        scene.followers().stream().filter(one -> !one.equals(ofSite)).findFirst().orElseThrow();
+    User ann = engineer("ann", lagging);
+    ann.increment(counter);
+    cluster.network().delay(scene.leader().id(), lagging.id(), 250 * MILLIS);
+    List<Reply> outcomes = scene.repliesTo(Request.Commit.class, ann.workstation::equals);
+
+    headOffice.increment(counter);
+    assertThat(ann.read(counter)).isEqualTo(2);
+    ann.increment(counter);
+
+    assertThat(outcomes).singleElement().isInstanceOf(Reply.Committed.class);
+  }
+
+  @Test
+  void aWatchIsPushedThroughTheSiteNode() {
+    User ann = engineer("ann");
+    List<Watch.Change> seen = new ArrayList<>();
+    ann.call(db -> db.watch(new long[] {counter}, seen::addAll));
+    world.run(SECONDS);
+
+    headOffice.increment(counter);
+    world.run(2 * ROUND_TRIP);
+
+    assertThat(seen).hasSize(1);
+  }
+
+  @Test
+  void aRevokedNameGetsNothingFromTheSiteNode() {
+    scene.await("session", () -> site.report().trouble().isEmpty());
+    assertThat(reportFor("ann").trouble()).isEmpty();
+
+    scene.order(scene.leader(), new Request.Admin.Revoke("ann"));
+    world.run(ROUND_TRIP);
+
+    assertThatThrownBy(() -> reportFor("ann")).isInstanceOf(UnavailableException.class);
+    assertThat(reportFor("bob").trouble()).isEmpty();
+  }
+
+  @Test
+  void workstationsLeaveARemovedSiteNodeThatHasNotHeardOfIt() {
+    User ann = engineer("ann");
+    cutOff(site.host());
+
+    scene.order(scene.leader(), new Request.Admin.Revoke(site.address().name()));
+    world.run(ROUND_TRIP);
+
+    assertThat(site.report().trouble()).isEmpty();
+    assertThat(site.report().workstations()).isZero();
+    assertThat(ann.read(counter)).isZero();
+  }
+
+  private User engineer(String name) {
+    return engineer(name, scene.leader());
+  }
+
+  private User engineer(String name, Machine gateway) {
+    int before = site.report().workstations();
+    User user = scene.connect(gateway, options -> options.withName(name));
+    cluster.moveAway(user.workstation, ROUND_TRIP);
+    scene.await("use of the site node", () -> site.report().workstations() > before);
+    return user;
+  }
+
+  private Reply.SiteReport reportFor(String name) {
+    Workstation desk = cluster.addWorkstation();
+    ClientOptions options = ClientOptions.of(scene.leader().address()).withName(name);
+    return desk.call(() -> AdminClient.connect(options, desk).reportOf(site.address()));
+  }
+
+  private void cutOff(Workstation party) {
+    cluster
+        .machines()
+        .forEach(node -> cluster.network().cut(node.id(), party.site(), Network.Cut.STALLS));
+  }
+
+  private long[] createParts() {
+    return headOffice.call(
+        db ->
+            db.update(tx -> LongStream.range(0, 1280).map(_ -> tx.create(randomPart())).toArray()));
+  }
+
+  private byte[] randomPart() {
+    byte[] part = new byte[PART_BYTES];
+    world.random().nextBytes(part);
+    return part;
+  }
+
+  private static List<byte @Nullable []> readAll(User user, long[] ids) {
+    return user.call(db -> db.read(view -> view.getMany(ids)));
+  }
+}
