@@ -23,7 +23,7 @@ final class SiteFinder {
   private static final System.Logger LOG = System.getLogger(SiteFinder.class.getName());
 
   private static final int FIRST_BACKOFF_TICKS = 8;
-  private static final int LONGEST_BACKOFF_TICKS = 256;
+  private static final int LONGEST_BACKOFF_TICKS = 128;
   private static final int SEARCH_TICKS = 40;
 
   /** The first call includes the handshake, and any other may meet a busy moment. */
@@ -61,11 +61,12 @@ final class SiteFinder {
   }
 
   /** The chosen site node has failed, after serving for this long. */
-  void onFailed(String why, int servedTicks) {
+  void onFailed(String why, int servedTicks, boolean mayServeAgain) {
     LOG.log(Level.DEBUG, "{0} leaves {1}, which {2}", hello.name(), chosen, why);
     if (servedTicks >= PROVEN_TICKS) {
       backoffTicks = FIRST_BACKOFF_TICKS;
-    } else {
+    }
+    if (servedTicks < PROVEN_TICKS || !mayServeAgain) {
       chosen = null;
       backOff();
     }

@@ -287,11 +287,11 @@ final class SiteLink implements Link {
       case AWAITING_GATEWAY, JOINING -> {
         enter(State.WITHOUT_SITE);
         site.close();
-        finder.onFailed(why, 0);
+        finder.onFailed(why, 0, false);
         List.copyOf(held.values()).forEach(listener::onAnswer);
       }
       case JOINED -> {
-        finder.onFailed(why, mayServeAgain ? ticksInState : 0);
+        finder.onFailed(why, ticksInState, mayServeAgain);
         listener.onClosed("the site node " + address.name() + " " + why, false);
       }
       case WITHOUT_SITE, CLOSED -> {}
