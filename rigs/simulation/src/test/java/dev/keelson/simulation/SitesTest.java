@@ -93,7 +93,7 @@ final class SitesTest {
     site.start();
 
     assertThat(readAll(engineer("bob"), parts).getFirst()).containsExactly(7);
-    assertThat(site.report().linkBytes()).isLessThan(parts.length * PART_BYTES / 2L);
+    assertThat(site.report().linkBytes()).isLessThan(parts.length / 2L * PART_BYTES);
   }
 
   @Test

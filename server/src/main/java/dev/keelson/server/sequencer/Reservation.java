@@ -93,6 +93,9 @@ final class Reservation {
   /** When its round begins at the latest or, once it is deferred, when its grace ends. */
   long dueMicros = Long.MIN_VALUE;
 
+  /** When it came. */
+  long askedMicros;
+
   /** When it came, or when its round began. */
   long enteredMicros;
 

@@ -360,6 +360,7 @@ final class Reservations {
     }
     index.add(request, shared, exclusive);
     requestCount++;
+    request.askedMicros = context.now();
     if (!waitsForRound(request, context.now())) {
       enter(request);
     }

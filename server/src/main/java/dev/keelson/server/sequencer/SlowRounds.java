@@ -16,7 +16,9 @@ final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
   private static final int PAUSE_LENGTHS = 2;
 
-  // The longest that a request waits for its round, in its own lengths and in all.
+  // The longest that a request waits for one round, in its own lengths, and for all its rounds.
+  // After
+  // that it keeps its place in the order, or later ones could send it back for ever.
   private static final int LONGEST_WAIT_LENGTHS = 6;
   private static final long LONGEST_WAIT_MICROS = 2_000_000;
 
@@ -48,11 +50,11 @@ final class SlowRounds {
 
   /** Keeps a request until the next round, unless it may go now. Tells whether it did. */
   boolean keep(Reservation request, long now) {
-    if (!request.isSlow() || now >= nextRoundMicros()) {
+    long latestMicros = request.askedMicros + LONGEST_WAIT_MICROS;
+    if (!request.isSlow() || now >= Math.min(nextRoundMicros(), latestMicros)) {
       return false;
     }
-    request.dueMicros =
-        now + Math.min(LONGEST_WAIT_LENGTHS * request.slowMicros, LONGEST_WAIT_MICROS);
+    request.dueMicros = Math.min(now + LONGEST_WAIT_LENGTHS * request.slowMicros, latestMicros);
     return waiting.add(request);
   }
 

@@ -126,6 +126,18 @@ class ReservationsTest {
   }
 
   @Test
+  void aSlowRequestThatHasWaitedLongKeepsItsPlace() {
+    writeSlowly(1);
+    write(2, PLAN);
+    writeSlowly(3);
+    release(2);
+    pass(2_000_000);
+    write(4, PLAN);
+    release(1);
+    assertThat(granted).containsExactly(1L, -1L, 3L);
+  }
+
+  @Test
   void aCommitIsNotDeferredBehindAFirmReader() {
     reservations.reserve(
         "ann",
@@ -528,6 +540,25 @@ class ReservationsTest {
         1,
         new Request.Reserve(
             id, ObjectSet.of(PLAN), ObjectSet.of(apart(id)), 20, NO_LIMIT, List.of(), true),
+        ok -> granted.add(ok ? id : -1));
+    reservations.step();
+  }
+
+  private void writeSlowly(long id) {
+    reservations.reserve(
+        "ann",
+        1,
+        new Request.Reserve(
+            id,
+            ObjectSet.EMPTY,
+            ObjectSet.of(PLAN),
+            0,
+            NO_LIMIT,
+            List.of(),
+            false,
+            false,
+            ObjectSet.EMPTY,
+            100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
