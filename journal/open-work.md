@@ -37,3 +37,5 @@ The first trial of size loads so, from several machines. A failed load needs a n
   Two replacements were found too lax by independent model reviews: they credited the load's time to every client, and took one object a second for progress.
   Now every client, the loading ones too, must still read and commit within the minute, and a load that outlasts it must keep to one object for each round trip (`BulkLoad`).
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.
+- `TortureTest` once had no blind update of an ordinary object, on a machine with a load of 85. A usual run has about 20. Its report was not kept, so a stall is not ruled out.
+  Each thread now begins with those updates, and the test, otherwise unchanged, prints its report.

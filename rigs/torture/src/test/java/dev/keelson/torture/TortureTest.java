@@ -35,8 +35,12 @@ class TortureTest {
     assertThat(report.get("claims").asLong()).isPositive();
     JsonNode coverage = report.get("coverage");
     for (String way : List.of("update", "begin", "save", "blind update", "index update")) {
-      assertThat(coverage.path("ways").path(way).path("hot").asLong()).as(way).isPositive();
-      assertThat(coverage.path("ways").path(way).path("ordinary").asLong()).as(way).isPositive();
+      assertThat(coverage.path("ways").path(way).path("hot").asLong())
+          .as("%s in %s", way, report)
+          .isPositive();
+      assertThat(coverage.path("ways").path(way).path("ordinary").asLong())
+          .as("%s in %s", way, report)
+          .isPositive();
     }
     assertThat(coverage.get("past_reads").asLong()).isPositive();
   }

@@ -6,9 +6,11 @@ import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
 import dev.keelson.torture.history.Event.Result;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -25,6 +27,9 @@ final class Transactions {
   private final String name;
   private final RandomGenerator random;
 
+  /** The ways in which this thread has yet to overwrite a register. Draws seldom reach them. */
+  private final Set<Way> untriedWays = EnumSet.allOf(Way.class);
+
   Transactions(Recorder recorder, Dataset data, String name, RandomGenerator random) {
     this.recorder = recorder;
     this.data = data;
@@ -34,6 +39,7 @@ final class Transactions {
 
   /** Runs one transaction. About a third are contended updates across shards. */
   void next() {
+    untriedWays.removeIf(way -> change(pick(data.registers()), "", way, true));
     int dice = random.nextInt(1000);
     long[] reads = keys(random.nextInt(1, 8));
     long[] appends = acrossShards();
@@ -102,8 +108,11 @@ final class Transactions {
    * @param holding what the caller has on the object, such as "lock", or empty
    */
   void change(long key, String holding) {
-    Way way = Way.draw(random);
-    boolean blind = data.mayOverwrite(key) && random.nextInt(3) == 0;
+    change(key, holding, Way.draw(random), data.mayOverwrite(key) && random.nextInt(3) == 0);
+  }
+
+  /** Returns whether it committed. */
+  private boolean change(long key, String holding, Way way, boolean blind) {
     long other = random.nextBoolean() ? key : pick(data.warm());
     boolean committed =
         recorder.write(
@@ -122,6 +131,7 @@ final class Transactions {
       String what = (blind ? "blind " : "") + way;
       recorder.covered(holding.isEmpty() ? what : what + " under " + holding, data.isPlan(key));
     }
+    return committed;
   }
 
   /** Reads these objects in an update, which half of the time writes nothing. */
