@@ -100,7 +100,7 @@ _IMMUTABLE: dict[Any, bool] = {}
 def is_immutable(target: Any) -> bool:
     if target not in _IMMUTABLE:
         objects = objects_of(target)
-        _IMMUTABLE[target] = isinstance(objects, Family) and objects.is_immutable(set())
+        _IMMUTABLE[target] = isinstance(objects, Documents) or objects.is_immutable(set())
     return _IMMUTABLE[target]
 
 

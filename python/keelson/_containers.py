@@ -8,13 +8,13 @@ from typing import Any
 from ._codec import Codec, Json, Losses, escape, fields_of, marked, unescape, unreadable, unwritable
 from ._handles import Handle, Ref
 from ._scalars import SCALARS, HandleCodec
-from ._values import EMPTY_NUMBER, Document, StoredSet, UnstatedArray
+from ._values import EMPTY_NUMBER, Document, FrozenDict, StoredSet, UnstatedArray
 
 EMPTY: Json = {"$empty": True}
 _NESTED = (list, dict)
 
 
-class _UnstatedTuple(tuple[Any, ...]): ...
+class _UnstatedList(list[Any]): ...
 
 
 def _elements(stored: Json) -> tuple[str | None, list[Json]]:
@@ -53,7 +53,7 @@ class ListCodec(Codec):
         plain, decode = self._element.plain, self._element.decode
         values = [each if type(each) is plain else decode(each, losses) for each in elements]
         if mark == "$array":
-            return _UnstatedTuple(values) if self._is_tuple else UnstatedArray(values)
+            return UnstatedArray(values) if self._is_tuple else _UnstatedList(values)
         if mark == "$set":
             losses.append("a set is read as a list")
         return tuple(values) if self._is_tuple else values
@@ -62,7 +62,7 @@ class ListCodec(Codec):
         if not isinstance(value, list | tuple):
             raise unwritable("a list or tuple", value)
         elements = [self._element.encode(each) for each in value]
-        is_unstated = isinstance(value, UnstatedArray | _UnstatedTuple)
+        is_unstated = isinstance(value, UnstatedArray | _UnstatedList)
         return {"$array": elements} if is_unstated else elements
 
 
@@ -156,19 +156,22 @@ class AnyCodec(Codec):
             (Set, SetCodec(self, is_frozen=False)),
         ]
 
+    def is_immutable(self, assumed: set[Codec]) -> bool:
+        return True
+
     def decode(self, stored: Json, losses: Losses) -> Any:
         if type(stored) is list:
-            return [self.decode(each, losses) if type(each) in _NESTED else each for each in stored]
+            return tuple([self.decode(e, losses) if type(e) in _NESTED else e for e in stored])
         if type(stored) is not dict:
             return stored
         mark, content = marked(stored)
         if mark is None:
-            return {
-                key.removeprefix("$"): self.decode(value, losses)
-                if type(value) in _NESTED
-                else value
-                for key, value in stored.items()
-            }
+            return FrozenDict(
+                {
+                    k.removeprefix("$"): self.decode(v, losses) if type(v) in _NESTED else v
+                    for k, v in stored.items()
+                }
+            )
         if mark in self._by_mark:
             return self._by_mark[mark].decode(stored, losses)
         if mark == "$empty":

@@ -11,53 +11,22 @@ from typing import Any
 from ._binding import is_immutable, read_object
 from ._codec import Json
 from ._handles import Ref
-from ._values import Document
 
 _STORED_BYTES = 16 << 20
 _ENTRY_BYTES = 64
-_CHANGEABLE = (list, dict)
-
-
-class _Template:
-    """Makes copies of a document that share only its unchangeable values, without decoding."""
-
-    __slots__ = ("_nested", "_original")
-
-    def __init__(self, original: Document) -> None:
-        self._original = original
-        self._nested: list[tuple[int, Any, Any]] = []
-        """Each list or dict, after the position of the one that holds it and its key there."""
-        holders: list[Any] = [original.fields]
-        for position, holder in enumerate(holders):
-            for key, part in holder.items() if type(holder) is dict else enumerate(holder):
-                if isinstance(part, _CHANGEABLE):
-                    holders.append(part)
-                    self._nested.append((position, key, part))
-
-    def copy(self) -> Document:
-        made: list[Any] = [self._original.fields.copy()]
-        for holder, key, part in self._nested:
-            made[holder][key] = own = part.copy() if type(part) is dict else type(part)(part)
-            made.append(own)
-        return Document(self._original.type, made[0])
 
 
 class Copy:
-    __slots__ = ("_decoded", "_template", "stamp", "stored", "weight")
+    __slots__ = ("_decoded", "stamp", "stored", "weight")
 
     def __init__(self, stored: Json) -> None:
         self.stored = stored
         self.stamp: int = stored["stamp"]
         self.weight: int = stored["size"] + _ENTRY_BYTES
         self._decoded: tuple[Any, Any] = (None, None)
-        self._template: _Template | None = None
 
     def read(self, ref: Ref[Any]) -> Any:
         """A value that could be changed is never shared."""
-        if ref.target is Document:
-            if self._template is None:
-                self._template = _Template(read_object(ref, self.stored))
-            return self._template.copy()
         target, value = self._decoded
         if target is not ref.target:
             value = read_object(ref, self.stored)

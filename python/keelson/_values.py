@@ -4,7 +4,7 @@ import enum
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, NoReturn, TypeVar
 
 C = TypeVar("C", bound=type)
 
@@ -21,19 +21,44 @@ OffsetDateTime = Annotated[datetime, TimeKind.OFFSET]
 """A `datetime` that is stored with its offset from UTC."""
 
 
-@dataclass
+@dataclass(frozen=True)
 class Document:
-    """An object of any type, read whole without a class."""
+    """An object of any type, read whole without a class.
+
+    One that was read is shared, so it holds tuples, and dicts that cannot be changed.
+    """
 
     type: str
-    fields: dict[str, Any]
+    fields: Mapping[str, Any]
+
+    def replace(self, /, **changes: Any) -> "Document":
+        """A copy with these fields changed or added."""
+        return Document(self.type, {**self.fields, **changes})
 
 
-class StoredSet(list[Any]):
+class FrozenDict(dict[str, Any]):
+    """It is a real dict, so that `json` and data frames take it."""
+
+    __slots__ = ()
+
+    def _refuse(self, *arguments: Any, **named: Any) -> NoReturn:
+        raise TypeError(
+            "What was read cannot be changed in place."
+            " Use `document.replace(name=value)`, or `fields | {name: value}`"
+        )
+
+    __setitem__ = __delitem__ = __ior__ = _refuse
+    clear = pop = popitem = setdefault = update = _refuse
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return FrozenDict, (dict(self),)
+
+
+class StoredSet(tuple[Any, ...]):
     """In a `Document`: a set, or the pairs of a map whose keys are not text."""
 
 
-class UnstatedArray(list[Any]):
+class UnstatedArray(tuple[Any, ...]):
     """An array from an import or an early release, which may be a list or a set."""
 
 

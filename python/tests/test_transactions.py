@@ -1,7 +1,7 @@
 import re
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, make_dataclass
 from pathlib import Path
 
 import keelson
@@ -119,9 +119,9 @@ class TransactionTest(unittest.TestCase):
             self.db.update(lambda tx: self.db.read(lambda view: None))
 
     def test_a_value_that_can_be_changed_is_not_shared(self):
-        untyped = Ref(keelson.Document, self.ref.id)
+        changeable = Ref(make_dataclass("Count", [("value", int)]), self.ref.id)
         for _ in range(5):
-            self.assertEqual(self.db.read(lambda view: view.get(untyped)).fields.pop("value"), 0)
+            self.assertEqual(vars(self.db.read(lambda view: view.get(changeable))).pop("value"), 0)
 
     def test_roots_and_deletion(self):
         root = Root("count", Ref[Count])

@@ -2,6 +2,7 @@
 
 import copy
 import enum
+import operator
 import pickle
 import unittest
 from dataclasses import dataclass, field, make_dataclass, replace
@@ -140,15 +141,21 @@ class JavaObjectTest(unittest.TestCase):
                     self.db.write(lambda tx, ref=ref, change=change: tx.modify(ref, change))
                     self.assertTrue(java("bytes") == self.stored)
 
-    def test_no_part_of_a_document_is_shared(self):
-        def clear(value):
-            if isinstance(value, list | dict):
-                for part in value.values() if isinstance(value, dict) else value:
-                    clear(part)
-                value.clear()
+    def test_no_part_of_a_document_can_be_changed(self):
+        def check(value):
+            self.assertNotIsInstance(value, list | set | bytearray)
+            if isinstance(value, dict):
+                key = next(iter(value))
+                for change in ("clear", "popitem", "pop", "setdefault", "update", "__delitem__"):
+                    self.assertRaisesRegex(TypeError, "in place", getattr(value, change), key)
+                self.assertRaises(TypeError, operator.setitem, value, key, 0)
+                self.assertRaises(TypeError, operator.ior, value, {key: 0})
+                value = tuple(value.values())
+            for part in value if isinstance(value, tuple) else ():
+                check(part)
 
-        for _ in range(3):
-            clear(self.get(Document).fields)
+        check(self.get(Document).fields)
+        self.assertEqual(self.get(Document).replace(count=1).fields["count"], 1)
         self.modify(Document)
         self.assertEqual(java("bytes"), self.stored)
 
@@ -290,7 +297,7 @@ class ImportedObjectTest(unittest.TestCase):
 
         db.write(lambda tx: tx.modify(seam, lambda old: replace(old, name="b")))
         fields = db.read(lambda view: view.get(raw)).fields
-        self.assertEqual(repr(fields), "{'name': 'b', 'welds': [{'length': 50}]}")
+        self.assertEqual(repr(fields), "{'name': 'b', 'welds': ({'length': 50},)}")
         self.assertIsInstance(fields["welds"], keelson.UnstatedArray)
 
         db.write(lambda tx: tx.modify(seam, lambda old: replace(old, checked=True, next=seam)))
