@@ -44,7 +44,7 @@ final class ExportCommand extends Subcommand {
 
   @Option(
       names = "--csv",
-      description = "Write CSV for a spreadsheet, a row an object. Needs --type.")
+      description = "Write CSV, as for a file named *.csv: a row an object. Needs --type.")
   private boolean csv;
 
   @Option(
@@ -59,6 +59,8 @@ final class ExportCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    // JSON Lines under that name would be opened in a spreadsheet, with their formulas.
+    csv |= String.valueOf(target.file()).matches("(?is).*\\.csv(\\.gz)?");
     if (csv && type == null) {
       throw new CommandException("A CSV file holds the objects of one type. Add --type NAME.");
     }

@@ -159,10 +159,19 @@ class DataCommandsTest {
     assertThat(csvOf("S")).isEqualTo(expected.toString());
   }
 
+  @Test
+  void csvHasNoFormulaForASpreadsheetThatSplitsAtSemicolons() throws IOException {
+    load(
+        """
+        {"id":1,"type":"T","arrays":"lists","value":{"s":"a;=1; -2;'b;c\\n@d","l":[";+3;"]}}
+        """);
+    assertThat(csvOf("T")).endsWith("ID,\"a;'=1;' -2;''b;c\n'@d\",\"[\"\";'+3;\"\"]\"\r\n");
+  }
+
   /** What follows the byte order mark, with ID for each row's id. */
   private String csvOf(String type) throws IOException {
     Path file = folder.resolve(type + ".csv");
-    run(0, "export", "--csv", "--type=" + type, file.toString());
+    run(0, "export", "--type=" + type, file.toString());
     String csv = Files.readString(file);
     assertThat(csv.codePointAt(0)).isEqualTo(0xFEFF);
     return csv.substring(1).replaceAll("(?m)^\\d+,", "ID,");

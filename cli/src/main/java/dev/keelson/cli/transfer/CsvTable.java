@@ -49,6 +49,14 @@ final class CsvTable {
                   + "(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?\\P{L}*+\\z"),
           Pattern.CASE_INSENSITIVE);
 
+  /**
+   * Where the list separator is a semicolon, as in much of Europe, a spreadsheet ignores our
+   * quotes. It then starts a cell after each of these, and this matches those before a formula.
+   */
+  private static final Pattern BREAK_BEFORE_FORMULA =
+      Pattern.compile(
+          "[;\\t\\r\\n](?='|[\\p{Z}\\p{C}\"&&[^\\t\\r\\n]]*+[-=+@\\uFF1D\\uFF0B\\uFF0D\\uFF20])");
+
   private CsvTable() {}
 
   /** Reads the objects twice, first for the columns. Returns the number of rows. */
@@ -89,7 +97,7 @@ final class CsvTable {
           Document.decode(bytes).fields().fieldNames().forEachRemaining(fields::add);
           if (fields.size() >= MAX_COLUMNS) {
             throw new CommandException(
-                "These objects need more than the %,d columns of a spreadsheet. Leave out --csv."
+                "These objects need more than the %,d columns of a spreadsheet. Export JSON Lines."
                     .formatted(MAX_COLUMNS));
           }
         },
@@ -109,11 +117,15 @@ final class CsvTable {
     } else if (value.isNumber() && (!value.isDouble() || Double.isFinite(value.doubleValue()))) {
       out.writeRawValue(value.numberValue().toString());
     } else {
-      out.writeString(LineWriter.json(value));
+      out.writeString(withInnerApostrophes(LineWriter.json(value)));
     }
   }
 
   private static String asText(String text) {
-    return NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text;
+    return withInnerApostrophes(NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text);
+  }
+
+  private static String withInnerApostrophes(String cell) {
+    return BREAK_BEFORE_FORMULA.matcher(cell).replaceAll("$0'");
   }
 }
