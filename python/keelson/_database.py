@@ -132,6 +132,7 @@ def connect(
 ) -> Database:
     """Starts a bridge, and connects it to the cluster of these `host:port` nodes.
 
+    An argument may list several with commas, as `KEELSON_CLUSTER` does.
     The options are those of Java's `ClientOptions`, with the timeout in seconds.
     """
     pipe = Pipe(start_bridge())
@@ -139,7 +140,7 @@ def connect(
         pipe.call(
             "connect",
             version=_PROTOCOL_VERSION,
-            addresses=addresses,
+            addresses=[each.strip() for given in addresses for each in str.split(given, ",")],
             credentials=credentials and os.fspath(credentials),
             name=name,
             cacheBytes=cache_bytes,

@@ -1,5 +1,6 @@
 """Finds Java and the bridge's jars, and starts the bridge."""
 
+import locale
 import os
 import re
 import shutil
@@ -30,6 +31,7 @@ def start_bridge() -> "subprocess.Popen[bytes]":
             command,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            env=_environment(),
             bufsize=1 << 16,
             # Ctrl-C is for this program, which may go on afterwards.
             start_new_session=True,
@@ -37,6 +39,12 @@ def start_bridge() -> "subprocess.Popen[bytes]":
         )
     except OSError as error:
         raise BridgeError(f"Cannot run {command[0]}: {error}") from error
+
+
+def _environment() -> dict[str, str]:
+    """Without a locale, Java would garble all but ASCII in paths."""
+    has_none = locale.getencoding() in ("ANSI_X3.4-1968", "US-ASCII")
+    return {**os.environ, "LC_ALL": "C.UTF-8"} if has_none else dict(os.environ)
 
 
 def _class_path() -> str:

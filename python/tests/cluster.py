@@ -31,4 +31,4 @@ def java(command):
 
 @cache
 def connection(name):
-    return keelson.connect(*ADDRESSES, name=name, cache_bytes=64 << 20)
+    return keelson.connect(", ".join(ADDRESSES), name=name, cache_bytes=64 << 20)

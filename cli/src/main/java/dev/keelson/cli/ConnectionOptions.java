@@ -52,6 +52,7 @@ public final class ConnectionOptions {
   ClientOptions clientOptionsFor(List<String> first) {
     String[] nodes =
         Stream.concat(first.stream(), addresses == null ? Stream.of() : addresses.stream())
+            .map(String::strip)
             .distinct()
             .toArray(String[]::new);
     ClientOptions options =

@@ -41,7 +41,9 @@ final class MaintenanceCommand extends Subcommand {
     try (Admin admin = Admin.connect(cluster)) {
       if (time != null) {
         admin.setMaintenance(node, time);
-        out().printf("Node %d is in maintenance, and may be stopped.%n", node);
+        out()
+            .printf(
+                "Node %d is in maintenance, and may be stopped for %s.%n", node, Moment.age(time));
       } else {
         checkIsBack(cluster);
         admin.setMaintenance(node, Duration.ZERO);

@@ -68,6 +68,12 @@ class LauncherTest {
   }
 
   @Test
+  void javaGetsUtf8WhereThereIsNoLocale() throws Exception {
+    script(scratch.resolve("new/bin/java"), "#!/bin/sh\necho \"$LC_ALL\"\n");
+    assertThat(finish(launch("status"))).containsExactly("C.UTF-8");
+  }
+
+  @Test
   void buildsOnceForEachStateOfTheSources() throws Exception {
     for (Process concurrent : List.of(launch("status"), launch("status"), launch("build"))) {
       finish(concurrent);

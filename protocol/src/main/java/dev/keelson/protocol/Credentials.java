@@ -132,7 +132,10 @@ public final class Credentials {
 
   private static List<String> revokedIn(Path folder, X509Certificate authority) throws IOException {
     Path file = folder.resolve(REVOKED_FILE);
-    List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    List<String> lines =
+        Files.exists(file)
+            ? Files.readString(file).replace("\uFEFF", "").lines().toList()
+            : List.of();
     if (lines.isEmpty() || !lines.getFirst().startsWith(AUTHORITY)) {
       return lines;
     }

@@ -136,6 +136,7 @@ final class SocketLink implements Platform.Link {
     String port = address.substring(colon + 1);
     if (colon < 1
         || address.contains("/")
+        || address.contains(",")
         || !port.matches("\\d{1,5}")
         || Integer.parseInt(port) > 0xFFFF) {
       throw new IllegalArgumentException("\"" + address + "\" is not an address like host:7400");
