@@ -8,7 +8,7 @@ from typing import Any, NoReturn, TypeVar, cast
 from ._binding import codec_of, objects_of
 from ._codec import Json
 from ._copies import Copies, Copy
-from ._errors import NoSuchObjectError, WrongTypeError
+from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
@@ -18,6 +18,7 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 _BATCH_OBJECTS = 20_000
+_NEW_OBJECTS_A_CALL = 1000
 
 
 class View:
@@ -99,6 +100,21 @@ class Transaction(View):
     def create(self, value: T, near: Handle | None = None) -> Ref[T]:
         """Stores a new object, on the page of `near` if there is room."""
         return self._create(type(value), value, near, None)
+
+    def create_all(
+        self, target: type[T], values: Iterable[T], table: Table[T] | None = None
+    ) -> list[Ref[T]]:
+        """Stores new objects, or members of a table, in few calls. A refusal aborts all."""
+        written = [objects_of(target).write_object(value) for value in values]
+        new = [{"type": name, "value": fields} for name, fields in written]
+        ids: list[int] = []
+        while batch := new[len(ids) : len(ids) + _NEW_OBJECTS_A_CALL]:
+            try:
+                ids += self._call("createAll", values=batch, table=table and table.id)["objects"]
+            except (LimitExceededError, ValueError):
+                self._call("cancel")  # A line that cannot be read never reaches its transaction.
+                raise
+        return [Ref(target, id) for id in ids]
 
     def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.

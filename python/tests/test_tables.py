@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 import random
 import unittest
@@ -58,7 +59,7 @@ class TableTest(unittest.TestCase):
         self.table = self.db.update(lambda tx: tx.create_table(Fitting, BY_TAG, BY_ARTICLE, BY_BOX))
 
     def store(self, *fittings):
-        return self.db.update(lambda tx: [self.table.create(tx, each) for each in fittings])
+        return self.db.update(lambda tx: tx.create_all(Fitting, fittings, self.table))
 
     def tags(self, query, at=None):
         return self.other.read(lambda view: tags(view, query), at=at)
@@ -139,6 +140,15 @@ class TableTest(unittest.TestCase):
             with self.subTest(line=body.__code__.co_firstlineno), self.assertRaises(error):
                 self.db.write(body)
         self.assertEqual(self.tags(self.table.all()), ["1"])
+
+    def test_a_refused_batch_commits_none_of_its_objects(self):
+        def body(tx):
+            values = [Document("Fitting", {"tag": "1"}), Document("", {})]
+            with contextlib.suppress(ValueError):
+                tx.create_all(Document, values, self.table)
+
+        self.assertRaisesRegex(ValueError, "needs a name", self.db.write, body)
+        self.assertEqual(self.tags(self.table.all()), [])
 
     def test_a_followed_query_tells_what_comes_changes_and_leaves(self):
         inside, outside = Box(1, 1, 2, 2), Box(20, 20, 21, 21)

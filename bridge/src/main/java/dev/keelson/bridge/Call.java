@@ -22,12 +22,14 @@ record Call(long id, String op, JsonNode arguments) {
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
-          cursor indexes at\
+          cursor indexes at values\
           """
               .split(" "));
 
   private static final Set<String> INDEX_NAMES =
       Set.of("fields", "types", "unique", "restrict", "box");
+
+  private static final Set<String> DOCUMENT_NAMES = Set.of("type", "value");
 
   private static final int MOST_ENTRIES = 10_000;
 
@@ -146,6 +148,10 @@ record Call(long id, String op, JsonNode arguments) {
 
   Document document() {
     return new Document(text("type"), fields("value"));
+  }
+
+  List<Document> documents(String name) {
+    return elements(name).map(each -> withOnly(DOCUMENT_NAMES, each).document()).toList();
   }
 
   private Stream<JsonNode> elements(String name) {

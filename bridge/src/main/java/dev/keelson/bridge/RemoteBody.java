@@ -117,7 +117,7 @@ final class RemoteBody {
     try {
       return Reads.perform(view, queries, current);
     } catch (RuntimeException e) {
-      if (Errors.isRefusal(e)) {
+      if (Errors.isRefusal(e) && !current.op().equals(Writes.CREATE_ALL)) {
         return Errors.answer(e);
       }
       throw e;

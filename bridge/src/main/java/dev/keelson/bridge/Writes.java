@@ -1,6 +1,8 @@
 package dev.keelson.bridge;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.objects.Document;
 import dev.keelson.objects.DocumentIndex;
 import dev.keelson.objects.DocumentTable;
 import dev.keelson.objects.Documents;
@@ -9,16 +11,18 @@ import dev.keelson.objects.ObjectTransaction;
 
 /** The calls that only an update takes. */
 final class Writes {
+  /** If it fails, so does its transaction, which may hold some of the objects. */
+  static final String CREATE_ALL = "createAll";
+
   private Writes() {}
 
   static ObjectNode perform(ObjectTransaction tx, Call call) {
     return switch (call.op()) {
-      case "create" -> {
-        Handle near = call.has("near") ? call.ref("near") : null;
-        yield created(
-            call.has("table")
-                ? call.table().createMember(tx, call.document(), near).id()
-                : Documents.create(tx, call.document(), near).id());
+      case "create" -> created(create(tx, call, call.document()));
+      case CREATE_ALL -> {
+        ArrayNode ids = Json.MAPPER.createArrayNode();
+        call.documents("values").forEach(value -> ids.add(create(tx, call, value)));
+        yield Json.object("objects", ids);
       }
       case "tableCreate" -> created(DocumentTable.create(tx, call.declarations("indexes")));
       case "indexCreate" -> created(DocumentIndex.create(tx, call.text("keyType")));
@@ -29,6 +33,13 @@ final class Writes {
         yield Json.object();
       }
     };
+  }
+
+  private static long create(ObjectTransaction tx, Call call, Document value) {
+    Handle near = call.has("near") ? call.ref("near") : null;
+    return call.has("table")
+        ? call.table().createMember(tx, value, near).id()
+        : Documents.create(tx, value, near).id();
   }
 
   private static ObjectNode created(long id) {
