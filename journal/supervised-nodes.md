@@ -15,7 +15,10 @@ A node refused to start if it could not delete `found-once.json`, even with a us
 |---|---|
 | A command that founds, run once by hand | It keeps "once" exact. But it must run on the volume before the node does, so it ends up in an init container and runs at each start. Not built |
 | Noting the ticket's use in the data folder | That is the folder whose loss matters. Not built |
-| Founding, and leaving the ticket to expire | Chosen. For a day, a cluster that loses all its disks starts again empty, and the node warns of that at each start |
+| Founding, and leaving the ticket to expire | Chosen at first. For a day, a cluster that loses all its disks starts again empty, and the node warns of that at each start |
+| Founding a database that serves nobody until `keelson open` | Chosen. Nothing on the machine can tell a first start from a loss, so a person must. It reuses the state in which a cluster awaits a restore, and needs no access to the volume |
+
+Such a cluster looked ready for a restore, and took one. But it has the lost database's identity, so `promote` took it for its own original and offered to retire it. A restore now refuses a target with its backup's identity.
 
 A wiped node 1 that founded again beside two running nodes caught up with them, with no failed call.
 

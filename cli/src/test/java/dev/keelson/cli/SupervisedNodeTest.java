@@ -23,7 +23,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,11 +71,22 @@ class SupervisedNodeTest {
                 return connected(db -> db.update(tx -> tx.create(new byte[] {7})));
               });
       assertThat(settings.resolveSibling(FoundingTicket.FILE)).exists();
-      byte[] kept = whileRunning(() -> connected(db -> db.read(view -> view.get(id))));
+      String backup = scratch.resolve("backup").toString();
+      byte[] kept =
+          whileRunning(
+              () -> {
+                operate("backup", backup).succeeds();
+                return connected(db -> db.read(view -> view.get(id)));
+              });
       assertThat(kept).containsExactly(7);
 
       Files.move(cluster.config(1).data(), scratch.resolve("lost"));
-      whileRunning(Executors.callable(this::assertWaitsToBeOpened));
+      whileRunning(
+              () -> {
+                assertWaitsToBeOpened();
+                return operate("restore", backup);
+              })
+          .failsWith("--authority-from");
     } finally {
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     }

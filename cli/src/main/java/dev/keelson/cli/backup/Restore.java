@@ -200,6 +200,11 @@ public final class Restore {
   /** The first run words the source, and the target takes no other after that. */
   private void begin(AdminClient admin) {
     long commitNumber = admin.database().read(this::checkTarget);
+    if (admin.describe().identity() == contents().header().database()) {
+      throw new IllegalArgumentException(
+          "This cluster was founded with the settings of the backup's own database, and would be"
+              + " taken for it. Restore into a new one, from `keelson init --authority-from`.");
+    }
     try {
       admin.beginRestore(commitNumber, source());
     } catch (IllegalArgumentException refusal) {

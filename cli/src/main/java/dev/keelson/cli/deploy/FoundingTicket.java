@@ -140,7 +140,7 @@ public record FoundingTicket(
       LOG.info(
           "Founded a new, empty database {}{}",
           HexFormat.of().toHexDigits(identity),
-          waits ? ". It serves nobody until `keelson open` or `keelson restore`" : "");
+          waits ? ". It serves nobody until an operator says so: see `keelson status`" : "");
     }
     try {
       Files.delete(file);
