@@ -107,6 +107,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Rolling upgrades](rolling-upgrades.md). Clients and nodes agree on versions, so that they can be upgraded one at a time.
 - [Nodes under systemd and in containers](supervised-nodes.md). A node that halts on purpose has an exit code of its own, so that it is not restarted.
 - [Other languages go through a child process](other-languages.md). The bridge, its proof that a program reads an object whole, and what made Python fast.
+- [Running a fleet by the manual](fleet-by-the-manual.md). Each promise to operators, tried from the archives, and what failed.
 - [Seeing who waits](seeing-the-fleet.md). Workstations count for themselves, and the page reads objects with the browser's rights.
 - [New addresses, and renewal in place](new-addresses-and-renewal.md). An operator introduces moved nodes to one another, and certificates keep their keys.
 

@@ -9,7 +9,7 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 | Size | The history's horizon and pins in the ledger, shared tables, backups in parts, [parallel import](parallel-import.md), maintenance, idle shards | Import does 310,000 objects a second, a rebuild 365 to 410 MB/s, a restore 150 MB/s whatever the nodes (on one machine), a follower 30,000 commits. Full disks, the hour's run, both trials, sizing |
 | Distant offices | Bounded rounds for distant readers, and saves in one round trip at the median | Site nodes, `--site-node`, their page and their trial. The p99 is three to four round trips. Measured almost only in the simulation |
 | Tools | [Clashes by entry](clashes-by-entry.md), [work that lasts](work-that-lasts.md), [tables and copies](tables.md), baselines, also in backups | `tool` misses the limits, and its CPU was not measured under load. Writers of one value lose up to a tenth of their attempts. `bench features TABLE` times out |
-| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins | The bridge cannot query a table. From the archives, an upgrade between two builds, the clients' floor, dropping pins, read-only settings and systemd were not tried |
+| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C# |
 | Manual and code | One topic a page, and this journal's index | The audit, one commit's figures, the rewrite, and separating the API of `objects` from its codec |
 
 The first trial of size loads so, from several machines. A failed load needs a new `--seed`, and `peak-a` needs a ship of its own.
@@ -32,7 +32,7 @@ The first trial of size loads so, from several machines. A failed load needs a n
 - No independent review has read: baselines in backups, the bound on graces, blind writes beside tables, the last changes to the window, two changes to the simulation's `Clocks`,
   and `SixServersTest` allowing 3 s for recovery where it allowed 1.5. `Replica.saveBeforeCounting` has no test that needs it. Stored differences, and the replay of older logs beside staged batches, were not reviewed.
 - [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
-- A field cannot be removed from a versioned message yet, and `CommitRecord` cannot use `@Since`. Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
+- Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s, and one had lost to the other once.
   Two replacements were found too lax by independent model reviews: they credited the load's time to every client, and took one object a second for progress.
   Now every client, the loading ones too, must still read and commit within the minute, and a load that outlasts it must keep to one object for each round trip (`BulkLoad`).

@@ -50,10 +50,40 @@ The first run from the archive failed for a missing jar that every test had on i
   Copying at the first use of `fields` would only move the cost out of the benchmark.
 - The object pages were read for markup and for rights, with no finding. The test of `move-nodes` could pass because the copy halted. Another now has the original at a different node's address, where only the command finds it.
 
+## Documents are shared
+
+Nested documents still took 13.4 to 15.4 ms for 1,000, against 3 to 4 for the same objects as frozen classes. All figures are medians against three nodes with TLS, on four cores of a machine with a load of 55 to 80.
+
+| try | result |
+|---|---|
+| The collector off for the whole program, as a bound | 11.1 ms. So the collector was not the main cost, as had been guessed |
+| Code generated for each shape | The copying alone went from 7.4 ms to 6.2, or to 5.8 from a flat tuple of values. Maps with users' keys would each need compiling. Not built |
+| The collector paused for a batch, and one description for each shape ([the diff](python-copies-without-collections.diff)) | The copying alone took 5.9 ms, but whole reads 13.6, 18.4 and 15.2. No gain |
+| No copy: a document that was read cannot be changed, as in Java | 4.7 and 2.3 ms, and the p99 went from 60 to 8. Chosen |
+
+Its lists are tuples, since `heapq` would change even a subclass of `list` that refuses. Its maps are a subclass of `dict`, since `json` and `pickle` refuse a `MappingProxyType`.
+
+## Tables
+
+- A query names an index by its fields, and the bridge finds the rest in the table's definition. Only a declaration needs the types.
+- An `Index` resumes after its last key. A table's query has a cursor, since a box has no order, and later writes must not change the answer.
+  The program chooses the cursor's number, and frees it by using it again. A call to close it would have to be made by Python's collector, perhaps in the middle of another call.
+- **The first test across languages found wrong answers.** Local times and UUIDs were indexed as text. Java writes `06:00` and Python `06:00:00`, so a query missed the member, and a UUID in capitals passed a unique index. They are now indexed by value.
+
+| ms, with every answer checked | 100 members | 50,000 |
+|---|---|---|
+| `find` | 5.0 | 5.4 |
+| `where`, for a fiftieth of them | 5.0 | 16.6 |
+| A range of 50; a box of 50 | 7.2; 5.4 | 6.1; 2.0 |
+| All | 6.4 | 86 |
+| Following all, to the first answer | 40 | 3,200 |
+| Creating all with three indexes, a call for each | 168 | 15,400 |
+| The same with `create_all`, on nodes that had just started | 241 | 4,700 |
+
 ## Left to do
 
-- Large mutable objects still miss 10 ms for 1,000, since each read must make its own copy.
-- Editing sessions, locks, claims, the history and offline views have no calls.
+- Classes that are not frozen take 8 to 10 ms for 1,000 small objects and more for large ones, since each read must make its own.
+- Editing sessions, locks, claims, the log of commits and offline views have no calls.
 - Nothing was run on Windows or macOS, and no C# program was written.
 - A Python `int` or `Any` can store what the Java field cannot read. Java then refuses the read.
-- Each write is a round trip. A call that creates many objects would speed up loading.
+- Each `put` is a round trip.

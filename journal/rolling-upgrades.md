@@ -27,7 +27,10 @@ Encoding and decoding once, in ns, as the medians of five JVMs that each ran bot
 
 Within one JVM the builds differed by -3% to +4%. A first try with a JVM for each build ranged from 660 to 1,639 ns for the same code, and showed nothing.
 
-`CheckpointRecord`'s old layouts stay, since they are converted by reading the store and not by defaults. `CommitRecord` is stored as a value that clients decode, so it cannot use `@Since` yet. Its pin says so by failing.
+`CheckpointRecord`'s old layouts stay, since they are converted by reading the store and not by defaults.
+
+`CommitRecord` is stored as a value that clients decode. A mark of its version would have every gateway convert each record for older clients. So it is `@OpenEnded`: a reader skips what follows the fields that it knows, and gives defaults to those that are missing.
+That had to be in the first release that rolls, since its clients must do the skipping. `@Until` removes a field from a version on. `NextRelease` uses both, and both builds read the whole log.
 
 ## Stored records
 
@@ -105,7 +108,6 @@ Two old rules differ from today's, so a replay could still differ for real: 0.1.
 
 ## Left to do
 
-- Nothing can be removed from a layout. That needs an `@Until`, once a release drops an old version.
 - One bound, `OLDEST_WRITTEN`, serves clients and peers. Clients will need an older one.
 - A ledger that has gone wrong is served until the next comparison, up to 5 s. Without a majority that agrees, it is served with a warning.
 - If most nodes already run a release with a ledger bug, it is the right node that halts.
