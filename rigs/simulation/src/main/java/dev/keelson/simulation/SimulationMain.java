@@ -101,14 +101,28 @@ public final class SimulationMain implements Callable<Integer> {
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(names = "--seconds", defaultValue = "3", description = "For each rate.")
           double seconds,
+      @Option(names = "--uneven", description = "Long, uneven delays, and a node with a busy host.")
+          boolean uneven,
+      @Option(
+              names = "--kill-leader-before",
+              defaultValue = "-1",
+              description = "The index of a rate, from 0.")
+          int killBefore,
       @Parameters(paramLabel = "RATE", arity = "1..*") int[] rates) {
     if (!(seconds > 0) || Arrays.stream(rates).anyMatch(rate -> rate < 0)) {
       throw new CommandLine.ParameterException(
           new CommandLine(this), "--seconds must be positive, and no rate negative");
     }
     var servers = new SixServers(seed);
-    for (int rate : rates) {
-      out.println(servers.offer(rate, seconds).describe());
+    if (uneven) {
+      servers.addLag(4000);
+      servers.stealTime(4);
+    }
+    for (int i = 0; i < rates.length; i++) {
+      if (i == killBefore) {
+        servers.killLeader();
+      }
+      out.println(servers.offer(rates[i], seconds).describe());
       out.flush();
     }
     servers.audit();
