@@ -35,6 +35,8 @@ public final class Batching {
     /** When the last batch began, less the time that idleness has saved up. */
     private long lastMicros = Long.MIN_VALUE / 2;
 
+    private boolean isForced;
+
     private Pace(int intervals, long maxMicros, int saved) {
       this.maxMicros = maxMicros;
       this.intervals = intervals;
@@ -43,7 +45,15 @@ public final class Batching {
 
     /** The time for the next batch, which may have passed. */
     public long dueMicros() {
-      return lastMicros + intervalMicros();
+      return isForced ? Long.MIN_VALUE : lastMicros + intervalMicros();
+    }
+
+    /**
+     * Makes the next batch due at once, for work that has already gathered elsewhere. Batches of
+     * this thread's own then wait longer, for up to two intervals, and so mostly join a forced one.
+     */
+    public void force() {
+      isForced = true;
     }
 
     /** How soon the next batch may begin if it is urgent. It still counts as begun when due. */
@@ -53,10 +63,14 @@ public final class Batching {
 
     /** A batch begins. */
     public void begin(long nowMicros) {
-      lastMicros = Math.max(dueMicros(), nowMicros - saved * intervalMicros());
+      long interval = intervalMicros();
+      lastMicros =
+          Math.clamp(lastMicros + interval, nowMicros - saved * interval, nowMicros + interval);
+      isForced = false;
     }
 
-    private long intervalMicros() {
+    /** How far apart the batches of a busy thread are at present. */
+    public long intervalMicros() {
       long micros = Math.max((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS);
       return (long) (stretch * Math.min(intervals * micros, maxMicros));
     }

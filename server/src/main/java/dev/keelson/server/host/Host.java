@@ -43,8 +43,14 @@ public interface Host {
   /**
    * Appends to the write-ahead log, and returns the record's ticket. Tickets rise from 1 in each
    * run. {@link NodeLogic#onDurable} follows once the record and all before it are fsynced.
+   * Entries of the replicated log are fsynced without delay, since the leader has gathered them.
    */
   long append(WalRecord record);
+
+  /** How far apart this node would have its fsyncs, at its present load. */
+  default long syncIntervalMicros() {
+    return 0;
+  }
 
   /** Bytes appended and not yet durable. */
   long logBacklogBytes();

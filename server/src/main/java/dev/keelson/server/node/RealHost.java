@@ -238,7 +238,15 @@ final class RealHost implements Host, Closeable {
   @Override
   public long append(WalRecord record) {
     hasUnsubmitted = true;
+    if (record instanceof WalRecord.Entries) {
+      scheduler.syncs().force();
+    }
     return disk.append(record);
+  }
+
+  @Override
+  public long syncIntervalMicros() {
+    return scheduler.syncs().intervalMicros();
   }
 
   @Override

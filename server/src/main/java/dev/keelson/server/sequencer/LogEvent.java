@@ -15,6 +15,7 @@ public sealed interface LogEvent {
    * @param inStep the nodes that have caught up and are answering
    * @param changesHandled how many {@link LogRequest.GroupChange}s of this term the core has
    *     handled
+   * @param syncMicros how far apart the node would have its fsyncs
    */
   record Leading(
       long term,
@@ -23,7 +24,8 @@ public sealed interface LogEvent {
       Set<Integer> inStep,
       boolean hearsMajority,
       long changesHandled,
-      long sentMicros)
+      long sentMicros,
+ long syncMicros)
       implements LogEvent {}
 
   /** Every entry of earlier terms is applied. The ledger and the changes are the receiver's own. */

@@ -37,6 +37,10 @@ final class LogLink {
     return group.inStep().contains(node);
   }
 
+  long syncMicros() {
+    return group.syncMicros();
+  }
+
   boolean hearsMajority() {
     return group.hearsMajority();
   }

@@ -143,7 +143,7 @@ final class Sequencer {
       return;
     }
     if (!held.isEmpty()) {
-      speculative.step(); // A batch that is still open has a time from before.
+      speculative.flush(); // A batch that is still open has a time from before.
       while (held.poll() instanceof Runnable next) {
         next.run();
       }
@@ -337,7 +337,7 @@ final class Sequencer {
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {
     Showing showing = granted ? deferred.show(reserve) : Showing.NOTHING;
     context.count(Counter.DEFERRED_VALUES_SHOWN, showing.writes().size());
-    speculative.answerAbout(
+    boolean waits = speculative.answerAbout(
         List.of(reserve.shared(), reserve.exclusive()),
         showing.batch(),
         from,
@@ -346,6 +346,9 @@ final class Sequencer {
             showing.writes().isEmpty()
                 ? (granted ? Reply.DONE : busy())
                 : new Reply.Granted(List.of(), number, showing.writes()));
+    if (waits) {
+      speculative.hurry(); // The holder's turn has begun.
+    }
   }
 
   /** Numbers the deferred commits that the request would have affected, had it come first. */
@@ -373,6 +376,7 @@ final class Sequencer {
       speculative.open();
       return refusal;
     } else if (!(forward.request() instanceof Request.Reserve)) {
+      speculative.openNow();
       numberDeferredBefore(forward.request());
       speculative.open();
     }

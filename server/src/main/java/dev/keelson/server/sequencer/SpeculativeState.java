@@ -51,6 +51,7 @@ final class SpeculativeState {
   private final ArrayDeque<Proposed> proposed = new ArrayDeque<>();
   private final List<Command> commands = new ArrayList<>();
   private final Output scratch = new Output();
+  private final EntryPace pace = new EntryPace();
   private List<LogRequest.Answer> answers = new ArrayList<>();
   private long appliedIndex;
   private long backlogBytes;
@@ -59,6 +60,13 @@ final class SpeculativeState {
   private long committedMicros;
   private long batch = 1;
   private boolean open;
+
+  /** Whether the open batch holds more than plain commits, and so leaves with this step. */
+  private boolean isUrgent;
+
+  /** Whether the open batch was begun in an earlier step. */
+  private boolean hasGathered;
+
   private int batchIds;
   private long batchBytes;
   private long clockMicros;
@@ -175,6 +183,10 @@ final class SpeculativeState {
     open();
     commands.add(command);
     ledger.apply(command);
+    isUrgent |=
+        !(command instanceof Command.Commit
+            || command instanceof Command.Writes
+            || command instanceof Command.Message);
     if (command instanceof Command.Commit commit) {
       changes.add(commit, ledger.commitNumber());
       context.count(Counter.COMMITS_UNDATED, stamps.millis() == UNDATED ? 1 : 0);
@@ -255,8 +267,9 @@ final class SpeculativeState {
    *
    * @param restsOn a batch that must be committed too, or 0
    * @param replyAt makes the reply from a number since which none of the objects has changed
+   * @return whether it waits for the batch that is being filled
    */
-  void answerAbout(
+  boolean answerAbout(
       List<ObjectSet> objects, long restsOn, int to, long call, LongFunction<Reply> replyAt) {
     long number = 0;
     for (ObjectSet set : objects) {
@@ -266,24 +279,53 @@ final class SpeculativeState {
     Runnable send = () -> context.send(to, new CommitResult(call, appliedIndex, reply));
     if (number <= committedNumber && restsOn <= committedBatch) {
       send.run();
-      return;
+      return false;
     }
     for (Proposed entry : proposed) {
       if (entry.number >= number && entry.batch >= restsOn) {
         entry.waiters.add(send);
-        return;
+        return false;
       }
     }
     answer(to, call, reply);
+    return true;
   }
 
   void step() {
     if (context.now() >= clockMicros + IDLE_ENTRY_MICROS) {
       open();
     }
+    if (isUrgent || !open || context.now() >= pace.dueMicros()) {
+      flush();
+    } else {
+      hasGathered = true;
+      context.wakeBy(pace.dueMicros());
+    }
+  }
+
+  /** Has the batch leave with this step, since others queue behind something in it. */
+  void hurry() {
+    isUrgent = true;
+  }
+
+  /**
+   * Like {@link #open}, for a request that may depend on the time. A batch that has been gathering
+   * has an earlier one, and leaves first.
+   */
+  void openNow() {
+    if (hasGathered) {
+      flush();
+    }
+    open();
+    hurry();
+  }
+
+  /** Proposes what has gathered, if anything. */
+  void flush() {
     if (open || !answers.isEmpty()) {
       propose();
     }
+    isUrgent = false;
   }
 
   void onCommitted(LogEvent.Committed news) {
@@ -317,6 +359,9 @@ final class SpeculativeState {
                 new Batch(ledger.timeMillis(), commands), ledger.version(), scratch)
             : null;
     int bytes = entry == null ? 0 : entry.length;
+    if (open) {
+      pace.onProposed(answers.size(), log.syncMicros(), context.now());
+    }
     log.propose(batch, entry, ledger.topology(), answers);
     proposed.add(new Proposed(batch++, bytes, ledger.commitNumber(), new ArrayList<>()));
     backlogBytes += bytes;
@@ -325,5 +370,6 @@ final class SpeculativeState {
     batchIds = 0;
     batchBytes = 0;
     open = false;
+    hasGathered = false;
   }
 }

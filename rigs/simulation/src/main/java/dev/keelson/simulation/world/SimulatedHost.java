@@ -244,7 +244,15 @@ final class SimulatedHost implements Host {
     byte[] encoded = WalRecord.CODEC.encode(record);
     world.trace().data(machine, "logs", disk.records(), record, encoded);
     disk.append(encoded);
+    if (record instanceof WalRecord.Entries) {
+      core.batching.syncs().force();
+    }
     return ++appendedTicket;
+  }
+
+  @Override
+  public long syncIntervalMicros() {
+    return core.batching.syncs().intervalMicros();
   }
 
   @Override
