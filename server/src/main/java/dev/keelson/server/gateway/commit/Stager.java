@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stager {
   /**
-   * A packet costs as much as several commits, so a busy gateway lets its batches gather for this
-   * long.
+   * A packet costs as much as several commits, so a busy gateway lets its batches gather. They
+   * leave when its own node's fsync ends, in the packets that then carry that node's answers, or
+   * else this far apart.
    */
   private static final long GATHER_MICROS = 2000;
 
@@ -38,6 +39,10 @@ final class Stager {
   private final Int2ObjectOpenHashMap<StageOutbox> outboxes = new Int2ObjectOpenHashMap<>();
 
   private boolean hasUnsent;
+
+  /** Whether this node's own replicas have answered in this step. */
+  private boolean hasSynced;
+
   private long dueMicros = Long.MIN_VALUE;
 
   /** A commit's writes to one shard, and what each of its replicas has said. */
@@ -240,6 +245,7 @@ final class Stager {
 
   void onResult(int from, StageResult result) {
     outbox(from).onAnswered(result.call(), result.hasDurablePart(), context.now());
+    hasSynced |= from == context.node();
   }
 
   void onLinkDown(int node) {
@@ -248,12 +254,17 @@ final class Stager {
 
   /** Ends a step. */
   void step() {
+    boolean sharesPackets = hasSynced;
+    hasSynced = false;
     if (hasUnsent && context.now() >= dueMicros) {
       long present =
           context.now()
               - Math.floorMod(
                   context.now(), GATHER_MICROS); // A node's gateways then share packets.
       dueMicros = Math.max(dueMicros, present - SAVED_FLUSHES * GATHER_MICROS) + GATHER_MICROS;
+      flush();
+    } else if (hasUnsent && sharesPackets) {
+      dueMicros = context.now() + 2 * GATHER_MICROS; // The next fsync should end before that.
       flush();
     } else if (hasUnsent) {
       context.wakeBy(dueMicros);
