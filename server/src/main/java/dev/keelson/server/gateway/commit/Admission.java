@@ -61,9 +61,9 @@ public final class Admission {
     return (int) limit;
   }
 
-  /** Whether so much is under way that the limit may matter. */
+  /** Whether so much is under way that the limit may matter, and it is time for that to adapt. */
   public boolean isBusy() {
-    return waiting > 0 || inFlight.getAsInt() >= least;
+    return (waiting > 0 || inFlight.getAsInt() >= least) && context.now() >= adapting.nextMicros();
   }
 
   /** Starts a call, now or when its turn comes, or refuses it if that takes too long. */
