@@ -58,11 +58,11 @@ final class Homes {
     table = told;
   }
 
-  /** A new leader first hears from everybody, and lets the cluster work off its backlog. */
+  /** A new leader first hears from everybody. It cannot wait longer, with writers of its own. */
   void tick(boolean leads) {
     if (!leads) {
       reports.clear();
-      dueMicros = context.now() + SILENT_MICROS;
+      dueMicros = context.now() + (table.shards().isEmpty() ? SILENT_MICROS : PERIOD_MICROS);
     } else if (context.now() >= dueMicros) {
       dueMicros = context.now() + PERIOD_MICROS;
       reports.values().removeIf(heard -> heard.micros < context.now() - SILENT_MICROS);

@@ -60,6 +60,9 @@ public final class Session {
   /** A move to a site node waits this long for calls in flight, and is put off for longer ones. */
   private static final long LONG_CALL_NANOS = 1_000_000_000;
 
+  /** How long new calls wait for those in flight, so that a referral loses none. */
+  private static final long DRAINING_NANOS = 400_000_000;
+
   /** While a transaction fetches, evicted pages are forgotten this many at a time. */
   private static final int FORGET_PAGES = 256;
 
@@ -527,6 +530,9 @@ public final class Session {
     /** Whether the client is about to move. New calls then wait for the next session. */
     boolean leaving;
 
+    /** Whether new calls wait, for a while, so that those in flight can end before a move. */
+    boolean draining;
+
     boolean stranger;
 
     Connection(String address) {
@@ -685,6 +691,9 @@ public final class Session {
       } else if (!current.leaving && next.motive == Motive.SITE_FOUND && !hasLongCall()) {
         current.leaving = true;
         platform.schedule(LONG_CALL_NANOS, () -> current.onClosed(next.motive.reason, false));
+      } else if (next.motive == Motive.REFERRED && mayDrain() && next.takeTurnToDrain()) {
+        current.draining = true;
+        platform.schedule(DRAINING_NANOS, () -> endDraining(current));
       }
     }
   }
@@ -701,6 +710,21 @@ public final class Session {
       }
     }
     return false;
+  }
+
+  /** A client with a backlog is never idle. But a call that has taken long may not end soon. */
+  private boolean mayDrain() {
+    long now = platform.nanoTime();
+    return sent.values().stream().allMatch(call -> now - call.sentNanos < DRAINING_NANOS);
+  }
+
+  private void endDraining(Connection drained) {
+    runInOrder(
+        () -> {
+          drained.draining = false;
+          sendQueued();
+        });
+    flush();
   }
 
   private void closeStandby() {
@@ -936,7 +960,7 @@ public final class Session {
   }
 
   private void sendQueued() {
-    boolean leaving = connection instanceof Connection current && current.leaving;
+    boolean leaving = connection instanceof Connection current && (current.leaving || current.draining);
     while (isOpen()
         && !leaving
         && sent.size() < MAX_SENT

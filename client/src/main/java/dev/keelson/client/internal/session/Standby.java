@@ -21,6 +21,8 @@ final class Standby implements Platform.Listener {
   /** After a pause of the whole network both gateways answer at once, and the first keeps it. */
   private static final long HEAD_START_NANOS = 40_000_000;
 
+  private static final int TICKS_BETWEEN_DRAINS = 24;
+
   /** Why the client would move. */
   enum Motive {
     REFERRED("it referred the client to another", 1),
@@ -50,6 +52,7 @@ final class Standby implements Platform.Listener {
   private boolean answered;
   private boolean closed;
   private int silentTicks;
+  private int ticksUntilDrain = 1;
 
   Standby(Session session, Hello.Client hello, String address, Motive motive) {
     this(session, hello, address, motive, motive.attempts - 1);
@@ -84,6 +87,14 @@ final class Standby implements Platform.Listener {
 
   void tick() {
     silentTicks++;
+    ticksUntilDrain--;
+  }
+
+  /** Whether the session may now hold back its calls for this move. It may every few seconds. */
+  boolean takeTurnToDrain() {
+    boolean isDue = ticksUntilDrain <= 0;
+    ticksUntilDrain = isDue ? TICKS_BETWEEN_DRAINS : ticksUntilDrain;
+    return isDue;
   }
 
   void close() {

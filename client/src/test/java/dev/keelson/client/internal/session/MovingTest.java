@@ -47,6 +47,27 @@ class MovingTest {
   }
 
   @Test
+  void aClientThatIsNeverIdleHoldsBackItsCallsToFollowAReferral() {
+    Exchange later = callWhileDraining();
+    answerSync();
+    assertThat(first.closed()).isTrue();
+    welcome(links.getLast());
+    assertThat(later.sent).isTrue();
+    assertThat(inFlight.lost || later.lost).isFalse();
+  }
+
+  @Test
+  void itGoesOnWhereItIsIfTheCallsInFlightTakeLong() {
+    Exchange later = callWhileDraining();
+    for (int tick = 0; tick < 4; tick++) {
+      first.listener().onProgress();
+      platform.advance(TICK_NANOS);
+    }
+    assertThat(later.sent).isTrue();
+    assertThat(inFlight.lost).isFalse();
+  }
+
+  @Test
   void aReferralToANodeOutOfReachCostsNoSession() {
     answerSync();
     tell(new Reply.Redirect("b:1", false));
@@ -146,6 +167,18 @@ class MovingTest {
     tell(new Reply.Leave("b:1"));
     session.close();
     assertThat(links).hasSize(2).allMatch(link -> link.closed().get());
+  }
+
+  private Exchange callWhileDraining() {
+    tell(new Reply.Redirect("b:1", false));
+    answerPing(links.getLast());
+    platform.advance(TICK_NANOS);
+    while (first.awaits(Request.Heartbeat.class)) {
+      answerPing(first);
+    }
+    Exchange later = sync();
+    assertThat(later.sent).isFalse();
+    return later;
   }
 
   private Exchange sync() {

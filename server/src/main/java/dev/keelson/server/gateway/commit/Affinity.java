@@ -11,7 +11,7 @@ import dev.keelson.server.wire.HomeTable;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WriterLoad;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -41,6 +41,9 @@ public final class Affinity {
   /** Between two referrals to one home, which pays a handshake and a cache's check for each. */
   private static final long REFERRAL_GAP_MICROS = 100_000;
 
+  /** The same at the leader, whose writers slow every commit of the cluster. */
+  private static final long LEADER_GAP_MICROS = 25_000;
+
   /** A session that has not followed its referral may get another after this long. */
   private static final long REPEAT_MICROS = 20_000_000;
 
@@ -62,7 +65,10 @@ public final class Affinity {
   private final LogView log;
   private final LedgerView feed;
   private final Supplier<List<Writer>> writers;
-  private final Int2ObjectOpenHashMap<Period> referrals = new Int2ObjectOpenHashMap<>();
+
+  /** By home, when it may next be referred a session. */
+  private final Int2LongOpenHashMap referralMicros = new Int2LongOpenHashMap();
+
   private final Period hotWritersPeriod = new Period(HOT_WRITERS_PERIOD_MICROS);
   private final Period measuring = new Period(PeerMessage.LoadReport.PERIOD_MICROS);
   private List<WriterLoad> loads = List.of();
@@ -154,10 +160,10 @@ public final class Affinity {
     int home = writer.affinity.writes.homeAwayFrom(context.node(), table);
     if (home != 0
         && home != spared
-        && referrals
-            .computeIfAbsent(home, _ -> new Period(REFERRAL_GAP_MICROS))
-            .isDue(context.now())) {
-      refer(writer, home, context.node() == spared);
+        && context.now() >= referralMicros.getOrDefault(home, Long.MIN_VALUE)) {
+      boolean isUrgent = context.node() == spared;
+      referralMicros.put(home, context.now() + (isUrgent ? LEADER_GAP_MICROS : REFERRAL_GAP_MICROS));
+      refer(writer, home, isUrgent);
     }
   }
 
