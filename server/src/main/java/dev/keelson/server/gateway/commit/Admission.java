@@ -43,6 +43,7 @@ public final class Admission {
 
   private double limit;
   private boolean overloaded;
+  private boolean lags;
 
   // Since the limit last adapted.
   private double peak;
@@ -61,9 +62,9 @@ public final class Admission {
     return (int) limit;
   }
 
-  /** Whether so much is under way that the limit may matter, and it is time for that to adapt. */
+  /** Whether so much is under way that the limit may matter, and fresh news of the lag is of use. */
   public boolean isBusy() {
-    return (waiting > 0 || inFlight.getAsInt() >= least) && context.now() >= adapting.nextMicros();
+    return (waiting > 0 || inFlight.getAsInt() >= least) && (lags || context.now() >= adapting.nextMicros());
   }
 
   /** Starts a call, now or when its turn comes, or refuses it if that takes too long. */
@@ -81,6 +82,7 @@ public final class Admission {
 
   /** Adapts the limit to the latest lag. While no news of that comes, the limit stands. */
   public void onLag(long lagMicros) {
+    lags = lagMicros > GatewayLimits.TARGET_LAG_MICROS;
     if (!adapting.isDue(context.now())) {
       return;
     }
