@@ -12,7 +12,8 @@ final class Gateways {
   static final long LONGEST_PAUSE_NANOS = 400_000_000;
   private static final long DENIED_PAUSE_NANOS = 1_000_000_000;
   private static final long LONGEST_DENIED_NANOS = 30_000_000_000L;
-  private static final long STAY_NANOS = 60_000_000_000L;
+  private static final long FIRST_STAY_NANOS = 4_000_000_000L;
+  private static final long LONGEST_STAY_NANOS = 60_000_000_000L;
 
   private final Platform platform;
   private final List<String> given;
@@ -25,6 +26,7 @@ final class Gateways {
   private int backoffs;
 
   private boolean drawn;
+  private long stayNanos;
   private long stayUntilNanos;
 
   Gateways(Platform platform, List<String> given) {
@@ -77,11 +79,16 @@ final class Gateways {
 
   /**
    * Whether to follow a referral now. Each move costs a check of the cache, so a workstation then
-   * stays a while. A client that was given one address has made its choice.
+   * stays a while, and twice as long each time that it soon moves again. A client that was given one address has made its choice.
    */
   boolean takesReferral(boolean isUrgent) {
     boolean takes = given.size() > 1 && (isUrgent || platform.nanoTime() - stayUntilNanos >= 0);
-    stayUntilNanos = takes ? platform.nanoTime() + STAY_NANOS : stayUntilNanos;
+    if (takes) {
+      long now = platform.nanoTime();
+      boolean hadSettled = now - stayUntilNanos > LONGEST_STAY_NANOS;
+      stayNanos = Math.clamp(hadSettled ? 0 : 2 * stayNanos, FIRST_STAY_NANOS, LONGEST_STAY_NANOS);
+      stayUntilNanos = now + stayNanos;
+    }
     return takes;
   }
 

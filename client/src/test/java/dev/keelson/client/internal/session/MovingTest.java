@@ -9,6 +9,7 @@ import dev.keelson.client.internal.session.ManualPlatform.ManualLink;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class MovingTest {
   }
 
   @Test
-  void aSecondReferralWithinAMinuteIsFollowedOnlyIfUrgent() {
+  void aSecondReferralAtOnceIsFollowedOnlyIfUrgent() {
     answerSync();
     tell(new Reply.Redirect("b:1", false));
     links.getLast().listener().onClosed("refused", false);
@@ -85,6 +86,21 @@ class MovingTest {
     assertThat(links).hasSize(2);
     tell(new Reply.Redirect("b:1", true));
     assertThat(links).hasSize(3);
+  }
+
+  @Test
+  void aClientThatKeepsBeingReferredStaysLongerEachTimeUpToAMinute() {
+    ManualPlatform clock = new ManualPlatform();
+    Gateways gateways = new Gateways(clock, NODES);
+    List<Integer> movedAtSeconds = new ArrayList<>();
+    for (int second = 0; second < 200; second++) {
+      if (gateways.takesReferral(false)) {
+        movedAtSeconds.add(second);
+      }
+      clock.advance(1_000_000_000);
+    }
+
+    assertThat(movedAtSeconds).containsExactly(0, 4, 12, 28, 60, 120, 180);
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class Affinity {
   private static final long LEADER_GAP_MICROS = 25_000;
 
   /** A session that has not followed its referral may get another after this long. */
-  private static final long REPEAT_MICROS = 20_000_000;
+  private static final long REPEAT_MICROS = 4_000_000;
 
   /** An older table may name a node that has died, or that now leads. */
   private static final long TABLE_LIFE_MICROS = 2_000_000;
