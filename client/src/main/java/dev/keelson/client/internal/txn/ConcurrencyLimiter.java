@@ -50,6 +50,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
 
   private final Session session;
   private final Supplier<@Nullable Crowded> crowding;
+  private final Backlog backlog = new Backlog();
   private final Set<Permit> inside = ConcurrentHashMap.newKeySet();
   private final Deque<Waiter> waiting = new ConcurrentLinkedDeque<>();
 
@@ -94,13 +95,15 @@ final class ConcurrencyLimiter implements Session.Tenant {
     }
   }
 
-  /** Waits for a place, or throws at the deadline. In a lasting overload only one call waits. */
+  /** Waits for a place, or throws at the deadline. If both the gateway and this client have been
+   * overloaded for long, only one call waits. */
   Permit enter(Deadline deadline) {
     Permit permit = new Permit();
+    backlog.onArrival(inside.size() + (waiting.isEmpty() ? 0 : 1), session.platform.nanoTime());
     if (waiting.isEmpty() && hasRoom()) {
       permit.takePlace();
       return permit;
-    } else if (!waiting.isEmpty() && crowding.get() instanceof Crowded news && news.refuses()) {
+    } else if (!waiting.isEmpty() && backlog.isLasting() && crowding.get() instanceof Crowded news && news.refuses()) {
       throw new OverloadedException(
           "The cluster is overloaded, and this client already has updates waiting");
     }
@@ -148,7 +151,14 @@ final class ConcurrencyLimiter implements Session.Tenant {
 
   private boolean hasRoom() {
     return inside.size() < (int) places
-        && !(crowding.get() instanceof Crowded news && inside.size() >= news.updates());
+        && !(crowding.get() instanceof Crowded news && inside.size() >= shareOf(news));
+  }
+
+  /** A client that refuses runs few, or a backlog in the application would never queue here. */
+  private int shareOf(Crowded news) {
+    return news.refuses() && backlog.isLasting()
+        ? Math.min(news.updates(), LEAST_PLACES)
+        : news.updates();
   }
 
   /**

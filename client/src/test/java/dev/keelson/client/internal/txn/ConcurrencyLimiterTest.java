@@ -70,6 +70,9 @@ class ConcurrencyLimiterTest extends ScriptedTest {
     Permit first = enter.get();
     platform.duringNextWait =
         () -> {
+          platform.duringNextWait = () -> {};
+          assertThatThrownBy(enter::get).as("a brief queue").hasMessageStartingWith("Gave up");
+          platform.now += Backlog.LASTING_NANOS;
           assertThatThrownBy(enter::get).hasMessageStartingWith("The cluster is overloaded");
           first.close();
         };

@@ -14,7 +14,8 @@ import java.util.ArrayDeque;
  * <p>It applies only once most writers have backlogs. Slow commits and lagging threads prove
  * nothing, since a healthy cluster on busy machines has both. While answers are held, each client
  * is told its share of the window. If many writers' backlogs last, they are told to refuse what
- * does not fit. Otherwise those would outlast the overload.
+ * does not fit, unless the cluster is catching up after a pause. Otherwise those would outlast the
+ * overload. Only a client whose own backlog lasts does so.
  */
 final class CommitWindow {
   /** A crowd has begun, or ended, once it has been so for this long. */
@@ -23,8 +24,8 @@ final class CommitWindow {
   /** How long a client heeds the news of a crowd. It is reminded after half of that. */
   private static final int NEWS_MILLIS = 1000;
 
-  /** The most updates that a client runs at once while it refuses others. */
-  private static final int OVERLOAD_SHARE = 2;
+  /** The last writers' backlogs outlast the cluster's arrears by about this long. */
+  private static final long STRAGGLING_MICROS = 1_000_000;
 
   /** At each tick. An answer that brings no commit is soon forgotten. */
   private static final double FADE = 0.5;
@@ -49,6 +50,7 @@ final class CommitWindow {
   private final AgentContext context;
   private final WindowSize size;
   private final Occupancy writers = new Occupancy();
+  private final Arrears arrears = new Arrears();
   private final ArrayDeque<Held> held = new ArrayDeque<>();
 
   /** About how many of the answers that were let go will soon bring a commit. */
@@ -56,10 +58,14 @@ final class CommitWindow {
 
   private long heldMicros = Long.MIN_VALUE;
 
+  private long refusedMicros = Long.MIN_VALUE;
   private State state = State.OPEN;
 
   /** When the writers were last seen without backlogs. */
   private long calmMicros;
+
+  /** When the cluster was last seen to be catching up. */
+  private long catchingUpMicros = Long.MIN_VALUE;
 
   CommitWindow(AgentContext context) {
     this.context = context;
@@ -105,7 +111,8 @@ final class CommitWindow {
     heldMicros = held.isEmpty() ? heldMicros : context.now();
   }
 
-  void tick() {
+  /** Takes the newest commit number in the feed. */
+  void tick(long commitNumber) {
     long now = context.now();
     expected *= FADE;
     writers.tick(now);
@@ -113,10 +120,18 @@ final class CommitWindow {
     if (!writers.haveBacklogs()) {
       calmMicros = now;
     }
-    if (now > calmMicros + GatewayLimits.OVERLOAD_MICROS
+    arrears.tick(commitNumber, writers.haveBacklogs(), now);
+    if (arrears.areShrinking()) {
+      catchingUpMicros = now;
+    }
+    // Refusals themselves relieve the writers, so an overload that is back soon has never ended.
+    boolean isBack = now < refusedMicros + GatewayLimits.OVERLOAD_MICROS;
+    if (now > calmMicros + (isBack ? SETTLE_MICROS : GatewayLimits.OVERLOAD_MICROS)
+        && now > catchingUpMicros + STRAGGLING_MICROS
         && writers.waiting() > context.tuning().leastAdmitted()
         && (isHolding() || size.seesQueue())) {
       state = State.REFUSING;
+      refusedMicros = now;
     } else if (now < calmMicros + SETTLE_MICROS) {
       state = State.OPEN;
     } else if (state == State.OPEN || !isHolding()) {
@@ -128,10 +143,10 @@ final class CommitWindow {
     boolean refuses = state == State.REFUSING;
     if ((refuses || isHolding()) && context.now() >= writer.window.remindMicros) {
       writer.window.remindMicros = context.now() + NEWS_MILLIS * 1000 / 2;
-      int share = Math.ceilDiv(size.commits(), writers.waiting());
+      int share = isHolding() ? Math.ceilDiv(size.commits(), writers.waiting()) : Integer.MAX_VALUE;
       writer.tell(
           new Reply.Crowded(
-              NEWS_MILLIS, refuses ? Math.min(share, OVERLOAD_SHARE) : share, refuses));
+              NEWS_MILLIS, share, refuses));
     }
     writers.onAnswered(writer.window.occupancy);
     expected++;
@@ -143,6 +158,6 @@ final class CommitWindow {
   }
 
   private boolean hasRoom() {
-    return state == State.OPEN || size.inFlight() + expected < size.commits();
+    return Boolean.getBoolean("noHold") || state == State.OPEN || size.inFlight() + expected < size.commits();
   }
 }

@@ -138,7 +138,7 @@ public final class Commits {
 
   public void tick() {
     long now = context.now();
-    path.window().tick();
+    path.window().tick(path.feed().ledger().commitNumber());
     path.stager().tick();
     path.bulkStager().tick();
 

@@ -28,6 +28,7 @@ class CommitWindowTest {
   private final List<Writer> answered = new ArrayList<>();
   private final List<Reply> news = new ArrayList<>();
   private int thinkMillis;
+  private long commitNumber;
 
   @Test
   void aClusterThatAnswersInTimeIsNeverHeldBackHoweverTheLoadJumps() {
@@ -55,6 +56,20 @@ class CommitWindowTest {
     news.clear();
     run(1000, _ -> 6_000);
     assertThat(news).isEmpty();
+  }
+
+  @Test
+  void nothingIsRefusedUntilTheClusterHasMadeUpForAPause() {
+    addWriters(160);
+    thinkMillis = 70;
+    run(10_000, _ -> 6_000);
+    thinkMillis = 0;
+    run(1400, _ -> 1_500_000);
+
+    run(4500, _ -> 55_000);
+    assertThat(news).noneMatch(CommitWindowTest::refuses);
+    run(8000, _ -> 55_000);
+    assertThat(news).anyMatch(CommitWindowTest::refuses);
   }
 
   @Test
@@ -144,10 +159,11 @@ class CommitWindowTest {
       host.now += 1000;
       for (; flights.peek() instanceof Flight first && first.endMicros <= host.now; ended++) {
         flights.remove();
+        commitNumber++;
         window.leave(first.place, true, () -> answered.add(first.place.writer()));
       }
       if (host.now % AgentContext.TICK_MICROS == 0) {
-        window.tick();
+        window.tick(commitNumber);
       }
       window.step();
     }
