@@ -20,7 +20,7 @@ import java.util.SortedSet;
  */
 final class HomePlanner {
   // Gaps between two nodes, as shares of the mean load: one that starts a revision, and its aim.
-  private static final double UNEVEN = 0.08;
+  private static final double UNEVEN = 0.2;
   private static final double EVEN = 0.03;
 
   /** A home without a replica sends a third copy of each write, so it must gain this much more. */
@@ -63,7 +63,7 @@ final class HomePlanner {
 
   private HomeTable plan() {
     shards.forEach(Shard::houseTheHomeless);
-    if (sweep(UNEVEN * mean + TRIFLE)) {
+    if (shards.stream().anyMatch(shard -> shard.homeless > TRIFLE) || sweep(UNEVEN * mean + TRIFLE)) {
       int sweeps = 0;
       while (sweeps < MAX_SWEEPS && sweep(EVEN * mean)) {
         sweeps++;
