@@ -158,6 +158,6 @@ final class CommitWindow {
   }
 
   private boolean hasRoom() {
-    return Boolean.getBoolean("noHold") || state == State.OPEN || size.inFlight() + expected < size.commits();
+    return state == State.OPEN || size.inFlight() + expected < size.commits();
   }
 }

@@ -13,6 +13,9 @@ import java.util.LongSummaryStatistics;
  * where the target is at least twice the usual time of a commit: the median of recent samples,
  * since uneven delays make their least far too short. While answers are held, the best rate does
  * not fall and the usual time does not rise, since the window would then measure itself.
+ *
+ * <p>Commits may also have become slower for a reason that fewer of them would not cure. So the
+ * window grows until it lets more through than the cluster carried without it.
  */
 final class WindowSize {
   private static final long SHORTEST_SAMPLE_MICROS = 100_000;
@@ -26,10 +29,8 @@ final class WindowSize {
   /** A sample of fewer commits says little. */
   private static final int FEW = 8;
 
-  /** A window that cuts the rate to this share, for so many samples, is draining no queue. */
-  private static final double IN_VAIN = 0.7;
-
-  private static final int VAIN_SAMPLES = 5;
+  /** Holding answers must let at least this much more through than went through before. */
+  private static final double LEAST_GAIN = 1.05;
 
   /** About how often a commit waits for a thread. */
   private static final int THREAD_HOPS = 8;
@@ -45,7 +46,11 @@ final class WindowSize {
   private double bestRate;
   private long batchingMicros = BATCHING_MICROS;
   private long targetMicros = BATCHING_MICROS;
-  private int vainSamples;
+
+  /** The rate before answers were held, and the commits in flight that would now beat it. */
+  private double openRate;
+
+  private double breakEven;
   private boolean seesQueue;
 
   // When this sample began, its number, and the commits in flight that arrived in it and in the
@@ -67,7 +72,7 @@ final class WindowSize {
   }
 
   int commits() {
-    return floor + (int) (bestRate * targetMicros);
+    return floor + (int) Math.max(bestRate * targetMicros, breakEven);
   }
 
   /** Those that arrived before the last sample are stuck, and must not keep others out (I8). */
@@ -126,23 +131,17 @@ final class WindowSize {
 
   private void resize(double rate, long meanMicros, boolean holdsAnswers) {
     boolean threadsQueue = THREAD_HOPS * lagMicros.getAverage() > meanMicros;
-    boolean isInVain =
-        holdsAnswers && !threadsQueue && inFlight() < 2 * commits() && rate < IN_VAIN * bestRate;
-    vainSamples = isInVain ? vainSamples + 1 : 0;
-    if (vainSamples == VAIN_SAMPLES) {
-      // The cluster itself has become slower, so what was measured before no longer holds.
-      Arrays.fill(times, meanMicros);
-      vainSamples = 0;
-    }
     rates[nextRate] = rate;
     nextRate = (nextRate + 1) % rates.length;
     if (holdsAnswers) {
       bestRate = Math.max(bestRate, rate);
     } else {
       bestRate = Arrays.stream(rates).max().orElseThrow();
+      openRate += (rate - openRate) / rates.length;
       times[nextTime] = meanMicros;
       nextTime = (nextTime + 1) % times.length;
     }
+    breakEven += ((threadsQueue ? 0 : LEAST_GAIN * openRate * meanMicros) - breakEven) / 2;
     long[] known = Arrays.stream(times).filter(time -> time > 0).sorted().toArray();
     if (known.length > 0) {
       seesQueue = meanMicros + lagMicros.getAverage() > 2 * known[0];
