@@ -46,6 +46,7 @@ final class Sequencer {
   private final Graces graces = new Graces();
   private final Successors successors;
   private final Tickets tickets;
+  private final StagingQuorums staging;
   private final LockLeases leases;
   private final Upgrades upgrades;
   private final HistoryKeeper history;
@@ -67,6 +68,7 @@ final class Sequencer {
     this.deferred = new DeferredCommits(speculative, loggedWrites, this::onNumbered);
     this.successors = new Successors(deferred::followsDeferred);
     this.tickets = new Tickets(speculative.ledger().epoch());
+    this.staging = new StagingQuorums(context, speculative.ledger()::topology, this::handle);
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
     this.history = new HistoryKeeper(context, speculative);
@@ -112,6 +114,8 @@ final class Sequencer {
           loggedWrites.answer(from, forward.call(), reply);
         }
       }
+      case PeerMessage.DecideOnceStaged(Decide request) -> staging.onRequest(from, request);
+      case PeerMessage.Durable durable -> staging.onDurable(from, durable);
       case PeerMessage.Renew renew -> renew(renew);
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
@@ -131,10 +135,15 @@ final class Sequencer {
 
   void onLinkDown(int node) {
     upgrades.onLinkDown(node);
+    Runnable forget =
+        () -> {
+          staging.onLinkDown(node);
+          reservations.onGatewayLost(node);
+        };
     if (isHolding()) {
-      held.add(() -> reservations.onGatewayLost(node));
+      held.add(forget);
     } else {
-      reservations.onGatewayLost(node);
+      forget.run();
     }
   }
 
@@ -162,6 +171,7 @@ final class Sequencer {
     if (expiring.isDue(now)) {
       reservations.sweep();
     }
+    staging.tick();
     leases.tick();
     history.tick();
     placer.tick();

@@ -58,6 +58,8 @@ public final class SequencerAgent implements Agent, PeerReceiver {
       current.onMessage(from, (PeerMessage.ToSequencer) message);
     } else if (message instanceof PeerMessage.Decide decide) {
       decline(from, decide.call());
+    } else if (message instanceof PeerMessage.DecideOnceStaged(PeerMessage.Decide decide)) {
+      context.send(from, new PeerMessage.StageFirst(decide.call()));
     } else if (message instanceof PeerMessage.Forward forward) {
       decline(from, forward.call());
     }

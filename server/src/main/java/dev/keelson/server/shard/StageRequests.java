@@ -71,7 +71,11 @@ final class StageRequests {
       }
       results.add(resultOf(staged, makesRoom, status));
     }
-    answer(from, new StageResult(stage.call(), results));
+    StageResult result = new StageResult(stage.call(), results);
+    answer(from, result);
+    if (stage.leader() != 0 && result.hasDurablePart()) {
+      sendWhenDurable(stage.leader(), new PeerMessage.Durable(results));
+    }
   }
 
   void onPiece(int from, PeerMessage.Piece message) {
@@ -133,10 +137,14 @@ final class StageRequests {
 
   private void answer(int from, StageResult result) {
     if (result.hasDurablePart()) {
-      context.whenDurable(() -> throttle.pace(() -> context.send(from, result)));
+      sendWhenDurable(from, result);
     } else {
       context.send(from, result);
     }
+  }
+
+  private void sendWhenDurable(int to, PeerMessage message) {
+    context.whenDurable(() -> throttle.pace(() -> context.send(to, message)));
   }
 
   /** Such writes never wait for room, which may be waiting for them. */

@@ -415,15 +415,28 @@ public sealed interface PeerMessage {
       boolean fetchingHistory,
       boolean mayWantMore) {}
 
+  /**
+   * Asks for a decision while the writes are still being staged. It is made once a majority of each
+   * written shard have said {@link Durable}. If they do not soon, the answer is {@link StageFirst}.
+   */
+  @Tag(34)
+  record DecideOnceStaged(Decide request) implements ToSequencer {}
+
+  /** A copy of a {@link StageResult}, for the leader. It is not answered. */
+  @Tag(35)
+  record Durable(List<PartResult> parts) implements ToSequencer {}
+
   /** For a node's shard replicas. Nothing is done for a node of another database. */
   sealed interface ToShards extends PeerMessage {}
 
   /**
    * Asks for the writes of several commits to be made durable. Answered by one {@link StageResult}.
    * A part may be sent again.
+   *
+   * @param leader the node that is also to be sent {@link Durable}, or 0
    */
   @Tag(20)
-  record Stage(long identity, long call, List<Staged> parts, @Nullable Saving saving)
+  record Stage(long identity, long call, List<Staged> parts, @Nullable Saving saving, int leader)
       implements ToShards {}
 
   /**
@@ -624,7 +637,10 @@ public sealed interface PeerMessage {
     }
   }
 
-  /** The log has no room for a {@link Decide}'s writes. Nothing has been decided. */
+  /**
+   * The log has no room for a {@link Decide}'s writes, or the replicas have not confirmed those of
+   * a {@link DecideOnceStaged}. Nothing has been decided, or will be.
+   */
   @Tag(33)
   record StageFirst(long call) implements Result {}
 

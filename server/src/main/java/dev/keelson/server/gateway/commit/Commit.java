@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * WAITING --the commit that writes what it read has ended, or takes too long--> QUEUED
  * QUEUED --room at the replicas, and no conflict in the feed--> STAGING
  * QUEUED --the same, and its writes go in the log--> STAGED
+ * STAGING --at once, if the replicas are prompt. They answer the leader too--> ASKED
+ * ASKED --the leader has not heard a majority in time--> STAGING
  * STAGING --a majority of every shard--> STAGED
  * STAGING --a disk is full, and the writes prove to shrink the data--> QUEUED, under a new key
  * STAGED --a leader is known--> ASKED --its commit result--> answered
@@ -103,6 +105,9 @@ final class Commit {
   private long askedMicros;
   private long askedTerm;
   private int askedNode;
+
+  /** Whether the leader has been asked, and itself waits for the replicas' answers. */
+  private boolean askedAhead;
 
   Commit(CommitPath path, Writer writer, long call, Request.Commit request, RoomClaim claim) {
     this.path = path;
@@ -227,22 +232,45 @@ final class Commit {
 
   private void stage() {
     split(expiryMillis);
-    if (!tryToStage()) {
+    if (!tryToStage(mayAskAhead())) {
       path.table().awaitRoom(this);
     }
   }
 
+  /** That saves a hop. But a commit that has been asked for is in doubt if the leader is lost. */
+  private boolean mayAskAhead() {
+    boolean may = log.leader() != 0 && request.reads().pageCount() <= PeerMessage.BULK_PAGES;
+    for (Part part : parts) {
+      may &= part.isLikelyDurableSoon();
+    }
+    return may;
+  }
+
   boolean tryToStage() {
+    return tryToStage(false);
+  }
+
+  private boolean tryToStage(boolean asksAhead) {
     for (Part part : parts) {
       if (part.mustWait(queuedAsHot)) {
         return false;
       }
     }
-    parts.forEach(Part::start);
+
+    for (Part part : parts) {
+      if (asksAhead) {
+        part.copyAnswersTo(log.leader());
+      }
+      part.start();
+    }
+    beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
+    if (asksAhead) {
+      askedAhead = true;
+      path.stager().sendWithBatches(log.leader(), new PeerMessage.DecideOnceStaged(beginAsking()));
+    }
     if (queuedAsHot) {
       path.stager().flush();
     }
-    beginStaging(context.now() + RESEND_MICROS + Staged.transferMicros(bytes));
     return true;
   }
 
@@ -386,24 +414,49 @@ final class Commit {
     } else if (node == askedNode) {
       deadlineMicros = Long.MIN_VALUE;
     }
+    if (askedAhead) {
+      parts.forEach(part -> part.onLinkDown(node));
+    }
   }
 
   void onStaged(int from, PartResult result) {
-    if (phase != Phase.STAGING) {
+    if (phase != Phase.STAGING && !askedAhead) {
       return;
     }
-    boolean durable = true;
-    Part refused = null;
+
+    boolean wasDurable = isDurable();
     for (Part part : parts) {
       if (part.shard() == result.shard()) {
         part.onResult(from, result.status());
       }
-      refused = refused == null && part.isRefused() ? part : refused;
-      durable &= part.isDurable();
     }
+    if (!wasDurable && isDurable()) {
+      context.time(Latency.STAGING, context.now() - arrivedMicros);
+      askedMicros = context.now(); // A decision is timed from here, even if it was asked for ahead.
+    }
+    if (!askedAhead) {
+      actOnAnswers();
+    }
+  }
+
+  private boolean isDurable() {
+    for (Part part : parts) {
+      if (!part.isDurable()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void actOnAnswers() {
+    Part refused = null;
+    for (Part part : parts) {
+      refused = refused == null && part.isRefused() ? part : refused;
+    }
+
     if (refused != null) {
       onRefused(refused);
-    } else if (durable) {
+    } else if (isDurable()) {
       phase = Phase.STAGED;
       if (upload != null) {
         upload.onStaged();
@@ -429,6 +482,12 @@ final class Commit {
     } else if (result instanceof PeerMessage.Waiting wait) {
       deadlineMicros += deadlineMicros == Long.MIN_VALUE ? 0 : wait.micros();
       writer.releaseCredit(call); // The one that it waits for may need it.
+    } else if (askedAhead) {
+      askedAhead = false;
+      askedNode = 0;
+      phase = Phase.STAGING;
+      deadlineMicros = stagingMicros + GatewayLimits.STAGING_MICROS + Staged.transferMicros(bytes);
+      actOnAnswers();
     } else if (phase == Phase.ASKED && parts.isEmpty()) {
       path.route().onNoRoom();
       path.route().onLeftLog(key, false);
@@ -476,19 +535,19 @@ final class Commit {
       return;
     }
     check(phase == Phase.STAGED, "a decision is asked for once (I7)");
+    check(isDurable(), "staged writes are durable first (I1)");
+    context.send(log.leader(), beginAsking());
+  }
 
+  private PeerMessage.Decide beginAsking() {
     phase = Phase.ASKED;
     askedMicros = context.now();
-    if (!parts.isEmpty()) {
-      context.time(Latency.STAGING, askedMicros - arrivedMicros);
-    }
     askedTerm = log.term();
     askedNode = log.leader();
     deadlineMicros =
         context.now() + GatewayLimits.COMMIT_RESULT_MICROS + request.reads().pageCount();
     long placements = 0;
     for (Part part : parts) {
-      check(part.isDurable(), "staged writes are durable first (I1)");
       placements += part.placementVersion();
     }
     Command.Commit commit =
@@ -498,9 +557,7 @@ final class Commit {
             (int) (weight >> 10),
             ids(request, Write.Kind.PUT, Write.Kind.BLIND),
             ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
-    context.send(
-        askedNode,
-        new PeerMessage.Decide(
+    return new PeerMessage.Decide(
             key,
             writer.name(),
             commit,
@@ -514,7 +571,7 @@ final class Commit {
             request.locks(),
             request.message(),
             parts.isEmpty() ? request.writes() : List.of(),
-            deferral()));
+            deferral());
   }
 
   private PeerMessage.@Nullable Deferral deferral() {

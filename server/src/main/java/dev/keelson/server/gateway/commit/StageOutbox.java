@@ -19,6 +19,7 @@ final class StageOutbox {
   private static final long WINDOW_BYTES = 4 << 20;
   private static final long SILENT_MICROS = 300_000;
   private static final long LOST_MICROS = 3_000_000;
+  private static final int PROMPT_BATCHES = 6;
 
   /** A batch of this size leaves at once. */
   private static final long BATCH_BYTES = 32 << 10;
@@ -30,12 +31,17 @@ final class StageOutbox {
   private final WritesUnderWay unanswered = new WritesUnderWay();
 
   private long progressMicros;
+  private long storedInARow;
 
   private PeerMessage.@Nullable Stage batch;
+
+  /** The leader that waits to hear of some of that batch, or 0. */
+  private int leader;
+
   private long batchBytes;
 
-  /** They must not overtake the writes that they take back. */
-  private final List<PeerMessage.Unstage> unstages = new ArrayList<>();
+  /** What follows the batch in its packet. An unstage must not overtake its writes. */
+  private final List<PeerMessage> following = new ArrayList<>();
 
   StageOutbox(AgentContext context, int node) {
     this.context = context;
@@ -67,7 +73,7 @@ final class StageOutbox {
       progressMicros = now;
     }
     if (batch == null) {
-      batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), saving);
+      batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), saving, 0);
     }
     batch.parts().add(staged);
     batchBytes += weight;
@@ -77,25 +83,37 @@ final class StageOutbox {
     }
   }
 
-  void add(PeerMessage.Unstage unstage) {
-    unstages.add(unstage);
+  void add(PeerMessage message) {
+    following.add(message);
+  }
+
+  /** Has the node answer the next batch to the leader too. */
+  void copyAnswerTo(int leader) {
+    this.leader = leader;
   }
 
   void flush() {
     if (batch != null) {
       context.count(Counter.STAGE_BATCHES);
-      context.send(node, batch);
+      context.send(node, new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), batch.saving(), leader));
+      leader = 0;
       batch = null;
       batchBytes = 0;
     }
-    unstages.forEach(unstage -> context.send(node, unstage));
-    unstages.clear();
+    following.forEach(message -> context.send(node, message));
+    following.clear();
   }
 
   void onAnswered(long call, boolean isDurable, long now) {
     if (unanswered.end(call, isDurable, now)) {
       progressMicros = now;
+      storedInARow = isDurable ? storedInARow + 1 : 0;
     }
+  }
+
+  /** Whether it has stored the last few batches, and is not late with any. */
+  boolean isPrompt(long now) {
+    return storedInARow >= PROMPT_BATCHES && !isSilent(now);
   }
 
   /** Gives up on answers that should have come long ago, so that the node is tried again. */
@@ -107,5 +125,6 @@ final class StageOutbox {
 
   void clear() {
     unanswered.clear();
+    storedInARow = 0;
   }
 }

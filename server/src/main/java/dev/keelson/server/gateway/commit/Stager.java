@@ -121,6 +121,15 @@ final class Stager {
       return count(Status.OK) >= placement.majority();
     }
 
+    /** Whether a majority of its replicas have lately been quick to take writes. */
+    boolean isLikelyDurableSoon() {
+      int count = 0;
+      for (int node : replicas) {
+        count += outbox(node).isPrompt(context.now()) ? 1 : 0;
+      }
+      return count >= placement.majority();
+    }
+
     /** Whether so many replicas have refused that the rest make no majority. */
     boolean isRefused() {
       return statuses.length - count(Status.DISK_FULL) - count(Status.BUSY) < placement.majority();
@@ -153,6 +162,13 @@ final class Stager {
         }
       }
       return busy > 0 && withRoom < placement.majority();
+    }
+
+    /** Call it before {@link #start}. */
+    void copyAnswersTo(int leader) {
+      for (int node : replicas) {
+        outbox(node).copyAnswerTo(leader);
+      }
     }
 
     void start() {
@@ -193,8 +209,7 @@ final class Stager {
 
     void unstage(boolean bulk) {
       for (int node : nodes()) {
-        hasUnsent = true;
-        outbox(node).add(new PeerMessage.Unstage(identity, staged.key(), shard(), bulk));
+        sendWithBatches(node, new PeerMessage.Unstage(identity, staged.key(), shard(), bulk));
       }
     }
 
@@ -241,6 +256,12 @@ final class Stager {
               ledger.identity(), staged, saving, ledger.topology().shards().get(staged.shard())));
     }
     return parts;
+  }
+
+  /** Sends a message when the next batches leave. */
+  void sendWithBatches(int node, PeerMessage message) {
+    hasUnsent = true;
+    outbox(node).add(message);
   }
 
   void onResult(int from, StageResult result) {

@@ -1,0 +1,125 @@
+package dev.keelson.server.guards;
+
+import static dev.keelson.server.guards.Client.put;
+import static dev.keelson.server.guards.Cluster.STRANGER;
+import static dev.keelson.server.support.ScriptedNetwork.ANY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage.Decide;
+import dev.keelson.server.wire.PeerMessage.DecideOnceStaged;
+import dev.keelson.server.wire.PeerMessage.Durable;
+import dev.keelson.server.wire.PeerMessage.PartResult;
+import dev.keelson.server.wire.PeerMessage.StageResult;
+import dev.keelson.server.wire.PeerMessage.Status;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the leader checks when it is asked for a decision before the writes are staged. */
+class AskingAheadGuardsTest {
+  private final Cluster cluster = new Cluster();
+  private final Client ann = cluster.connect(2);
+  private long before;
+
+  @BeforeEach
+  void showThatTheReplicasArePrompt() {
+    while (cluster.sent(DecideOnceStaged.class, 2, 1).isEmpty()) {
+      before = ann.commit(put(cluster.a, "0"), put(cluster.z, "0"));
+      assertThat(before).isLessThan(20);
+    }
+    cluster.run(10);
+    cluster.forgetSent();
+  }
+
+  @Test
+  void theDecisionDoesNotWaitForTheGatewayToHearTheReplicas() {
+    cluster.hold(StageResult.class, ANY, 2);
+
+    assertThat(ann.commit(put(cluster.a, "1"))).isEqualTo(before + 1);
+    assertThat(cluster.sent(Decide.class, 2, 1)).isEmpty();
+  }
+
+  @Test
+  void aReplicaTellsTheLeaderOnlyAfterItsFsync() {
+    cluster.node(3).logStalled = true;
+    ann.commit(put(cluster.a, "1"));
+    assertThat(cluster.sent(Durable.class, 3, 1)).isEmpty();
+
+    cluster.node(3).logStalled = false;
+    cluster.runUntil(() -> !cluster.sent(Durable.class, 3, 1).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void everyWrittenShardNeedsTheYesOfMostOfItsReplicas(int shard) {
+    long key = askWithOnlyTheLeadersYes();
+    say(1, key, shard, Status.OK);
+    say(2, key, 1 - shard, Status.OK);
+    say(3, key, shard, Status.NOT_READY);
+    say(STRANGER, key, shard, Status.OK);
+    assertThat(commitsSoon()).isZero();
+
+    say(3, key, shard, Status.OK);
+    say(2, key, shard, Status.OK);
+    assertThat(commitsSoon()).isOne();
+  }
+
+  @Test
+  void aLostLinkVoidsThatReplicasYes() {
+    long key = askWithOnlyTheLeadersYes();
+    say(3, key, 0, Status.OK);
+    cluster.node(1).logic().onLinkDown(3);
+    cluster.run(1);
+    say(2, key, 1, Status.OK);
+
+    assertThat(commitsSoon()).isZero();
+  }
+
+  @Test
+  void aRequestThatWasHandedBackIsDecidedOnlyIfTheGatewayAsksAgain() {
+    var again = cluster.hold(Decide.class, 2, 1);
+    long key = askWithOnlyTheLeadersYes();
+    cluster.runUntil(() -> !again.held().isEmpty());
+    for (int node = 1; node <= 3; node++) {
+      say(node, key, 0, Status.OK);
+      say(node, key, 1, Status.OK);
+    }
+    assertThat(commitsSoon()).isZero();
+
+    again.release();
+    assertThat(commitsSoon()).isOne();
+  }
+
+  @Test
+  void aFenceOvertakesARequestThatWaits() {
+    var answers = cluster.hold(Durable.class, ANY, 1);
+    Request.Commit commit = ann.transaction(put(cluster.a, "1"));
+    var _ = ann.send(commit);
+    cluster.runUntil(() -> !answers.held().isEmpty());
+    assertThat(ann.await(ann.send(new Request.Resolve(commit.id()))))
+        .isInstanceOf(Reply.Fenced.class);
+
+    answers.release();
+    assertThat(commitsSoon()).isZero();
+  }
+
+  private long askWithOnlyTheLeadersYes() {
+    var answers = cluster.hold(Durable.class, ANY, 1);
+    var _ = ann.send(ann.transaction(put(cluster.a, "1"), put(cluster.z, "1")));
+    cluster.runUntil(() -> !answers.held().isEmpty());
+    return cluster.sent(DecideOnceStaged.class, 2, 1).getLast().request().commit().stageKey();
+  }
+
+  private void say(int node, long key, int shard, Status status) {
+    cluster.deliver(node, 1, new Durable(List.of(new PartResult(key, shard, status))));
+  }
+
+  private long commitsSoon() {
+    cluster.run(20);
+    return cluster.status(1).commitNumber() - before;
+  }
+}
