@@ -189,7 +189,9 @@ final class Nemesis implements Tap {
         && !ask.preVote()) {
       spring(cluster.machine(world.chance(0.5) ? from : to), 0);
     }
-    if (ambush == Fault.CRASH_ON_DECIDE && (message instanceof PeerMessage.Decide || message instanceof PeerMessage.DecideOnceStaged)) {
+    if (ambush == Fault.CRASH_ON_DECIDE
+        && (message instanceof PeerMessage.Decide
+            || message instanceof PeerMessage.DecideOnceStaged)) {
       Machine leader = cluster.machine(to);
       lose(muteIn, leader, PeerMessage.Append.class);
       spring(leader, world.spread(1, 10 * network.conditions().latencyMicros()));

@@ -177,7 +177,14 @@ final class Proposals {
     nodes.removeIf(node -> node != context.node() && feed.ledger().isRevoked(node));
     all.removeIf(node -> !raft.isInStep(node));
     return new LogEvent.Leading(
-        term, nodes, raft.voters(), all, raft.hearsMajority(), changesHandled, context.now(), context.host().syncIntervalMicros());
+        term,
+        nodes,
+        raft.voters(),
+        all,
+        raft.hearsMajority(),
+        changesHandled,
+        context.now(),
+        context.host().syncIntervalMicros());
   }
 
   private void send(LogRequest.Answer answer, long index) {

@@ -42,8 +42,8 @@ public interface Host {
 
   /**
    * Appends to the write-ahead log, and returns the record's ticket. Tickets rise from 1 in each
-   * run. {@link NodeLogic#onDurable} follows once the record and all before it are fsynced.
-   * Entries of the replicated log are fsynced without delay, since the leader has gathered them.
+   * run. {@link NodeLogic#onDurable} follows once the record and all before it are fsynced. Entries
+   * of the replicated log are fsynced without delay, since the leader has gathered them.
    */
   long append(WalRecord record);
 

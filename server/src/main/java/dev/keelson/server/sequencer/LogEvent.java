@@ -25,7 +25,7 @@ public sealed interface LogEvent {
       boolean hearsMajority,
       long changesHandled,
       long sentMicros,
- long syncMicros)
+      long syncMicros)
       implements LogEvent {}
 
   /** Every entry of earlier terms is applied. The ledger and the changes are the receiver's own. */

@@ -347,15 +347,16 @@ final class Sequencer {
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {
     Showing showing = granted ? deferred.show(reserve) : Showing.NOTHING;
     context.count(Counter.DEFERRED_VALUES_SHOWN, showing.writes().size());
-    boolean waits = speculative.answerAbout(
-        List.of(reserve.shared(), reserve.exclusive()),
-        showing.batch(),
-        from,
-        call,
-        number ->
-            showing.writes().isEmpty()
-                ? (granted ? Reply.DONE : busy())
-                : new Reply.Granted(List.of(), number, showing.writes()));
+    boolean waits =
+        speculative.answerAbout(
+            List.of(reserve.shared(), reserve.exclusive()),
+            showing.batch(),
+            from,
+            call,
+            number ->
+                showing.writes().isEmpty()
+                    ? (granted ? Reply.DONE : busy())
+                    : new Reply.Granted(List.of(), number, showing.writes()));
     if (waits) {
       speculative.hurry(); // The holder's turn has begun.
     }

@@ -79,7 +79,8 @@ final class Gateways {
 
   /**
    * Whether to follow a referral now. Each move costs a check of the cache, so a workstation then
-   * stays a while, and twice as long each time that it soon moves again. A client that was given one address has made its choice.
+   * stays a while, and twice as long each time that it soon moves again. A client that was given
+   * one address has made its choice.
    */
   boolean takesReferral(boolean isUrgent) {
     boolean takes = given.size() > 1 && (isUrgent || platform.nanoTime() - stayUntilNanos >= 0);

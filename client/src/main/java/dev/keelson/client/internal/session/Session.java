@@ -960,7 +960,8 @@ public final class Session {
   }
 
   private void sendQueued() {
-    boolean leaving = connection instanceof Connection current && (current.leaving || current.draining);
+    boolean leaving =
+        connection instanceof Connection current && (current.leaving || current.draining);
     while (isOpen()
         && !leaving
         && sent.size() < MAX_SENT

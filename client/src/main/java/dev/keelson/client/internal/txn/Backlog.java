@@ -10,14 +10,11 @@ package dev.keelson.client.internal.txn;
 final class Backlog {
   static final long LASTING_NANOS = 2_000_000_000;
 
-  /** An update that finds so many others under way has come to a queue. */
-  private static final int QUEUE = 2;
-
   /**
-   * Refusals keep the queue short. The overload is over once less than this share of updates come
-   * to one, which is so when about as many arrive as the client gets through.
+   * Refusals keep the queue short. The overload is over once less than this share of updates find
+   * another waiting, which is so when about as many arrive as the client gets through.
    */
-  private static final double RELIEVED = 0.55;
+  private static final double RELIEVED = 0.3;
 
   private static final double WEIGHT = 1.0 / 16;
 
@@ -25,10 +22,10 @@ final class Backlog {
   private volatile double queuedShare;
   private volatile boolean isLasting;
 
-  /** An update begins, while so many others run or wait. */
-  void onArrival(int others, long nowNanos) {
-    boolean queued = others >= QUEUE;
-    double share = queuedShare + WEIGHT * ((queued ? 1 : 0) - queuedShare);
+  /** An update begins, while so many others run. */
+  void onArrival(int running, boolean othersWait, long nowNanos) {
+    boolean queued = running > 1 || othersWait;
+    double share = queuedShare + WEIGHT * ((othersWait ? 1 : 0) - queuedShare);
     if (!queued) {
       calmNanos = nowNanos;
     } else if (nowNanos - calmNanos >= LASTING_NANOS) {

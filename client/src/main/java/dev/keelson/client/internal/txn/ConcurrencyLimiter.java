@@ -95,15 +95,20 @@ final class ConcurrencyLimiter implements Session.Tenant {
     }
   }
 
-  /** Waits for a place, or throws at the deadline. If both the gateway and this client have been
-   * overloaded for long, only one call waits. */
+  /**
+   * Waits for a place, or throws at the deadline. If both the gateway and this client have been
+   * overloaded for long, only one call waits.
+   */
   Permit enter(Deadline deadline) {
     Permit permit = new Permit();
-    backlog.onArrival(inside.size() + (waiting.isEmpty() ? 0 : 1), session.platform.nanoTime());
+    backlog.onArrival(inside.size(), !waiting.isEmpty(), session.platform.nanoTime());
     if (waiting.isEmpty() && hasRoom()) {
       permit.takePlace();
       return permit;
-    } else if (!waiting.isEmpty() && backlog.isLasting() && crowding.get() instanceof Crowded news && news.refuses()) {
+    } else if (!waiting.isEmpty()
+        && backlog.isLasting()
+        && crowding.get() instanceof Crowded news
+        && news.refuses()) {
       throw new OverloadedException(
           "The cluster is overloaded, and this client already has updates waiting");
     }

@@ -62,9 +62,12 @@ public final class Admission {
     return (int) limit;
   }
 
-  /** Whether so much is under way that the limit may matter, and fresh news of the lag is of use. */
+  /**
+   * Whether so much is under way that the limit may matter, and fresh news of the lag is of use.
+   */
   public boolean isBusy() {
-    return (waiting > 0 || inFlight.getAsInt() >= least) && (lags || context.now() >= adapting.nextMicros());
+    return (waiting > 0 || inFlight.getAsInt() >= least)
+        && (lags || context.now() >= adapting.nextMicros());
   }
 
   /** Starts a call, now or when its turn comes, or refuses it if that takes too long. */

@@ -162,7 +162,8 @@ public final class Affinity {
         && home != spared
         && context.now() >= referralMicros.getOrDefault(home, Long.MIN_VALUE)) {
       boolean isUrgent = context.node() == spared;
-      referralMicros.put(home, context.now() + (isUrgent ? LEADER_GAP_MICROS : REFERRAL_GAP_MICROS));
+      referralMicros.put(
+          home, context.now() + (isUrgent ? LEADER_GAP_MICROS : REFERRAL_GAP_MICROS));
       refer(writer, home, isUrgent);
     }
   }

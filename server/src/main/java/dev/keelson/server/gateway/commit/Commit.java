@@ -558,20 +558,20 @@ final class Commit {
             ids(request, Write.Kind.PUT, Write.Kind.BLIND),
             ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
     return new PeerMessage.Decide(
-            key,
-            writer.name(),
-            commit,
-            Math.min(checkedThrough, claim.weighedAt()),
-            claim.validatedWith(request.reads()),
-            blind,
-            expiryMillis,
-            placements,
-            request.reservation(),
-            request.lockingClient(),
-            request.locks(),
-            request.message(),
-            parts.isEmpty() ? request.writes() : List.of(),
-            deferral());
+        key,
+        writer.name(),
+        commit,
+        Math.min(checkedThrough, claim.weighedAt()),
+        claim.validatedWith(request.reads()),
+        blind,
+        expiryMillis,
+        placements,
+        request.reservation(),
+        request.lockingClient(),
+        request.locks(),
+        request.message(),
+        parts.isEmpty() ? request.writes() : List.of(),
+        deferral());
   }
 
   private PeerMessage.@Nullable Deferral deferral() {

@@ -144,9 +144,7 @@ final class CommitWindow {
     if ((refuses || isHolding()) && context.now() >= writer.window.remindMicros) {
       writer.window.remindMicros = context.now() + NEWS_MILLIS * 1000 / 2;
       int share = isHolding() ? Math.ceilDiv(size.commits(), writers.waiting()) : Integer.MAX_VALUE;
-      writer.tell(
-          new Reply.Crowded(
-              NEWS_MILLIS, share, refuses));
+      writer.tell(new Reply.Crowded(NEWS_MILLIS, share, refuses));
     }
     writers.onAnswered(writer.window.occupancy);
     expected++;

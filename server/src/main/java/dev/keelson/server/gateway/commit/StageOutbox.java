@@ -95,7 +95,10 @@ final class StageOutbox {
   void flush() {
     if (batch != null) {
       context.count(Counter.STAGE_BATCHES);
-      context.send(node, new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), batch.saving(), leader));
+      context.send(
+          node,
+          new PeerMessage.Stage(
+              batch.identity(), batch.call(), batch.parts(), batch.saving(), leader));
       leader = 0;
       batch = null;
       batchBytes = 0;

@@ -32,6 +32,9 @@ final class WindowSize {
   /** Holding answers must let at least this much more through than went through before. */
   private static final double LEAST_GAIN = 1.05;
 
+  /** In one sample. */
+  private static final double FASTEST_GROWTH = 2;
+
   /** About how often a commit waits for a thread. */
   private static final int THREAD_HOPS = 8;
 
@@ -51,6 +54,7 @@ final class WindowSize {
   private double openRate;
 
   private double breakEven;
+  private int openSamples;
   private boolean seesQueue;
 
   // When this sample began, its number, and the commits in flight that arrived in it and in the
@@ -72,7 +76,7 @@ final class WindowSize {
   }
 
   int commits() {
-    return floor + (int) Math.max(bestRate * targetMicros, breakEven);
+    return (int) Math.max(floor + bestRate * targetMicros, breakEven);
   }
 
   /** Those that arrived before the last sample are stuck, and must not keep others out (I8). */
@@ -137,11 +141,18 @@ final class WindowSize {
       bestRate = Math.max(bestRate, rate);
     } else {
       bestRate = Arrays.stream(rates).max().orElseThrow();
-      openRate += (rate - openRate) / rates.length;
+      openSamples = Math.min(openSamples + 1, rates.length);
+      openRate += (rate - openRate) / openSamples;
       times[nextTime] = meanMicros;
       nextTime = (nextTime + 1) % times.length;
     }
-    breakEven += ((threadsQueue ? 0 : LEAST_GAIN * openRate * meanMicros) - breakEven) / 2;
+    if (threadsQueue) {
+      breakEven = 0;
+    } else if (holdsAnswers) {
+      breakEven = commits() * Math.min(LEAST_GAIN * openRate / rate, FASTEST_GROWTH);
+    } else {
+      breakEven = LEAST_GAIN * openRate * meanMicros;
+    }
     long[] known = Arrays.stream(times).filter(time -> time > 0).sorted().toArray();
     if (known.length > 0) {
       seesQueue = meanMicros + lagMicros.getAverage() > 2 * known[0];
