@@ -7,7 +7,6 @@ package dev.keelson.server.gateway.commit;
  */
 final class Arrears {
   private static final double USUAL_MEMORY_MICROS = 2_000_000;
-  private static final double RECENT_MEMORY_MICROS = 1_000_000;
 
   /** Arrears that leave nobody a backlog were only a lull, and fade in about this time. */
   private static final double FADING_MICROS = 500_000;
@@ -18,11 +17,14 @@ final class Arrears {
   /** To catch up more slowly would keep calls waiting until they time out. */
   private static final double LONGEST_CATCH_UP_MICROS = 20_000_000;
 
-  // In commits a microsecond: the rate while no writer had a backlog, and that of late.
+  /** Commits a microsecond, while the writers had no backlogs. */
   private double usualRate;
-  private double recentRate;
 
+  // The arrears, and the most that they have been since there were none.
   private double commits;
+  private double peak;
+  private long peakMicros;
+
   private long lastNumber = -1;
   private long lastMicros;
 
@@ -31,18 +33,25 @@ final class Arrears {
     if (lastNumber >= 0 && micros > 0) {
       double rate = (double) (commitNumber - lastNumber) / micros;
       commits = Math.max(0, commits + (usualRate - rate) * micros);
-      recentRate += (rate - recentRate) * Math.min(1, micros / RECENT_MEMORY_MICROS);
       if (!haveBacklogs) {
         usualRate += (rate - usualRate) * Math.min(1, micros / USUAL_MEMORY_MICROS);
         commits *= Math.max(0, 1 - micros / FADING_MICROS);
       }
     }
+    if (commits >= peak || !exist()) {
+      peak = commits;
+      peakMicros = now;
+    }
     lastNumber = commitNumber;
     lastMicros = now;
   }
 
+  boolean exist() {
+    return commits > usualRate * NOISE_MICROS;
+  }
+
   boolean areShrinking() {
-    return commits > usualRate * NOISE_MICROS
-        && (recentRate - usualRate) * LONGEST_CATCH_UP_MICROS > commits;
+    long micros = lastMicros - peakMicros;
+    return exist() && micros > FADING_MICROS && commits < peak * (1 - micros / LONGEST_CATCH_UP_MICROS);
   }
 }

@@ -116,7 +116,7 @@ final class CommitWindow {
     long now = context.now();
     expected *= FADE;
     writers.tick(now);
-    size.tick(now, isHolding());
+    size.tick(now, isHolding(), arrears.exist());
     if (!writers.haveBacklogs()) {
       calmMicros = now;
     }

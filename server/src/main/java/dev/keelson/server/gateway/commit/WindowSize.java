@@ -32,8 +32,16 @@ final class WindowSize {
   /** Holding answers must let at least this much more through than went through before. */
   private static final double LEAST_GAIN = 1.05;
 
+  /** The same while the cluster has a pause to make up for. */
+  private static final double CATCH_UP_GAIN = 1.2;
+
   /** In one sample. */
   private static final double FASTEST_GROWTH = 2;
+
+  /** Commits at this share of the best rate, for so many samples, are not slow from queueing. */
+  private static final double SLOWER = 0.7;
+
+  private static final int SLOW_SAMPLES = 5;
 
   /** About how often a commit waits for a thread. */
   private static final int THREAD_HOPS = 8;
@@ -55,6 +63,8 @@ final class WindowSize {
 
   private double breakEven;
   private int openSamples;
+  private int slowSamples;
+  private double gain = LEAST_GAIN;
   private boolean seesQueue;
 
   // When this sample began, its number, and the commits in flight that arrived in it and in the
@@ -112,7 +122,8 @@ final class WindowSize {
     }
   }
 
-  void tick(long now, boolean holdsAnswers) {
+  void tick(long now, boolean holdsAnswers, boolean hasArrears) {
+    gain = hasArrears ? CATCH_UP_GAIN : LEAST_GAIN;
     if (now < sampleMicros + Math.max(SHORTEST_SAMPLE_MICROS, 3 * targetMicros)) {
       return;
     }
@@ -135,6 +146,12 @@ final class WindowSize {
 
   private void resize(double rate, long meanMicros, boolean holdsAnswers) {
     boolean threadsQueue = THREAD_HOPS * lagMicros.getAverage() > meanMicros;
+    slowSamples = !threadsQueue && rate < SLOWER * bestRate ? slowSamples + 1 : 0;
+    if (slowSamples == SLOW_SAMPLES) {
+      // The cluster itself has become slower, so what was measured before no longer holds.
+      Arrays.fill(times, meanMicros);
+    }
+
     rates[nextRate] = rate;
     nextRate = (nextRate + 1) % rates.length;
     if (holdsAnswers) {
@@ -149,9 +166,9 @@ final class WindowSize {
     if (threadsQueue) {
       breakEven = 0;
     } else if (holdsAnswers) {
-      breakEven = commits() * Math.min(LEAST_GAIN * openRate / rate, FASTEST_GROWTH);
+      breakEven = commits() * Math.min(gain * openRate / rate, FASTEST_GROWTH);
     } else {
-      breakEven = LEAST_GAIN * openRate * meanMicros;
+      breakEven = gain * openRate * meanMicros;
     }
     long[] known = Arrays.stream(times).filter(time -> time > 0).sorted().toArray();
     if (known.length > 0) {
