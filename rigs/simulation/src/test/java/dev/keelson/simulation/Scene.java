@@ -226,7 +226,9 @@ final class Scene {
 
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            if (sprung || !kind.isInstance(message)) {
+            PeerMessage meant =
+                message instanceof PeerMessage.DecideOnceStaged ahead ? ahead.request() : message;
+            if (sprung || !kind.isInstance(meant)) {
               return true;
             }
             sprung = true;
