@@ -50,6 +50,10 @@ public final class Leases {
     reservations.remove(id);
   }
 
+  boolean hasReservations() {
+    return !reservations.isEmpty();
+  }
+
   /** Renews this incarnation's locks from now on, or nobody's if it is 0. */
   public void renewLocksOf(long incarnation) {
     lockingClient = incarnation;

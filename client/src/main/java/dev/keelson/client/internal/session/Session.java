@@ -679,28 +679,36 @@ public final class Session {
         standby = next.retryAt(other);
       }
     } else if (next.isReady()) {
+      // A move takes two round trips, for which others would wait behind a reservation.
+      boolean mayPause =
+          next.motive != Motive.REFERRED || current.draining || !leases.hasReservations();
       if (liveness.isWorthLeaving()) {
         drop(current, Liveness.FELL_SILENT, false);
-      } else if (next.motive != Motive.SILENCE && sent.isEmpty()) {
+      } else if (next.motive != Motive.SILENCE && sent.isEmpty() && mayPause) {
         drop(current, next.motive.reason, false);
       } else if (!current.leaving
           && (next.motive == Motive.SENT_AWAY
               || (next.motive == Motive.REFERRED && queuesToWrite()))) {
         current.leaving = true;
         platform.schedule(LEAVING_NANOS, () -> current.onClosed(next.motive.reason, false));
-      } else if (!current.leaving && next.motive == Motive.SITE_FOUND && !hasLongCall()) {
+      } else if (!current.leaving
+          && next.motive == Motive.SITE_FOUND
+          && !hasCallOlderThan(LONG_CALL_NANOS)) {
         current.leaving = true;
         platform.schedule(LONG_CALL_NANOS, () -> current.onClosed(next.motive.reason, false));
-      } else if (next.motive == Motive.REFERRED && mayDrain() && next.takeTurnToDrain()) {
-        current.draining = true;
+      } else if (next.motive == Motive.REFERRED
+          && mayPause
+          && !hasCallOlderThan(DRAINING_NANOS)
+          && next.takeTurnToDrain()) {
+        current.draining = true; // A client with a backlog is never idle.
         platform.schedule(DRAINING_NANOS, () -> endDraining(current));
       }
     }
   }
 
-  private boolean hasLongCall() {
+  private boolean hasCallOlderThan(long nanos) {
     long now = platform.nanoTime();
-    return sent.values().stream().anyMatch(call -> now - call.sentNanos > LONG_CALL_NANOS);
+    return sent.values().stream().anyMatch(call -> now - call.sentNanos > nanos);
   }
 
   private boolean awaitsGateway() {
@@ -710,12 +718,6 @@ public final class Session {
       }
     }
     return false;
-  }
-
-  /** A client with a backlog is never idle. But a call that has taken long may not end soon. */
-  private boolean mayDrain() {
-    long now = platform.nanoTime();
-    return sent.values().stream().allMatch(call -> now - call.sentNanos < DRAINING_NANOS);
   }
 
   private void endDraining(Connection drained) {

@@ -52,6 +52,8 @@ final class Arrears {
 
   boolean areShrinking() {
     long micros = lastMicros - peakMicros;
-    return exist() && micros > FADING_MICROS && commits < peak * (1 - micros / LONGEST_CATCH_UP_MICROS);
+    return exist()
+        && micros > FADING_MICROS
+        && commits < peak * (1 - micros / LONGEST_CATCH_UP_MICROS);
   }
 }
