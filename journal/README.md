@@ -94,6 +94,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Full disks
 
+- [No growth](no-growth.md). A full replica stops its shards from growing, in place of weighing each commit and starving.
 - [Unequal disks](unequal-disks.md). Each node keeps to its own limit, and replicas move to nodes with room.
 
 ### Clocks

@@ -97,8 +97,14 @@ public record NodeStatus(
    *
    * @param moving a node that it is being copied to or dropped from, or 0
    * @param bytes an estimate of one replica's size
+   * @param noGrowth whether it takes only transactions that delete, since a disk is full
    */
-  public record Shard(int shard, List<Integer> replicas, int moving, long nextPage, long bytes) {}
+  public record Shard(
+      int shard, List<Integer> replicas, int moving, long nextPage, long bytes, boolean noGrowth) {
+    public Shard(int shard, List<Integer> replicas, int moving, long nextPage, long bytes) {
+      this(shard, replicas, moving, nextPage, bytes, false);
+    }
+  }
 
   public record Measure(String name, long value) {}
 

@@ -135,7 +135,20 @@ final class Drills {
     workload.historyDue().setTooManyLack(small.size() > tolerableLosses);
 
     Seat seat = workload.newVisitor();
-    List<Long> fillers = fill(seat, small.size() <= tolerableLosses);
+    boolean areAway = small.size() <= tolerableLosses && world.chance(0.4);
+    if (areAway) {
+      small.forEach(Machine::crash); // They return to more than they can hold, and fail.
+    }
+    List<Long> fillers =
+        fill(
+            seat,
+            () ->
+                small.size() > tolerableLosses
+                    || (!areAway && small.stream().anyMatch(Machine::isOverCapacity)));
+    if (areAway) {
+      small.forEach(Machine::start);
+      world.run(3000 * MILLIS);
+    }
     world.trace().count("disks filled", small.stream().filter(Machine::isOverCapacity).count());
     if (world.chance(0.3)) {
       small.forEach(Machine::crash);
@@ -162,8 +175,8 @@ final class Drills {
     small.forEach(machine -> machine.setCapacity(Long.MAX_VALUE));
   }
 
-  /** Writes must go on for as long as each shard has a majority with room. */
-  private List<Long> fill(Seat seat, boolean mustPass) {
+  /** Writes must go on until a disk is full. */
+  private List<Long> fill(Seat seat, BooleanSupplier mayBeRefused) {
     List<Long> ids = new ArrayList<>();
     boolean[] refused = {false};
     for (int i = 0; i < FILLERS && !refused[0]; i++) {
@@ -171,7 +184,7 @@ final class Drills {
           seat,
           () -> {
             var failure = seat.write((body, tx) -> ids.add(body.fill(tx, FILLER_BYTES)));
-            refused[0] = failure.isPresent() && !mustPass;
+            refused[0] = failure.isPresent() && mayBeRefused.getAsBoolean();
             return refused[0] ? Optional.empty() : failure;
           });
       world.run(40 * MILLIS);

@@ -38,7 +38,7 @@ class FullNodesMoveTest {
   }
 
   @Test
-  void aMoveEndsThoughAReplicaThatStaysStarvesMeanwhile() {
+  void aMoveEndsThoughAReplicaThatStaysFailsMeanwhile() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.world.run(3 * SECONDS);
     List<Integer> before = shardOf(id).replicas();
@@ -54,6 +54,7 @@ class FullNodesMoveTest {
                 && read.query() instanceof PeerMessage.StretchTo);
           }
         });
+    full.forEach(Machine::failWhenFull);
     full.forEach(machine -> machine.setCapacity(1));
     full.forEach(machine -> machine.growReserve(4 * VALUE_BYTES));
 
@@ -78,7 +79,7 @@ class FullNodesMoveTest {
   }
 
   @Test
-  void aMoveEndsThoughTheLeavingReplicaIsStarvedAndEarlyHistoryIsGone() {
+  void aMoveEndsThoughTheLeavingReplicaHasFailedAndEarlyHistoryIsGone() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.cluster.limitHistory(1000, 1 << 30);
     for (int i = 0; i < 20; i++) {
@@ -92,11 +93,12 @@ class FullNodesMoveTest {
     List<Machine> spare =
         scene.followers().stream().filter(one -> !before.contains(one.id())).toList();
 
-    // It starves before there is a node to take its replica.
+    // It fails before there is a node to take its replica.
     spare.forEach(machine -> machine.growReserve(4 * VALUE_BYTES));
     spare.forEach(machine -> machine.setDiskFull(true));
     scene.world.run(SECONDS);
     full.growReserve(4 * VALUE_BYTES);
+    full.failWhenFull();
     full.setCapacity(1);
     user.call(db -> db.write(tx -> tx.overwrite(id, new byte[VALUE_BYTES + 1])));
     scene.world.run(3 * SECONDS);
@@ -108,7 +110,7 @@ class FullNodesMoveTest {
   }
 
   @Test
-  void aSnapshotOutlastsTheMoveOfAStarvedReplica() {
+  void aSnapshotOutlastsTheMoveOfAFailedReplica() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.cluster.limitHistory(1000, 1 << 30);
     scene.world.run(3 * SECONDS);
@@ -128,6 +130,7 @@ class FullNodesMoveTest {
     spare.forEach(machine -> machine.setDiskFull(true));
     scene.world.run(SECONDS);
     full.growReserve(4 * VALUE_BYTES);
+    full.failWhenFull();
     full.setCapacity(1);
     user.call(db -> db.write(tx -> tx.overwrite(id, new byte[VALUE_BYTES + 1])));
     scene.world.run(3 * SECONDS);

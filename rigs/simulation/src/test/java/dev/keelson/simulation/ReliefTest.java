@@ -54,9 +54,9 @@ class ReliefTest {
   }
 
   @Test
-  void theLastWholeReplicaIsRelievedOnlyAfterTheStarvedOne() {
+  void theLastWholeReplicaIsRelievedOnlyAfterTheFailedOne() {
     Scene scene = new Scene(cluster -> cluster.found(5, 1, 3));
-    long id = starveSecondAndFillFirst(scene);
+    long id = failSecondAndFillFirst(scene);
     scene.cluster.machine(3).crash();
     scene.world.run(3 * SECONDS);
 
@@ -66,31 +66,31 @@ class ReliefTest {
     awaitReplicas(scene, 1, 3, 4);
     scene.order(scene.leader(), new Request.Admin.DrainNode(3));
     awaitReplicas(scene, 4, 5);
+    scene.cluster.machine(1).failWhenFull();
     assertTakesWrites(scene, id);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aMoveEndsThoughOneThatStaysIsStarvedAndTheOtherIsDead(boolean leaverStarves) {
+  void aMoveEndsThoughOneThatStaysHasFailedAndTheOtherIsDead(boolean leaverFills) {
     Scene scene = new Scene(cluster -> cluster.found(6, 1, 3));
     long id = create(scene);
     Machine leaver = scene.cluster.machine(1);
-    Machine starved = scene.cluster.machine(2);
+    Machine failed = scene.cluster.machine(2);
     List<Machine> spare = List.of(scene.cluster.machine(5), scene.cluster.machine(6));
     spare.forEach(machine -> machine.setDiskFull(true));
     scene.cluster.machine(4).setDiskFull(true);
     long other = create(scene);
-    starve(scene, starved);
+    fail(scene, failed);
     scene.cluster.machine(3).crash();
     scene.world.run(3 * SECONDS);
-    Probe.ask(scene.cluster.addWorkstation(), starved, new Request.Admin.DrainNode(1), _ -> {});
+    Probe.ask(scene.cluster.addWorkstation(), failed, new Request.Admin.DrainNode(1), _ -> {});
     scene.world.run(5 * SECONDS);
     scene.cluster.machine(4).setDiskFull(false);
     awaitReplicas(scene, 2, 3, 4);
-    if (leaverStarves) {
+    if (leaverFills) {
       fill(leaver);
-      scene.connect(starved).call(db -> db.write(tx -> tx.delete(other)));
-      scene.await("starving", () -> isStarved(leaver));
+      scene.connect(failed).call(db -> db.write(tx -> tx.delete(other)));
     }
 
     spare.forEach(machine -> machine.setDiskFull(false));
@@ -148,23 +148,24 @@ class ReliefTest {
   }
 
   /** Nodes 4 and 5 have no room either, so nothing moves yet. */
-  private static long starveSecondAndFillFirst(Scene scene) {
+  private static long failSecondAndFillFirst(Scene scene) {
     long id = create(scene);
     scene.cluster.machine(4).setDiskFull(true);
     scene.cluster.machine(5).setDiskFull(true);
-    starve(scene, scene.cluster.machine(2));
+    fail(scene, scene.cluster.machine(2));
     fill(scene.cluster.machine(1));
     return id;
   }
 
-  private static void starve(Scene scene, Machine machine) {
+  private static void fail(Scene scene, Machine machine) {
+    machine.failWhenFull();
     fill(machine);
     scene.world.run(SECONDS);
     create(scene);
-    assertThat(isStarved(machine)).isTrue();
+    assertThat(hasFailed(machine)).isTrue();
   }
 
-  private static boolean isStarved(Machine machine) {
+  private static boolean hasFailed(Machine machine) {
     return machine.status().waiting().stream().anyMatch(line -> line.contains("for disk space"));
   }
 

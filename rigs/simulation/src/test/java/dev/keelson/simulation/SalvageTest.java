@@ -70,6 +70,7 @@ class SalvageTest {
     work(scene, scene.leader(), random, 30);
     scene.world.run(3 * SECONDS);
     long whole = newest;
+    small.failWhenFull();
     small.setCapacity(small.disk().liveBytes() + (seed % 3) * 5L * VALUE_BYTES);
     work(scene, scene.leader(), random, 150);
     scene.world.run(30 * SECONDS);
@@ -186,6 +187,7 @@ class SalvageTest {
       small.setSpareForHistory(-1 << 30); // As a real disk has before it is full.
       scene.world.run(15 * SECONDS);
       long whole = newest;
+      small.setCrammed(true);
       small.setCapacity(small.disk().liveBytes() + 5L * VALUE_BYTES);
       work(scene, scene.leader(), random, 150);
       scene.world.run(30 * SECONDS);

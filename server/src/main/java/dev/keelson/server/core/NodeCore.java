@@ -75,6 +75,7 @@ public final class NodeCore implements NodeLogic {
   private Consumer<Staged> rescue;
   private Consumer<CommitLog.Entry> rescueRecord;
   private int announcedLeader;
+  private boolean reportedFull;
   private boolean announcedReady;
 
   public NodeCore(int node, Tuning tuning, Host host, Recovered recovered) {
@@ -309,7 +310,8 @@ public final class NodeCore implements NodeLogic {
               placement.replicas(),
               placement.joining() != 0 ? placement.joining() : placement.leaving(),
               notes.nextPage(),
-              notes.bytes()));
+              notes.bytes(),
+              notes.noGrowth()));
     }
     List<NodeStatus.Measure> gauges = new ArrayList<>(gateways.gauges());
     gauges.addAll(shards.gauges());
@@ -369,7 +371,7 @@ public final class NodeCore implements NodeLogic {
   private NodeStatus.Standing standing() {
     List<Integer> behind =
         shards.reports().stream()
-            .filter(replica -> !replica.ready() || replica.starved())
+            .filter(replica -> !replica.ready())
             .map(PeerMessage.ReplicaReport::shard)
             .toList();
     return new NodeStatus.Standing(raft.isRejoining(), behind, rollCall.unheard());
@@ -407,7 +409,7 @@ public final class NodeCore implements NodeLogic {
       waiting.add("is catching up with the sequencer's log");
     }
     if (context.host().diskIsFull()) {
-      waiting.add("is out of disk space, and refuses writes");
+      waiting.add("is out of disk space. Delete objects, free some space there, or add a node");
     }
     waiting.addAll(digests.waiting());
     waiting.addAll(outliers.waiting());
@@ -442,7 +444,9 @@ public final class NodeCore implements NodeLogic {
     if (offering.isDue(context.now()) && announcedReady && !context.avoids(context.node())) {
       gateways.offerRoom();
     }
-    if (reporting.isDue(context.now())) {
+    PeerMessage.Fill fill = shards.fill();
+    if (reporting.isDue(context.now()) || (fill.isFull() && !reportedFull)) {
+      reportedFull = fill.isFull();
       announceChanges();
       // While its disk hangs it can store nothing, so the leader should take it for silent.
       if (raft.leader() != 0 && !outliers.isDiskHung()) {
@@ -452,7 +456,7 @@ public final class NodeCore implements NodeLogic {
             raft.leader(),
             new PeerMessage.Report(
                 feed.identity(),
-                context.host().diskIsFull(),
+                fill,
                 context.host().diskSpace().spareBytes(),
                 shards.wantedBytes(),
                 context.tuning().waitingBytes(),

@@ -102,8 +102,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             context, core, feed, sessions, session -> affinity.shardOf(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
     this.commits =
-        new Commits(
-            context, core, feed, reader, affinity, new CommitRoute(context, feed, hot::isHot));
+        new Commits(context, core, feed, affinity, new CommitRoute(context, feed, hot::isHot));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);

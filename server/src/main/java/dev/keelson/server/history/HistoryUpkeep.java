@@ -51,7 +51,7 @@ public final class HistoryUpkeep {
 
   /**
    * @param applied by shard, the number up to which its replica is ready, or -1
-   * @param served the same, for a replica that may be starved
+   * @param served the same, for a replica that may have failed
    */
   public HistoryUpkeep(
       CoreContext context,

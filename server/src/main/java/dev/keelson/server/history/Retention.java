@@ -204,7 +204,7 @@ final class Retention {
   /** Snapshots go only if that makes room, and once the young spans have had their turn. */
   private void unpinIfNeeded(DiskSpace.State state, Pins pins) {
     switch (state) {
-      case ENOUGH, FULL -> unpinMicros = Long.MAX_VALUE;
+      case ENOUGH, FULL, OVERFULL -> unpinMicros = Long.MAX_VALUE;
       case CLEARING -> {}
       case HELD_BY_HISTORY -> {
         unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);

@@ -15,13 +15,15 @@ public record DiskSpace(
   public static final DiskSpace ENOUGH = new DiskSpace(State.ENOUGH, false);
   public static final DiskSpace FULL = new DiskSpace(State.FULL, 0, 0);
 
-  /** Full, and the node needs what its history takes to go on working at all. */
-  public static final DiskSpace CRAMMED = new DiskSpace(State.FULL, -1, 0);
+  public static final DiskSpace OVERFULL = new DiskSpace(State.OVERFULL, 0, 0);
+
+  /** Overfull, and the node needs what its history takes to go on working at all. */
+  public static final DiskSpace CRAMMED = new DiskSpace(State.OVERFULL, -1, 0);
 
   /** A write is in the log, perhaps in it again after a cut, in the history and in the store. */
   private static final int COPIES_ON_THE_WAY = 4;
 
-  /** How much of the reserve the writes that make room may take on their way to the store. */
+  /** How much of the reserve the writes on a full disk may take on their way to the store. */
   private static final long MAX_BORROWED_BYTES = 4 << 20;
 
   public enum State {
@@ -30,12 +32,18 @@ public record DiskSpace(
     CLEARING,
     /** The reserve is in use, and only dropping more history would restore it. */
     HELD_BY_HISTORY,
-    /** The data would not fit even without any history. New writes are refused. */
-    FULL
+    /** The data alone reaches into the reserve. The node works on, and its shards must not grow. */
+    FULL,
+    /** It has filled up even so, as by another program. The node counts as failed. */
+    OVERFULL;
+
+    public boolean isFull() {
+      return this == FULL || this == OVERFULL;
+    }
   }
 
   public DiskSpace(State state, long headroomBytes, long spareBytes) {
-    this(state, headroomBytes, spareBytes, Long.MAX_VALUE, Long.MAX_VALUE);
+    this(state, headroomBytes, spareBytes, Long.MAX_VALUE, 0);
   }
 
   /** For a disk that has no size, as a simulated one. */
@@ -47,8 +55,8 @@ public record DiskSpace(
     return new DiskSpace(state, headroomBytes, spareBytes, workingBytes, marginBytes);
   }
 
-  /** How much data a full disk takes in all from commits that delete more on other nodes. */
-  public long lendableBytes() {
+  /** How much more data a full disk takes from transactions that also delete. */
+  public long budgetBytes() {
     return Math.min(marginBytes, workingBytes / COPIES_ON_THE_WAY);
   }
 
@@ -62,10 +70,10 @@ public record DiskSpace(
     return !isFull() && !overdrawn() && unstoredBytes <= mostUnstoredBytes();
   }
 
-  /** The same for writes that may make room. Those take some first, from the reserve if need be. */
-  public boolean hasRoomBeside(long unstoredBytes, boolean makesRoom) {
-    long borrowable = Math.min(MAX_BORROWED_BYTES, workingBytes / COPIES_ON_THE_WAY);
-    return hasRoomBeside(unstoredBytes) || (makesRoom && unstoredBytes <= borrowable);
+  /** The same, perhaps with leave to use the reserve. */
+  public boolean hasRoomBeside(long unstoredBytes, boolean usesReserve) {
+    long borrowable = Math.min(MAX_BORROWED_BYTES, budgetBytes());
+    return hasRoomBeside(unstoredBytes) || (usesReserve && unstoredBytes <= borrowable);
   }
 
   /** How much may be on its way to the store at once. */
@@ -83,6 +91,11 @@ public record DiskSpace(
   }
 
   public boolean isFull() {
-    return state == State.FULL;
+    return state.isFull();
+  }
+
+  /** Whether replicas should begin to move away, so that their shards need not stop growing. */
+  public boolean isNearlyFull() {
+    return isFull() || spareBytes / 2 < marginBytes;
   }
 }

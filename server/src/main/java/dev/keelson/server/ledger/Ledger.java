@@ -55,8 +55,13 @@ public final class Ledger {
    * @param nextPage the number of its first unused page
    * @param floor a majority of its replicas have checkpointed up to this commit number
    */
-  public record ShardNotes(long nextPage, long floor, long bytes) {
-    static final ShardNotes NEW = new ShardNotes(Ids.FIRST_FREE_PAGE, 0, 0);
+  public record ShardNotes(
+      long nextPage, long floor, long bytes, @Since(FormatVersion.V0_5) Command.Growth growth) {
+    static final ShardNotes NEW = new ShardNotes(Ids.FIRST_FREE_PAGE, 0, 0, Command.Growth.ALLOWED);
+
+    public boolean noGrowth() {
+      return growth != Command.Growth.ALLOWED;
+    }
   }
 
   /** The whole ledger as an immutable value. */
@@ -368,6 +373,23 @@ public final class Ledger {
     return isRevoked(name) ? refusalOfRevoked(name) : null;
   }
 
+  /**
+   * The refusal of a transaction that deletes nothing, and writes more than roots to a shard that
+   * must not grow. Otherwise null.
+   */
+  public Reply.@Nullable Refused checkGrowth(long[] written, long[] deleted) {
+    for (int i = 0; deleted.length == 0 && i < written.length; i++) {
+      if (shard(Ids.shard(written[i])).noGrowth() && Ids.page(written[i]) != Ids.ROOT_PAGE) {
+        return new Reply.Refused(
+            Reply.Reason.OVERLOADED,
+            "Shard "
+                + Ids.shard(written[i])
+                + " is out of disk space, and takes only transactions that delete objects");
+      }
+    }
+    return null;
+  }
+
   public static Reply.Refused refusalOfRevoked(String name) {
     return new Reply.Refused(
         Reply.Reason.DENIED, "The credentials of " + name + " have been revoked");
@@ -474,7 +496,14 @@ public final class Ledger {
         }
       }
       case Command.Allocate(int shard, long nextPage) ->
-          shards.set(shard, new ShardNotes(nextPage, shard(shard).floor, shard(shard).bytes));
+          shards.set(
+              shard,
+              new ShardNotes(
+                  nextPage, shard(shard).floor, shard(shard).bytes, shard(shard).growth));
+      case Command.SetGrowth(int shard, Command.Growth growth) -> {
+        ShardNotes old = shard(shard);
+        shards.set(shard, new ShardNotes(old.nextPage, old.floor, old.bytes, growth));
+      }
       case Command.Lock lock -> locks.add(lock, timeMillis);
       case Command.Unlock unlock -> locks.remove(unlock.client(), unlock.lock());
       case Command.Renew renew ->
@@ -486,7 +515,10 @@ public final class Ledger {
       }
       case Command.Settle(long[] floors, long[] bytes) -> {
         for (int shard = 0; shard < floors.length; shard++) {
-          shards.set(shard, new ShardNotes(shard(shard).nextPage, floors[shard], bytes[shard]));
+          shards.set(
+              shard,
+              new ShardNotes(
+                  shard(shard).nextPage, floors[shard], bytes[shard], shard(shard).growth));
         }
       }
       case Command.Rearrange rearrange -> {

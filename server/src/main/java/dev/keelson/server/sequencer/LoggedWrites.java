@@ -51,7 +51,7 @@ final class LoggedWrites {
   }
 
   void onReport(int from, PeerMessage.Report report) {
-    boolean busy = report.busy() || report.diskIsFull();
+    boolean busy = report.busy() || report.fill().isFull();
     busyUntil.put(from, busy ? context.now() + BUSY_MICROS : Long.MIN_VALUE);
   }
 

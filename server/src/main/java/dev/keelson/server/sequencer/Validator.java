@@ -45,6 +45,9 @@ final class Validator {
       objection = checkStaging(request, ledger);
     }
     if (objection == null) {
+      objection = ledger.checkGrowth(commit.written(), commit.deleted());
+    }
+    if (objection == null) {
       objection = checkOwnLocks(request, ledger);
     }
     if (objection == null) {

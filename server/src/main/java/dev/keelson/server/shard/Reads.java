@@ -115,7 +115,7 @@ final class Reads {
         || !(exact || replica.isReady() || needed <= replica.servedThrough())) {
       decline(request, Status.NOT_READY);
     } else if (replica.applied() < needed) {
-      if (replica.isStarved()
+      if (replica.hasFailed()
           && read.query() instanceof Exactly versions
           && answerFromStaged(request, versions, replica.unappliedWrites(needed))) {
         return true;

@@ -9,10 +9,12 @@ import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.history.History;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.wire.Command.Growth;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Exactly;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +48,9 @@ import org.jspecify.annotations.Nullable;
  * follows the feed from there, and between decisions it copies the next range of objects as of the
  * very number that it has applied.
  *
- * <p>Nothing is fetched unless the disk has room. A replica that lacks writes on a full disk is
- * <em>starved</em>. It waits until the floor has passed it, which proves that a majority can do
- * without it, and is then COPYING. There it skips what it lacks, since the copy will bring that,
- * and copies only {@link Shrinkage} until there is room for the rest.
+ * <p>A replica stays whole on a full disk, since its shard stops growing. If it lacks writes that
+ * do not fit even so, it has <em>failed</em>, and counts only for deletions. Once the floor has
+ * passed it, it is COPYING, and takes only deletions until there is room for the rest.
  */
 final class Replica {
   /** A stage and its decision travel apart, so the stage may only be a little late. */
@@ -57,12 +59,9 @@ final class Replica {
   /** Bulk writes may also be behind a window of others. */
   private static final long BULK_PATIENCE_MICROS = 500_000;
 
-  /** A starved replica looks for shrinkage this often. Leave to use the reserve lasts as long. */
-  private static final long STARVED_PERIOD_MICROS = 1_000_000;
-
-  private static final long NOT_STARVED = -1;
   private static final int REPAIR_IDS = 2048;
   private static final long WHOLE = -1;
+  private static final long NONE = Long.MAX_VALUE;
   private static final long ALL = Long.MAX_VALUE;
 
   enum State {
@@ -113,9 +112,10 @@ final class Replica {
   private final BooleanSupplier mayFetch;
   private final StageCredits credits;
   private final Credits.Account repairRoom;
-  private final Shrinkage shrinkage;
+
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long queuedIds;
+  private long queuedBytes;
   private State state = State.CATCHING_UP;
 
   /** While copying, the number up to which the replica was whole. */
@@ -123,10 +123,11 @@ final class Replica {
 
   private long copyFromId;
 
-  /** It is starved until it is READY and has applied this number. */
-  private long starvedThrough = NOT_STARVED;
+  /** The lowest id that the copy has passed over for lack of room, and must return to. */
+  private long skippedFromId = NONE;
 
-  private long reserveUntilMicros = Long.MIN_VALUE;
+  /** Whether the copy has reached the shard's end once, and so lacks no deletion. */
+  private boolean hasAllDeletions;
 
   /** The end of the last gap that a repair left. */
   private long readableFrom;
@@ -168,7 +169,7 @@ final class Replica {
     this.staging = staging;
     this.peers = peers;
     this.mayFetch = mayFetch;
-    this.shrinkage = new Shrinkage(shard);
+
     this.copySince = image.wholeThrough() == image.applied() ? WHOLE : image.wholeThrough();
     this.readableFrom = image.readableFrom();
     this.checkpointed = image.wholeThrough();
@@ -190,11 +191,7 @@ final class Replica {
 
   /** Whether it has nothing to do until its next decision, a gap in the feed or a new placement. */
   boolean isIdle() {
-    return isReady()
-        && queue.isEmpty()
-        && !isStarved()
-        && !needsCheckpoint()
-        && isWholeAt(applied());
+    return isReady() && queue.isEmpty() && !needsCheckpoint() && isWholeAt(applied());
   }
 
   /** Whether it, or a move of its shard, waits until what it has applied is stored. */
@@ -204,34 +201,39 @@ final class Replica {
         || (isReady() && checkpointed < changedAt && applied() >= changedAt);
   }
 
-  boolean isStarved() {
-    return starvedThrough != NOT_STARVED;
+  /** Whether it lacks writes that its disk has no room for. */
+  boolean hasFailed() {
+    return state == State.COPYING
+        ? context.host().diskIsFull()
+        : queue.peek() instanceof Pending first && !fitsDisk(first) && lacksValues(first);
+  }
+
+  /** Whether it counts towards its shard's majority. */
+  boolean counts() {
+    return isReady() && !hasFailed();
+  }
+
+  /** One that has failed still counts for deletions, since those are what it waits for. */
+  boolean countsForDeletions() {
+    return isReady() || (isCurrent && hasFailed());
   }
 
   /**
-   * Whether its copy of staged writes counts towards their majority. A starved replica counts only
-   * for those that make room, or it could leave another behind that has even less.
-   */
-  boolean countsFor(boolean makesRoom) {
-    return isStarved() ? makesRoom : isReady();
-  }
-
-  /**
-   * How far it can be read, or -1. A starved one may not be READY again before its shard has moved,
-   * and may be the last with some of the past, so it serves what it had when it was last whole.
+   * How far it can be read, or -1. One that has failed may be the last with some of the past, so it
+   * serves what it had when it was last whole.
    */
   long servedThrough() {
-    return isReady() ? applied() : isStarvedCopy() ? copySince : -1;
+    return isReady() ? applied() : isFailedCopy() ? copySince : -1;
   }
 
   /** Whether it can get this number's history only from peers, and has no room to. */
-  boolean isStarvedOf(long number) {
-    return isStarvedCopy() && number > copySince;
+  boolean hasFailedBefore(long number) {
+    return isFailedCopy() && number > copySince;
   }
 
   /**
-   * The staged writes of a decision that it has yet to apply, in order of id, or none. A starved
-   * replica has counted towards their majority, and may get no further until a peer has them.
+   * The staged writes of a decision that it has yet to apply, in order of id, or none. It may have
+   * counted towards their majority before it failed.
    */
   List<Write> unappliedWrites(long number) {
     for (Pending pending : queue) {
@@ -241,21 +243,6 @@ final class Replica {
       }
     }
     return List.of();
-  }
-
-  /**
-   * For a while it may fetch the writes that it lacks into the disk's reserve, if that holds them
-   * both in the history and in the store.
-   */
-  void useReserve() {
-    long lacking =
-        queue.stream()
-            .filter(pending -> !staging.has(shard, pending.decision.commit().stageKey()))
-            .mapToLong(Pending::weight)
-            .sum();
-    if (2 * lacking <= context.host().diskSpace().workingBytes()) {
-      reserveUntilMicros = context.now() + STARVED_PERIOD_MICROS;
-    }
   }
 
   /** Whether it has applied every write that a snapshot at this number could read. */
@@ -274,6 +261,10 @@ final class Replica {
 
   long backlogIds() {
     return queuedIds;
+  }
+
+  long backlogBytes() {
+    return queuedBytes;
   }
 
   long applied() {
@@ -302,6 +293,7 @@ final class Replica {
     history.generation().expect(decision.commit().written());
     queue.add(new Pending(decision, context.now()));
     queuedIds += decision.size();
+    queuedBytes += queue.getLast().weight();
   }
 
   void onGap(long lastNumber) {
@@ -319,10 +311,7 @@ final class Replica {
     long remembered = context.tuning().rememberedChanges();
     if ((queue.size() > remembered / 8
             || nodeIds > remembered * 4
-            || (isStarved()
-                && state != State.COPYING
-                && queue.peek() instanceof Pending first
-                && !fitsDisk(first)))
+            || (state != State.COPYING && hasFailed()))
         && applied() < feed.ledger().shard(shard).floor()) {
       finishDecision();
       resumeAfter(applied());
@@ -358,8 +347,8 @@ final class Replica {
         next.repaired.forEach(this::addBorrowed);
         context.count(Counter.VERSIONS_APPLIED, next.repairsNeeded);
         bytes += next.weight();
-      } else if (state == State.COPYING && !fitsDisk(next)) {
-        skip(next.decision);
+      } else if (!fitsDisk(next) && (state == State.COPYING || !lacksValues(next))) {
+        applyOnlyDeletions(next.decision);
         bytes += (long) Pieces.WRITE_BYTES * next.decision.size();
       } else {
         repair(next);
@@ -372,6 +361,7 @@ final class Replica {
 
   private void removeFirst() {
     releaseRoom();
+    queuedBytes -= queue.getFirst().weight();
     queuedIds -= queue.removeFirst().decision.size();
   }
 
@@ -403,9 +393,6 @@ final class Replica {
         history.onReplicaReady();
       }
     }
-    if (isReady() && applied() >= starvedThrough) {
-      starvedThrough = NOT_STARVED;
-    }
   }
 
   /** Asks for the next range of a copy, if this is a moment for it. */
@@ -413,15 +400,9 @@ final class Replica {
     if (state != State.COPYING || copyingRange || !queue.isEmpty() || context.now() < retryMicros) {
       return;
     }
-    if (mayFetch.getAsBoolean()) {
+    if (context.host().diskIsFull() ? !hasAllDeletions : mayFetch.getAsBoolean()) {
       copyingRange = true;
       ask(new RangeAt(applied(), copyFromId, copySince), 0, this::onRange);
-    } else if (context.host().diskIsFull()) {
-      starve();
-      if (shrinkage.nextRange(applied()) instanceof RangeAt range) {
-        copyingRange = true;
-        ask(range, 0, this::onRangeToShrinkBy);
-      }
     }
   }
 
@@ -478,7 +459,8 @@ final class Replica {
       state = State.COPYING;
       history.onCopying(shard, copySince, Math.max(applied, floor));
       copyFromId = Ids.firstOf(shard);
-      shrinkage.restart(copySince);
+      skippedFromId = NONE;
+      hasAllDeletions = false;
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
@@ -489,76 +471,79 @@ final class Replica {
     catchUpTo = Long.MAX_VALUE;
     queue.clear();
     queuedIds = 0;
+    queuedBytes = 0;
     feed.replay(shard, Math.max(applied, floor), this::onDecision);
   }
 
   private void onRange(ReadResult result) {
     copyingRange = false;
-    if (result.status() == Status.OK) {
-      for (Version version : result.versions()) {
-        if (!mayFetch.getAsBoolean()) {
+    if (result.status() != Status.OK) {
+      return;
+    }
+    for (Version version : result.versions()) {
+      if (version.kind() != Version.Kind.DELETED) {
+        if (context.host().diskIsFull()) {
+          skippedFromId = Math.min(skippedFromId, version.id());
+          continue;
+        } else if (!mayFetch.getAsBoolean()) {
           copyFromId = version.id();
           return;
         }
-        addBorrowed(version);
-        context.count(Counter.VERSIONS_COPIED);
       }
-      copyFromId = result.nextId();
-      if (copyFromId == 0) {
-        history.onCopied(shard);
-        copySince = WHOLE;
-        borrowed = true;
-        state = State.CATCHING_UP;
-      }
+      addBorrowed(version);
+      context.count(Counter.VERSIONS_COPIED);
+    }
+    copyFromId = result.nextId();
+    if (copyFromId == 0 && skippedFromId != NONE) {
+      hasAllDeletions = true;
+      copyFromId = skippedFromId;
+      skippedFromId = NONE;
+    } else if (copyFromId == 0) {
+      history.onCopied(shard);
+      copySince = WHOLE;
+      borrowed = true;
+      state = State.CATCHING_UP;
     }
   }
 
-  private void onRangeToShrinkBy(ReadResult result) {
-    if (result.status() != Status.OK) {
-      copyingRange = false;
-      return;
-    }
-    int restartsThen = restarts;
-    History.ReadView held = history.newest();
-    context
-        .host()
-        .read(
-            () -> Shrinkage.among(result.versions(), held),
-            smaller -> {
-              held.close();
-              if (restarts == restartsThen) {
-                copyingRange = false;
-                smaller.forEach(this::addBorrowed);
-                context.count(Counter.VERSIONS_COPIED, smaller.size());
-                shrinkage.onRange(result.nextId());
-                if (result.nextId() == 0) {
-                  retryMicros = context.now() + STARVED_PERIOD_MICROS;
-                }
-              }
-            });
+  /** A decision names what it deletes. Any values that it wrote are left to the copy. */
+  private void applyOnlyDeletions(Decision decision) {
+    onShard(decision.commit().deleted())
+        .forEach(id -> history.add(id, decision.number(), true, new byte[0]));
+    skippedFromId = onShard(decision.commit().written()).reduce(skippedFromId, Math::min);
   }
 
-  /** Leaves a decision to the copy, which goes back to the first object that it wrote. */
-  private void skip(Decision decision) {
-    copyFromId = Arrays.stream(decision.idsOn(shard)).reduce(copyFromId, Math::min);
-    shrinkage.onSkipped();
+  private LongStream onShard(long[] ids) {
+    return Arrays.stream(ids).filter(id -> Ids.shard(id) == shard);
+  }
+
+  private boolean lacksValues(Pending pending) {
+    return !staging.has(shard, pending.decision.commit().stageKey())
+        && onShard(pending.decision.commit().written()).findAny().isPresent();
   }
 
   private boolean mayRepair(Pending pending) {
-    return (mayFetch.getAsBoolean() && fitsDisk(pending)) || context.now() < reserveUntilMicros;
+    boolean isNeeded = feed.ledger().shard(shard).growth() == Growth.STRANDED;
+    return mayFetch.getAsBoolean() && (fitsDisk(pending) || (isNeeded && fitsReserve(pending)));
   }
 
-  /** A decision is applied whole. A copy goes in small ranges, and so can fill the rest. */
+  /** A small backlog may go into the reserve, since the shard stops growing before it is larger. */
   private boolean fitsDisk(Pending pending) {
-    return context.host().diskSpace().couldHold(pending.weight());
+    DiskSpace space = context.host().diskSpace();
+    boolean stopsGrowth =
+        space.state() != DiskSpace.State.OVERFULL || feed.ledger().shard(shard).noGrowth();
+    return space.couldHold(pending.weight())
+        || (stopsGrowth && queuedBytes <= space.marginBytes() && fitsReserve(pending));
   }
 
-  private boolean isStarvedCopy() {
-    return isStarved() && state == State.COPYING && isCurrent;
+  /** A decision is applied whole, and is stored both as history and as data. */
+  private boolean fitsReserve(Pending pending) {
+    return state != State.COPYING
+        && 2 * pending.weight() <= context.host().diskSpace().workingBytes();
   }
 
-  private void starve() {
-    starvedThrough = feed.ledger().commitNumber();
+  private boolean isFailedCopy() {
+    return state == State.COPYING && context.host().diskIsFull() && isCurrent;
   }
 
   private void repair(Pending first) {
@@ -568,9 +553,7 @@ final class Replica {
         || credits.isLeased(first.decision.commit().stageKey())) {
       return;
     } else if (!mayRepair(first)) {
-      if (!fitsDisk(first)) {
-        starve();
-      }
+
       releaseRoom();
       return;
     } else if (first.isRepaired()) {

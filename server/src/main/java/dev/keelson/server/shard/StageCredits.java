@@ -112,7 +112,7 @@ final class StageCredits {
    * Whether the disk has room for all of a commit, which its log and its store both hold for a
    * while. Once it has, it is not asked again, since the commit's own pieces take that room.
    */
-  Status admitToDisk(long key, boolean makesRoom, long unstoredBytes) {
+  Status admitToDisk(long key, boolean usesReserve, long unstoredBytes) {
     if (leases.get(key) instanceof Lease lease && !lease.admitted) {
       DiskSpace space = context.host().diskSpace();
       long others =
@@ -120,11 +120,13 @@ final class StageCredits {
               .filter(each -> each.admitted)
               .mapToLong(each -> each.bytes)
               .sum();
-      if (makesRoom ? 2 * lease.bytes > space.workingBytes() : !space.couldHold(2 * lease.bytes)) {
+      if (usesReserve
+          ? 2 * lease.bytes > space.workingBytes()
+          : !space.couldHold(2 * lease.bytes)) {
         wantedBytes = 2 * lease.bytes;
         wantedUntilMicros = context.now() + RETRY_MICROS;
         return Status.DISK_FULL;
-      } else if (!space.hasRoomBeside(Math.max(unstoredBytes, others), makesRoom)) {
+      } else if (!space.hasRoomBeside(Math.max(unstoredBytes, others), usesReserve)) {
         return Status.BUSY;
       }
       lease.admitted = true;

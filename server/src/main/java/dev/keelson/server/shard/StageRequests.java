@@ -10,12 +10,10 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
-import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -29,7 +27,7 @@ final class StageRequests {
   private final StageCredits credits;
   private final WriteThrottle throttle;
   private final IntFunction<@Nullable Replica> replicas;
-  private final Loans loans = new Loans();
+  private final DeletionBudget budget;
 
   /** Whether too much already waits for a decision or for the disk. */
   private final BooleanSupplier isBehind;
@@ -43,6 +41,7 @@ final class StageRequests {
       Staging staging,
       StageCredits credits,
       WriteThrottle throttle,
+      DeletionBudget budget,
       IntFunction<@Nullable Replica> replicas,
       BooleanSupplier isBehind,
       LongSupplier unstoredBytes) {
@@ -51,6 +50,7 @@ final class StageRequests {
     this.staging = staging;
     this.credits = credits;
     this.throttle = throttle;
+    this.budget = budget;
     this.replicas = replicas;
     this.isBehind = isBehind;
     this.unstoredBytes = unstoredBytes;
@@ -59,17 +59,20 @@ final class StageRequests {
   void onStage(int from, PeerMessage.Stage stage) {
     List<PartResult> results = new ArrayList<>(stage.parts().size());
     for (Staged staged : stage.parts()) {
-      boolean makesRoom = stage.saving() != null || addsOnlyRoots(staged);
-      Status status = admit(stage.identity(), staged, stage.saving());
+
+      Status status = admit(stage.identity(), staged);
       if (status == Status.OK
           && !onlyDeletes(staged)
-          && !context.host().diskSpace().hasRoomBeside(unstoredBytes.getAsLong(), makesRoom)) {
+          && !context
+              .host()
+              .diskSpace()
+              .hasRoomBeside(unstoredBytes.getAsLong(), mayUseReserve(staged))) {
         status = Status.BUSY;
       }
       if (status == Status.OK) {
         staging.write(staged);
       }
-      results.add(resultOf(staged, makesRoom, status));
+      results.add(resultOf(staged, status));
     }
     StageResult result = new StageResult(stage.call(), results);
     answer(from, result);
@@ -81,21 +84,19 @@ final class StageRequests {
   void onPiece(int from, PeerMessage.Piece message) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
-    boolean makesRoom = message.saving() != null || addsOnlyRoots(staged);
-    Status status = admit(message.identity(), staged, message.saving());
+
+    Status status = admit(message.identity(), staged);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
     if (status == Status.OK && !onlyDeletes(staged)) {
-      status = credits.admitToDisk(staged.key(), makesRoom, unstoredBytes.getAsLong());
+      status = credits.admitToDisk(staged.key(), mayUseReserve(staged), unstoredBytes.getAsLong());
     }
     if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {
-      Staged whole = Objects.requireNonNullElse(staging.get(staged.shard(), staged.key()), staged);
-      PartResult part = resultOf(staged, message.saving() != null || addsOnlyRoots(whole), status);
-      answer(from, new StageResult(staged.key(), List.of(part)));
+      answer(from, new StageResult(staged.key(), List.of(resultOf(staged, status))));
     }
     credits.onPiece(staged.key(), staged.weight());
     PeerMessage result = new PeerMessage.PieceResult(message.call(), staged.weight());
@@ -105,31 +106,36 @@ final class StageRequests {
   void onUnstage(PeerMessage.Unstage unstage) {
     if (unstage.identity() == feed.identity()) {
       staging.take(unstage.shard(), unstage.key());
-      loans.cancel(unstage.key());
     }
   }
 
-  private Status admit(long identity, Staged staged, @Nullable Saving saving) {
+  private Status admit(long identity, Staged staged) {
     if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
       return Status.NOT_READY;
     }
     DiskSpace space = context.host().diskSpace();
-    loans.review(space);
-    if (saving == null) {
-      if ((space.isFull() || space.overdrawn()) && !addsOnlyRoots(staged)) {
-        return space.isFull() ? Status.DISK_FULL : Status.BUSY;
-      }
-    } else if (!addsOnlyRoots(staged)
-        && !loans.admit(staged.key(), saving.growthOn(context.node()), space)) {
-      return Status.DISK_FULL;
+    if ((space.isFull() || space.overdrawn())
+        && !addsOnlyRoots(staged)
+        && !(hasStoppedGrowing(staged.shard()) && budget.admit())) {
+      return space.isFull() ? Status.DISK_FULL : Status.BUSY;
     }
     return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
   }
 
+  private boolean mayUseReserve(Staged staged) {
+    return hasStoppedGrowing(staged.shard()) || addsOnlyRoots(staged);
+  }
+
+  /** If so, whatever commits there belongs to a transaction that deletes. */
+  private boolean hasStoppedGrowing(int shard) {
+    return feed.ledger().shard(shard).noGrowth();
+  }
+
   /** A replica that does not count yet still keeps the writes, which saves fetching them. */
-  private PartResult resultOf(Staged staged, boolean makesRoom, Status kept) {
+  private PartResult resultOf(Staged staged, Status kept) {
     boolean counts =
-        replicas.apply(staged.shard()) instanceof Replica replica && replica.countsFor(makesRoom);
+        replicas.apply(staged.shard()) instanceof Replica replica
+            && (replica.counts() || (replica.countsForDeletions() && mayUseReserve(staged)));
     Status status = kept == Status.OK && !counts ? Status.NOT_READY : kept;
     context.count(Counter.STAGES_DECLINED, status == Status.OK ? 0 : 1);
     return new PartResult(staged.key(), staged.shard(), status);

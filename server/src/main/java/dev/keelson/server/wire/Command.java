@@ -164,6 +164,19 @@ public sealed interface Command {
   @Tag(45)
   record Heard(int node) implements Command {}
 
+  /** Whether a shard's replicas have the disk space for it to grow. */
+  enum Growth {
+    ALLOWED,
+    /** Only transactions that delete may write there. */
+    STOPPED,
+    /** The same, and it has no majority until its failed replicas fetch what they lack. */
+    STRANDED
+  }
+
+  @Tag(130)
+  @Since(V0_5)
+  record SetGrowth(int shard, Growth growth) implements Command {}
+
   /** What its author said of the commit in this batch that has this stage key. */
   @Tag(41)
   record Message(long stageKey, String text) implements Command {}

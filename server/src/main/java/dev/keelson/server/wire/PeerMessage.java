@@ -353,7 +353,7 @@ public sealed interface PeerMessage {
   @Tag(14)
   record Report(
       long identity,
-      boolean diskIsFull,
+      Fill fill,
       long spareBytes,
       long wantedBytes,
       long waitingBytes,
@@ -361,6 +361,21 @@ public sealed interface PeerMessage {
       List<ReplicaReport> replicas,
       List<Integer> staleCopies)
       implements ToSequencer {}
+
+  /** How full a node's disk is. */
+  enum Fill {
+    ROOMY,
+    /** Its replicas should move to nodes that have far more room. */
+    NEARLY_FULL,
+    /** They should move wherever they fit, and their shards must not grow meanwhile. */
+    FULL,
+    /** Their shards go on without them, if they can. */
+    OVERFULL;
+
+    public boolean isFull() {
+      return this == FULL || this == OVERFULL;
+    }
+  }
 
   /**
    * The sender has started, and may have lost what it staged before. Answered {@link CommitResult},
@@ -400,7 +415,7 @@ public sealed interface PeerMessage {
   /**
    * One replica: whether it has caught up, and up to what number it has checkpointed.
    *
-   * @param starved whether it lacks writes because its disk had no room for them
+   * @param failed whether it lacks writes that its disk has no room for. It is then not ready
    * @param highestFloor how far the shard's floor may rise for its sake
    * @param mayWantMore whether it ran out of room for history only a moment ago, or has yet to hear
    *     whether a node has more of the commit log
@@ -408,7 +423,7 @@ public sealed interface PeerMessage {
   record ReplicaReport(
       int shard,
       boolean ready,
-      boolean starved,
+      boolean failed,
       long checkpointed,
       long highestFloor,
       long bytes,
@@ -436,8 +451,7 @@ public sealed interface PeerMessage {
    * @param leader the node that is also to be sent {@link Durable}, or 0
    */
   @Tag(20)
-  record Stage(long identity, long call, List<Staged> parts, @Nullable Saving saving, int leader)
-      implements ToShards {}
+  record Stage(long identity, long call, List<Staged> parts, int leader) implements ToShards {}
 
   /**
    * Asks for the credit to stage a bulk commit, or keeps it. Answered {@link CreditResult} at once,
@@ -457,8 +471,7 @@ public sealed interface PeerMessage {
 
   /** Answered {@link PieceResult}. If it is the last or is declined, also like a {@link Stage}. */
   @Tag(41)
-  record Piece(long identity, long call, StagePiece piece, @Nullable Saving saving)
-      implements ToShards {
+  record Piece(long identity, long call, StagePiece piece) implements ToShards {
     @Override
     public boolean bulk() {
       return true;
@@ -470,10 +483,6 @@ public sealed interface PeerMessage {
    */
   @Tag(21)
   record Unstage(long identity, long key, int shard, boolean bulk) implements ToShards {}
-
-  /** Tells a starved replica to fetch what it lacks even so, since a majority needs it. */
-  @Tag(27)
-  record UseReserve(long identity, int shard) implements ToShards {}
 
   /** Answered {@link ReadResult}. */
   @Tag(23)

@@ -211,7 +211,7 @@ final class Cluster extends ScriptedNetwork<NodeCore> {
 
   Status stage(int node, long identity) {
     Staged staged = new Staged(-1, 0, Long.MAX_VALUE, List.of(put(a, "never decided")));
-    deliver(STRANGER, node, new Stage(identity, -1, List.of(staged), null, 0));
+    deliver(STRANGER, node, new Stage(identity, -1, List.of(staged), 0));
     return sent(StageResult.class, node, STRANGER).getLast().parts().getFirst().status();
   }
 

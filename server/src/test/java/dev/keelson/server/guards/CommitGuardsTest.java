@@ -94,7 +94,6 @@ class CommitGuardsTest {
             List.of(
                 new Staged(-1, 0, Long.MAX_VALUE, writes),
                 new Staged(-2, 99, Long.MAX_VALUE, writes)),
-            null,
             0));
     assertThat(cluster.sent(StageResult.class, 3, STRANGER)).isEmpty();
 

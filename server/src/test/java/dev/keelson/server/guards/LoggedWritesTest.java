@@ -71,7 +71,7 @@ class LoggedWritesTest {
 
     @Test
     void commitIsStagedWhileAReplicaCannotTakeMore() {
-      cluster.node(3).diskFull = true;
+      cluster.node(3).diskOverfull = true;
       cluster.run(300);
       long number = ann.commit(put(a, "1"));
 

@@ -8,6 +8,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.wire.PeerMessage.Fill;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.PeerMessage.Report;
 import java.util.AbstractList;
@@ -45,7 +46,8 @@ class LongStepsTest {
         .logic()
         .onMessage(
             2,
-            new Report(Cluster.IDENTITY, false, 0, 0, Long.MAX_VALUE, false, replicas, List.of()));
+            new Report(
+                Cluster.IDENTITY, Fill.ROOMY, 0, 0, Long.MAX_VALUE, false, replicas, List.of()));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);

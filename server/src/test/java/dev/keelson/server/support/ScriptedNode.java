@@ -46,6 +46,7 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public boolean workersStalled;
 
   public boolean diskFull;
+  public boolean diskOverfull;
   public boolean diskOverdrawn;
 
   /**
@@ -54,7 +55,10 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public int overdrawnLooks;
 
   public long workingBytes = Long.MAX_VALUE;
-  public long marginBytes = Long.MAX_VALUE;
+  public long marginBytes = 1 << 30;
+
+  /** What it says that each shard takes. */
+  public long storedBytes;
 
   /** Outlives the disk, unless the script loses it too. */
   public VoterNote voterNote = VoterNote.NONE;
@@ -249,20 +253,21 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
 
   @Override
   public boolean diskIsFull() {
-    return diskFull;
+    return diskFull || diskOverfull;
   }
 
   @Override
   public DiskSpace diskSpace() {
     boolean overdrawn = diskOverdrawn || overdrawnLooks > 0;
     overdrawnLooks = Math.max(0, overdrawnLooks - 1);
-    return (overdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : Host.super.diskSpace())
+    DiskSpace space = diskOverfull ? DiskSpace.OVERFULL : Host.super.diskSpace();
+    return (overdrawn ? new DiskSpace(DiskSpace.State.CLEARING, true) : space)
         .withReserve(workingBytes, marginBytes);
   }
 
   @Override
   public long storedBytes(int shard) {
-    return 0;
+    return storedBytes;
   }
 
   private void deliverMail() {

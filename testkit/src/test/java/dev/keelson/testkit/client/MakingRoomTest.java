@@ -51,13 +51,7 @@ class MakingRoomTest {
       awaitGauge("disk_used_bytes", BALLAST_BYTES);
 
       assertRefused(() -> impatient.write(tx -> tx.create(VALUE)));
-      assertRefused(
-          () ->
-              impatient.write(
-                  tx -> {
-                    tx.delete(first);
-                    tx.put(parent, new byte[1 << 20]);
-                  }));
+      assertRefused(() -> impatient.write(tx -> tx.put(parent, new byte[1 << 20])));
 
       db.write(
           tx -> {

@@ -16,6 +16,8 @@ public final class Machine {
   /** What a disk holds beyond its capacity, for the writes that are on their way when it fills. */
   public static final long RESERVE_BYTES = 128 << 10;
 
+  private static final long MARGIN_BYTES = RESERVE_BYTES / 8;
+
   private final Cluster cluster;
   private final World world;
   private final int id;
@@ -28,6 +30,7 @@ public final class Machine {
   private boolean diskIsStuck;
   private int diskRecoveries;
   private boolean diskIsFull;
+  private boolean overfills;
   private boolean isCrammed;
   private boolean keepsHistory = true;
   private long spareForHistory = 1L << 30;
@@ -175,6 +178,11 @@ public final class Machine {
     capacityBytes = bytes;
   }
 
+  /** From now on the disk is overfull as soon as it is over its capacity. */
+  public void failWhenFull() {
+    overfills = true;
+  }
+
   public void growReserve(long bytes) {
     reserveBytes += bytes;
   }
@@ -242,13 +250,19 @@ public final class Machine {
   }
 
   DiskSpace diskSpace() {
-    if (diskIsFull()) {
-      return isCrammed ? DiskSpace.CRAMMED : DiskSpace.FULL;
+    if (diskIsFull) {
+      return (isCrammed ? DiskSpace.CRAMMED : DiskSpace.OVERFULL)
+          .withReserve(Long.MAX_VALUE, MARGIN_BYTES);
     } else if (capacityBytes == Long.MAX_VALUE) {
       return DiskSpace.ENOUGH;
     }
     long room = capacityBytes - disk.liveBytes() - disk.logBytes();
-    return new DiskSpace(DiskSpace.State.ENOUGH, room + RESERVE_BYTES / 2, room);
+    DiskSpace space = new DiskSpace(DiskSpace.State.ENOUGH, room + RESERVE_BYTES / 2, room);
+    if (room < 0) {
+      boolean isOverfull = overfills || disk.liveBytes() > capacityBytes + reserveBytes / 2;
+      space = isCrammed ? DiskSpace.CRAMMED : isOverfull ? DiskSpace.OVERFULL : DiskSpace.FULL;
+    }
+    return space.withReserve(capacityBytes + reserveBytes - disk.liveBytes(), MARGIN_BYTES);
   }
 
   boolean diskTakesCheckpoints() {

@@ -46,10 +46,12 @@ final class SmallDisks {
     }
   }
 
-  /** Offers each node twice what a small disk holds, and says what came of it. */
+  /**
+   * Offers each node twice what a small disk holds, until it is refused, and says what came of it.
+   */
   String overfill(Cargo cargo) throws InterruptedException {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
-    for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
+    for (long offered = 0; offered < wanted && !cargo.findsNoRoom(); offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
       look();
     }

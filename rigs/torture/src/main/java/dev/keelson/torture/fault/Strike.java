@@ -301,8 +301,8 @@ final class Strike {
   }
 
   /**
-   * The disks stay small until the cluster has come through the next failure. A minority of the
-   * nodes can be a majority of some shards' replicas, and then writes may be refused.
+   * The disks stay small until the cluster has come through the next failure. While one is full its
+   * shards must not grow, and writes may be refused.
    */
   private void overfillSmallDisks() throws IOException, InterruptedException {
     List<Integer> nodes = everyNodeLeft();
@@ -311,6 +311,7 @@ final class Strike {
     notes.add("on " + small);
     SmallDisks disks = new SmallDisks(scene, small);
     disks.install();
+    long from = scene.history.now();
     Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
     notes.add(disks.overfill(cargo));
     crowdsOutHistory = !tolerated;
@@ -318,6 +319,9 @@ final class Strike {
     Rig.await("the small disks to have room", disks::full);
     rig.awaitWhole();
     scene.awaitCommits();
+    scene.history.add(
+        new Event.Fault(
+            "no-growth", "on " + small, new Span(from, scene.history.now()), false, ""));
     int other = nodes.getLast();
     notes.add("then killing " + other);
     cluster.kill(other);

@@ -5,6 +5,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -14,6 +15,7 @@ public final class Cargo {
   private static final int OBJECT_BYTES = 256 << 10;
   private static final int OBJECTS_PER_COMMIT = 8;
   private static final int COMMITS_PER_LOAD = 4;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** What one {@link #load} offers. */
   public static final long LOAD_BYTES = (long) OBJECT_BYTES * OBJECTS_PER_COMMIT * COMMITS_PER_LOAD;
@@ -26,6 +28,7 @@ public final class Cargo {
   private final List<List<Long>> groups = new ArrayList<>();
 
   private long goneBy;
+  private int refusalsInARow;
 
   Cargo(ClientOptions options, Database database, RandomGenerator random) {
     this.options = options;
@@ -39,15 +42,22 @@ public final class Cargo {
    */
   public long load() {
     long written = 0;
-    try (Database loader = Database.connect(options)) {
+    try (Database loader = Database.connect(options.withTimeout(PATIENCE))) {
       for (int i = 0; i < COMMITS_PER_LOAD; i++) {
         loader.write(this::createGroup);
+        refusalsInARow = 0;
         written += (long) OBJECT_BYTES * OBJECTS_PER_COMMIT;
       }
     } catch (KeelsonException refused) {
       // That shard is full. The next load may find another.
+      refusalsInARow += String.valueOf(refused.getMessage()).contains("out of disk space") ? 1 : 0;
     }
     return written;
+  }
+
+  /** Whether the last loads found no shard that may grow. */
+  public boolean findsNoRoom() {
+    return refusalsInARow >= 2;
   }
 
   private void createGroup(Transaction tx) {

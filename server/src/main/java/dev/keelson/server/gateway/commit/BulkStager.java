@@ -314,9 +314,7 @@ final class BulkStager {
 
     private void queue(Part part, StagePiece piece) {
       Unsent unsent =
-          new Unsent(
-              new PeerMessage.Piece(feed.identity(), call, piece, part.saving()),
-              piece.staged().weight());
+          new Unsent(new PeerMessage.Piece(feed.identity(), call, piece), piece.staged().weight());
       part.nodes().forEach(node -> Objects.requireNonNull(targets.get(node)).unsent.add(unsent));
     }
 

@@ -26,9 +26,7 @@ import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +39,14 @@ import org.jspecify.annotations.Nullable;
  * STAGING --at once, if the replicas are prompt. They answer the leader too--> ASKED
  * ASKED --the leader has not heard a majority in time--> STAGING
  * STAGING --a majority of every shard--> STAGED
- * STAGING --a disk is full, and the writes prove to shrink the data--> QUEUED, under a new key
  * STAGED --a leader is known--> ASKED --its commit result--> answered
  * ASKED --the log has no room for its writes--> QUEUED, to be staged
- * ASKED --refused, since bytes that it counted on have changed--> QUEUED, under a new key
  * ASKED --silence or a new leader--> resolved: the sequencer finds the decision or fences it
  * </pre>
  *
- * <p>The sequencer is asked for a decision once at most, or again once it has refused. So a commit
- * that ends before that, or is refused, can never commit, and its staged writes are dropped.
+ * <p>The sequencer is asked for a decision once at most, or again once it has declined the writes.
+ * So a commit that ends before that, or is refused, can never commit, and its staged writes are
+ * dropped.
  */
 final class Commit {
   /** Also the longest wait for another commit. A younger one has nothing to time out. */
@@ -63,14 +60,6 @@ final class Commit {
     ASKED
   }
 
-  /** What is known of whether a commit shrinks the data. It is asked only if a disk is full. */
-  private enum Room {
-    UNKNOWN,
-    WEIGHING,
-    TAKES,
-    MAKES
-  }
-
   private final CommitPath path;
   private final AgentContext context;
   private final LedgerView feed;
@@ -82,7 +71,8 @@ final class Commit {
   final long bytes;
   private final long weight;
 
-  private final RoomClaim claim;
+  private final long[] written;
+  private final long[] deleted;
 
   /** Whether it reserved a hot object to change it. */
   private final boolean queuedAsHot;
@@ -97,7 +87,7 @@ final class Commit {
 
   private BulkStager.@Nullable Upload upload;
   private Phase phase = Phase.WAITING;
-  private Room room;
+
   private Intents.@Nullable Intent intent;
   private long stagingMicros;
   private long resendMicros;
@@ -109,16 +99,17 @@ final class Commit {
   /** Whether the leader has been asked, and itself waits for the replicas' answers. */
   private boolean askedAhead;
 
-  Commit(CommitPath path, Writer writer, long call, Request.Commit request, RoomClaim claim) {
+  Commit(CommitPath path, Writer writer, long call, Request.Commit request) {
     this.path = path;
     this.context = path.context();
     this.feed = path.feed();
     this.log = path.log();
-    this.claim = claim;
+
     this.key = context.openCall((_, result) -> onResult(result));
     this.arrivedMicros = context.now();
     this.deadlineMicros = arrivedMicros + GatewayLimits.COMMIT_QUEUE_MICROS;
-    this.room = claim.saving() == null ? Room.UNKNOWN : Room.MAKES;
+    this.written = ids(request, Write.Kind.PUT, Write.Kind.BLIND);
+    this.deleted = ids(request, Write.Kind.DELETE, Write.Kind.DELETE);
     this.writer = writer;
     this.call = call;
     this.request = request;
@@ -151,6 +142,9 @@ final class Commit {
   private void proceed() {
     if (checkAgainstFeed() instanceof Reply objection) {
       giveUp(objection);
+      return;
+    } else if (feed.ledger().checkGrowth(written, deleted) instanceof Refused refusal) {
+      giveUp(refusal);
       return;
     }
     if (phase == Phase.WAITING && waitsForWinner()) {
@@ -227,7 +221,7 @@ final class Commit {
   }
 
   private void split(long untilMillis) {
-    parts = path.stager().split(key, untilMillis, request.writes(), claim.saving(), feed.ledger());
+    parts = path.stager().split(key, untilMillis, request.writes(), feed.ledger());
   }
 
   private void stage() {
@@ -309,64 +303,18 @@ final class Commit {
       giveUpForLackOfMajority(what);
     } else if (phase == Phase.STAGED) {
       ask();
-    } else if (room == Room.UNKNOWN && lacksRoom()) {
-      weigh(); // The other replicas may be down.
     } else if (now >= resendMicros) {
       resendMicros = now + RESEND_MICROS + Staged.transferMicros(bytes);
       parts.stream().filter(part -> !part.isDurable()).forEach(Part::sendToThoseLacking);
     }
   }
 
-  private boolean lacksRoom() {
-    return parts.stream().anyMatch(part -> !part.isDurable() && part.metFullDisk());
-  }
-
-  private void weigh() {
-    room = Room.WEIGHING;
-    Savings.find(path.reader(), feed.ledger(), request.writes(), claim.busy(), this::onWeighed);
-  }
-
-  /** A new key keeps the refusals that are still on their way from counting. */
-  private void beginAgain(RoomClaim next) {
-    parts.forEach(part -> part.unstage(upload != null));
-    endIntent();
-    leaveWindow(false, () -> {});
-    new Commit(path, writer, call, request, next).begin();
-  }
-
-  private Set<Integer> shardsWithRoom() {
-    IntPredicate hasRoom =
-        node ->
-            path.patience().isThere(node)
-                && parts.stream().noneMatch(one -> one.metFullDiskOn(node));
-    return parts.stream()
-        .filter(part -> part.couldBeDurableOn(hasRoom))
-        .map(Part::shard)
-        .collect(Collectors.toSet());
-  }
-
-  private void onWeighed(Savings.@Nullable Proof proof) {
-    room = Room.TAKES;
-    if (phase != Phase.STAGING || path.table().get(key) == null) {
-      return;
-    } else if (proof != null) {
-      end();
-      beginAgain(claim.proved(proof, request.reads(), shardsWithRoom()));
-    } else {
-      parts.stream().filter(Part::isRefused).findFirst().ifPresent(this::onRefused);
-    }
-  }
-
   private void onRefused(Part part) {
-    if (room == Room.UNKNOWN && part.metFullDisk()) {
-      weigh();
-    } else if (room == Room.MAKES && part.metFullDisk() && claim.busy().pageCount() > 0) {
-      end();
-      beginAgain(RoomClaim.none(ObjectSet.EMPTY)); // It needs their bytes after all.
-    } else if (room != Room.WEIGHING) {
-      String why = part.metFullDisk() ? "is out of disk space" : "has too many writes waiting";
-      giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
-    }
+    String why =
+        part.metFullDisk()
+            ? "is out of disk space. Transactions that only delete still pass"
+            : "has too many writes waiting";
+    giveUp(Reason.OVERLOADED, "Shard " + part.shard() + " " + why);
   }
 
   /** One whose bytes have left goes on, since it holds their place in the queues. */
@@ -511,23 +459,8 @@ final class Commit {
         commitResult.index(),
         () -> {
           path.table().onFed(this);
-          if (commitResult.reply() instanceof Reply.Conflict conflict) {
-            onConflict(conflict);
-          } else {
-            conclude(commitResult.reply());
-          }
+          conclude(commitResult.reply());
         });
-  }
-
-  /** A blind write loses only to a deletion. After any other change it is weighed again. */
-  private void onConflict(Reply.Conflict conflict) {
-    List<Version> lostOn = claim.fatal(conflict.newer());
-    if (lostOn.isEmpty() && !conflict.newer().isEmpty()) {
-      path.busyObjects().add(claim.unreliable(conflict.newer()), context.now());
-      beginAgain(RoomClaim.none(path.busyObjects().at(context.now())));
-    } else {
-      conclude(new Reply.Conflict(lostOn));
-    }
   }
 
   private void ask() {
@@ -551,18 +484,13 @@ final class Commit {
       placements += part.placementVersion();
     }
     Command.Commit commit =
-        new Command.Commit(
-            request.id(),
-            key,
-            (int) (weight >> 10),
-            ids(request, Write.Kind.PUT, Write.Kind.BLIND),
-            ids(request, Write.Kind.DELETE, Write.Kind.DELETE));
+        new Command.Commit(request.id(), key, (int) (weight >> 10), written, deleted);
     return new PeerMessage.Decide(
         key,
         writer.name(),
         commit,
-        Math.min(checkedThrough, claim.weighedAt()),
-        claim.validatedWith(request.reads()),
+        checkedThrough,
+        request.reads(),
         blind,
         expiryMillis,
         placements,

@@ -1,7 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 
 /** What all of one gateway's commits share. Each part keeps its own state. */
@@ -9,7 +8,6 @@ record CommitPath(
     AgentContext context,
     LogView log,
     LedgerView feed,
-    ShardReader reader,
     CommitTable table,
     Intents intents,
     CommitWindow window,
@@ -17,6 +15,5 @@ record CommitPath(
     Stager stager,
     BulkStager bulkStager,
     StagePatience patience,
-    BusyObjects busyObjects,
     Affinity affinity,
     Conflicts conflicts) {}

@@ -1,11 +1,9 @@
 package dev.keelson.server.gateway.commit;
 
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.ledger.LedgerView;
-import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage.PartResult;
@@ -25,12 +23,8 @@ public final class Commits {
   private int tickedLeader;
 
   public Commits(
-      AgentContext context,
-      LogView log,
-      LedgerView feed,
-      ShardReader reader,
-      Affinity affinity,
-      CommitRoute route) {
+      AgentContext context, LogView log, LedgerView feed, Affinity affinity, CommitRoute route) {
+
     this.context = context;
     this.log = log;
     StagePatience patience = new StagePatience(context);
@@ -39,7 +33,6 @@ public final class Commits {
             context,
             log,
             feed,
-            reader,
             table,
             new Intents(),
             new CommitWindow(context),
@@ -47,7 +40,6 @@ public final class Commits {
             new Stager(context),
             new BulkStager(context, feed, patience),
             patience,
-            new BusyObjects(),
             affinity,
             new Conflicts(context));
   }
@@ -94,8 +86,7 @@ public final class Commits {
     Reply objection = CommitChecks.check(request, path.feed().ledger());
     if (objection == null) {
 
-      ObjectSet busy = path.busyObjects().at(context.now());
-      new Commit(path, writer, call, request, RoomClaim.none(busy)).begin();
+      new Commit(path, writer, call, request).begin();
     } else {
       writer.release(request.reservation());
       writer.answer(call, objection);

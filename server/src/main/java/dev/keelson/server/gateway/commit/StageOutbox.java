@@ -3,7 +3,6 @@ package dev.keelson.server.gateway.commit;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
-import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,21 +63,18 @@ final class StageOutbox {
     return bytes > 0 && now > progressMicros + SILENT_MICROS + Staged.transferMicros(bytes);
   }
 
-  /** Writes with a saving get a batch of their own. */
-  void add(long identity, Staged staged, long weight, @Nullable Saving saving, long now) {
-    if (saving != null) {
-      flush();
-    }
+  void add(long identity, Staged staged, long weight, long now) {
+
     if (unanswered.bytes() == 0) {
       progressMicros = now;
     }
     if (batch == null) {
-      batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), saving, 0);
+      batch = new PeerMessage.Stage(identity, context.uniqueId(), new ArrayList<>(), 0);
     }
     batch.parts().add(staged);
     batchBytes += weight;
     unanswered.add(batch.call(), batchBytes, now);
-    if (saving != null || batchBytes >= BATCH_BYTES) {
+    if (batchBytes >= BATCH_BYTES) {
       flush();
     }
   }
@@ -96,9 +92,7 @@ final class StageOutbox {
     if (batch != null) {
       context.count(Counter.STAGE_BATCHES);
       context.send(
-          node,
-          new PeerMessage.Stage(
-              batch.identity(), batch.call(), batch.parts(), batch.saving(), leader));
+          node, new PeerMessage.Stage(batch.identity(), batch.call(), batch.parts(), leader));
       leader = 0;
       batch = null;
       batchBytes = 0;

@@ -9,7 +9,6 @@ import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
-import dev.keelson.server.wire.Saving;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -49,18 +48,17 @@ final class Stager {
   final class Part {
     private final long identity;
     private final Staged staged;
-    private final @Nullable Saving saving;
+
     private Topology.Placement placement;
     private final long weight;
     private final int[] replicas;
     private final boolean[] sent;
     private final @Nullable Status[] statuses;
 
-    private Part(
-        long identity, Staged staged, @Nullable Saving saving, Topology.Placement placement) {
+    private Part(long identity, Staged staged, Topology.Placement placement) {
       this.identity = identity;
       this.staged = staged;
-      this.saving = saving;
+
       this.placement = placement;
       this.weight = staged.weight();
       this.replicas = new int[placement.replicas().size()];
@@ -71,10 +69,6 @@ final class Stager {
 
     int shard() {
       return staged.shard();
-    }
-
-    @Nullable Saving saving() {
-      return saving;
     }
 
     long weight() {
@@ -137,11 +131,6 @@ final class Stager {
 
     boolean metFullDisk() {
       return count(Status.DISK_FULL) > 0;
-    }
-
-    boolean metFullDiskOn(int node) {
-      int place = placement.replicas().indexOf(node);
-      return place >= 0 && statuses[place] == Status.DISK_FULL;
     }
 
     /**
@@ -225,7 +214,7 @@ final class Stager {
       StageOutbox outbox = outbox(node);
       boolean hasRoom = outbox.hasRoom();
       if (hasRoom) {
-        outbox.add(identity, staged, weight, saving, context.now());
+        outbox.add(identity, staged, weight, context.now());
         hasUnsent = true;
       } else {
         context.count(Counter.STAGES_PASSED_OVER);
@@ -247,13 +236,11 @@ final class Stager {
   }
 
   /** Cuts writes, which ascend by id, into one part for each shard. */
-  List<Part> split(
-      long key, long expiryMillis, List<Write> writes, @Nullable Saving saving, Ledger ledger) {
+  List<Part> split(long key, long expiryMillis, List<Write> writes, Ledger ledger) {
     List<Part> parts = new ArrayList<>(2);
     for (Staged staged : Staged.split(key, expiryMillis, writes)) {
       parts.add(
-          new Part(
-              ledger.identity(), staged, saving, ledger.topology().shards().get(staged.shard())));
+          new Part(ledger.identity(), staged, ledger.topology().shards().get(staged.shard())));
     }
     return parts;
   }

@@ -379,7 +379,7 @@ public final class Disk implements Closeable {
       boolean full = space().isFull();
       if (full && !wasFull) {
         LOG.warn(
-            "Node {} refuses new writes: its data takes {} MiB, and its disk has {} MiB free",
+            "Node {} is out of disk space: its data takes {} MiB, and its disk has {} MiB free",
             settings.node(),
             now.usedBytes() >> 20,
             now.freeBytes() >> 20);

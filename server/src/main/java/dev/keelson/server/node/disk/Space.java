@@ -42,6 +42,11 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
   private static final int WORKING_SHARE = 4;
 
   /**
+   * A full folder passes its limit by a margin each for writes under way, repairs and deletions.
+   */
+  private static final int OVERFULL_MARGINS = 3;
+
+  /**
    * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
    * which deleting could not make room.
    *
@@ -140,7 +145,12 @@ record Space(long usedBytes, long freeBytes, long roomBytes) {
     if (!isShort()) {
       return new DiskSpace(DiskSpace.State.ENOUGH, headroomBytes, spareBytes);
     } else if (spareBytes < 0 || (last.isFull() && !clearable.onlyHistory)) {
-      return freeBytes < workingBytes(totalBytes) ? DiskSpace.CRAMMED : DiskSpace.FULL;
+      if (freeBytes < workingBytes(totalBytes)) {
+        return DiskSpace.CRAMMED;
+      }
+      return spareBytes < -OVERFULL_MARGINS * marginBytes(totalBytes)
+          ? DiskSpace.OVERFULL
+          : DiskSpace.FULL;
     }
     return new DiskSpace(
         clearable.onlyHistory ? DiskSpace.State.HELD_BY_HISTORY : DiskSpace.State.CLEARING,

@@ -217,7 +217,7 @@ public record Health(
     List<Integer> full = majorities.shardsWithoutRoom();
     if (!full.isEmpty()) {
       problems.addFirst(
-          "Too few replicas have disk space for %s, so only deletions pass there."
+          "There is no disk space for %s to grow, so only deletions pass there. Delete objects, free some space, or add a node. Writes then resume by themselves."
               .formatted(some("shard", full)));
     }
     if (!stranded.isEmpty()) {

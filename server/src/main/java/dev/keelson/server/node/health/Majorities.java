@@ -59,9 +59,10 @@ final class Majorities {
     return shards(
         shard ->
             hasOneButForRoom(shard)
-                && !has(
-                    shard.replicas(),
-                    node -> node.hasRoom && node.readyShards.contains(shard.shard())));
+                && (shard.noGrowth()
+                    || !has(
+                        shard.replicas(),
+                        node -> node.hasRoom && node.readyShards.contains(shard.shard()))));
   }
 
   /** In plain words, the links that do not work between nodes which are both up. */

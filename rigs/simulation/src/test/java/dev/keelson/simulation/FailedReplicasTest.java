@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that lack writes for which their disks have no room. */
-class StarvedReplicasTest {
+class FailedReplicasTest {
   private static final int VALUE_BYTES = 50_000;
 
   private final Scene scene = new Scene();
   private final User user = scene.connect(scene.leader());
   private final Machine first = scene.followers().getFirst();
   private final Machine second = scene.followers().getLast();
+
+  @BeforeEach
+  void failWhenFull() {
+    first.failWhenFull();
+    second.failWhenFull();
+  }
 
   @Test
   void twoFullReplicasThatLackDifferentWritesBothReachTheDeletions() {

@@ -1,0 +1,69 @@
+# No growth
+
+## The problem
+
+Full disks had caused 22 of the journal's bugs. Two decisions were behind nearly all of them.
+
+1. A shard took writes while a majority had room. So a full replica *starved* as a matter of course, and moves, floors, history and repair each needed a rule for it.
+2. A full disk took any commit that left less data than it found. Proving that took reads of what it replaced (`Savings`), validation of blind writes (`RoomClaim`), memory of lost races (`BusyObjects`) and an account of what it added to each node (`Loans`).
+
+Three known issues remained, and each would have needed another mechanism.
+
+## The rule
+
+The leader logs that a shard must not grow (`SetGrowth`) while one of its replicas is full. A commit that deletes nothing is then refused, by its gateway before staging and again by the sequencer. The full replica applies all that commits, in its reserve.
+Replicas begin to move two margins before that.
+
+What a deleting commit also writes is not weighed. The full node measures its store, and declines such writes once that has grown by a margin (`DeletionBudget`). Races cannot be miscounted, since nothing is counted.
+
+A disk that fills even so is *overfull*. Its shards grow without it if the others are a majority. So another program that fills one disk stops nobody.
+
+| option | why not |
+|---|---|
+| A budget for all small writes | Ordinary traffic would use it up in seconds, and a typed deletion, which rewrites an index, would then be refused |
+| A budget as a rate | It has no end, so it fills the room that clearing needs |
+| An overfull disk stops growth too | One runaway log file would stop the database |
+| A failed replica discards its copy, and copies anew | It may be one of two that hold an acknowledged write above the floor, and it cannot tell when the shard would fit |
+| A failed replica just waits for room | A node that was away while the data outgrew it would stay full after everything had been deleted |
+
+These were rejected by reasoning, and not built.
+
+## What is left of starving
+
+A decision names what it deletes, so a replica with no room applies deletions straight from the feed. A copy on a full disk makes one pass that takes only deletions. That replaces `Shrinkage`, its reads of the store and its pass every second.
+`UseReserve` is gone too: the same command says when a shard has no majority without its failed replicas.
+
+A failed replica still says so in its report, serves the past from when it was whole, and counts for deletions. We first removed the last of these. Then one failed and one dead node of three stopped deletions, which `FailedReplicasTest` showed.
+
+## Wrong guesses
+
+- **That a node is full before it falls behind.** On real nodes with a limit of 64 MiB, the small one declined a commit of 2 MB while it still had a little room, so it failed, and was judged full only 5 s later.
+  Now its backlog counts against its room in what it reports, it reports at once, and it fetches a backlog of up to a margin into its reserve.
+- **That a replica could fetch into its reserve until the disk is overfull.** New checkpoints count as clearable until a merge has looked at them, and the history doubles them for a while. A node reached 88 to 97 MB of its 67.
+  Judging by the folder's whole size did not help. Now a copy takes no value on a full disk, and a backlog of over a margin makes the replica fail at once.
+
+## What it costs
+
+- One full node makes its shards read-only but for deletions, where no other node has room.
+- A disk of tens of MB has a margin of one or two large commits. Fast writers can outrun that, and the node then fails instead of stopping growth.
+- A commit that only makes objects smaller is refused, and such commits do not free a failed node.
+- Commits that delete something and add more can use up the budget. Then only plain deletions pass on that node, until they have made room.
+
+## Tests that were replaced
+
+| old test | now |
+|---|---|
+| `FullDiskGuardsTest.aCommitPassesIfItLeavesLessThanItFoundOnAnyShard`, `emptyObjectsAndIdleDeletionsFreeNothing`, `whatIsReplacedIsCountedOnceOverSeveralReads`, `anOverwriteThatGrowsItsObjectIsCountedIfItsBytesAreNeeded` | `onlyCommitsThatDeletePass`, `growthThatWasStagedBeforeTheDiskFilledIsRefused`, `oneFullReplicaStopsOnlyItsOwnShardsUntilItHasRoom` |
+| Its eleven tests of weighing overwrites, from `twoOverwritesDoNotBothCountTheBytesOfOneObject` to `overwritesAreWeighedManyAtATimeAgainAfterALargeOne` | `racingOverwritesBesideDeletionsBothCommit`. Nothing is weighed, so the rest has no subject |
+| `fullNodesTakeOnlyTheirMarginFromCommitsThatDeleteElsewhere` | `whatDeletionsAlsoWriteHasABudgetThatPlainDeletionsRestore` |
+| `itPassesWithOneNodeFullAndAnotherDown` | `deletionsPassWithOneNodeFullAndAnotherDown`, also for an overfull one |
+| `aStarvedReplicaHandsOnADeletionThatItHasYetToApply` | `aFailedReplicaHandsOnADeletionThatItHasYetToApply`, `aFailedReplicaIsLeftBehindUntilItsShardNeedsIt`, `anOverfullReplicaAppliesADeletionThatItWasNotSent` |
+| `shrinkingWaitsForTheStoreButDeletingDoesNot` | `writesBesideDeletionsWaitForTheStoreButDeletionsDoNot`: each write has a deletion beside it |
+| `StarvedReplicasTest`, and the starved cases of `ReliefTest`, `FullNodesMoveTest`, `LoggedWritesTest` and `SalvageTest` | `FailedReplicasTest` and the same classes, with the same assertions. The disk is overfull at once (`failWhenFull`). In `ReliefTest` a full leaver no longer starves, so that is not waited for, and a full replica that cannot move must fail before writes pass |
+| `MakingRoomTest`: a deletion beside a larger write is refused | The larger write alone is refused |
+| `UnequalDisksTest.aFullNodeKeepsItsLimitAndResumesOnceObjectsAreDeleted` | `aNodeThatReturnsToMoreThanItHoldsResumesOnceObjectsAreDeleted`. It deletes the half that used to shrink |
+| `UnequalDisksTest.deletionsPassWhileOneNodeIsFullAndAnotherIsDown` | The same, with the disk filled by another file |
+| The known issue `StarvedNodePassesItsLimit` | `UnequalDisksTest.aFullNodeStopsGrowthAndKeepsItsLimitThoughAPeerDies` |
+| The known issues `RacingOverwritesUseUpTheMargin` and `DeletionThatAddsElsewhere` | `UnequalDisksTest.deletionsThatAddToAFullNodePassThoughOverwritesRaceThere`. The second ended by a change of the promise: additions past the budget are still refused |
+| The simulation's drill of small disks: no write is refused | None is refused until a disk is full. In two drills of five the small nodes are away while the data grows, and then none is refused at all |
+| The torture's `small-disks`: callers see no error | They may from the first cargo until the disks have room (`no-growth`). Loading ends after two refusals in a row |
