@@ -43,18 +43,6 @@ public sealed interface Reply {
   record Granted(List<Version> wanted, long number, List<DeferredWrite> deferred)
       implements Moved {}
 
-  /**
-   * A reservation is granted without its optional objects, whose changes are being deferred for
-   * long enough anyway.
-   *
-   * @param number all other objects go with the deferred values as they were at this number
-   * @param deferred the newest writes of some deferred commits and of all their predecessors
-   * @param micros the log's clock, as far as the gateway had followed the log
-   */
-  @Tag(20)
-  record Shown(List<Version> wanted, long number, List<DeferredWrite> deferred, long micros)
-      implements Moved {}
-
   /** A write of a commit that is durable and cannot abort. The key names that commit. */
   record DeferredWrite(long key, Write write) {}
 

@@ -229,8 +229,6 @@ public sealed interface Request {
    * @param defers whether its number may be deferred, which takes a reservation that defers. If it
    *     has none and would wait for readers, it is answered with a conflict at once.
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
-   * @param hotReads what it read after a {@link Reply.Shown}. Unless this is null, the commit waits
-   *     for the numbers of those whose values it read, and does not hasten them
    */
   @Tag(8)
   record Commit(
@@ -244,8 +242,7 @@ public sealed interface Request {
       List<Held> bases,
       String message,
       boolean defers,
-      List<DeferredRead> deferredReads,
-      @Nullable HotReads hotReads)
+      List<DeferredRead> deferredReads)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -269,8 +266,7 @@ public sealed interface Request {
           List.of(),
           "",
           false,
-          List.of(),
-          null);
+          List.of());
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -285,19 +281,8 @@ public sealed interface Request {
           bases,
           message,
           defers,
-          deferredReads,
-          hotReads);
+          deferredReads);
     }
-  }
-
-  /**
-   * The hot objects that an update has read with no reservation. From such reports the sequencer
-   * learns for how long to defer their changes.
-   *
-   * @param shownMicros as in the {@link Reply.Shown}
-   */
-  record HotReads(ObjectSet objects, long shownMicros) {
-    public static final int MAX_OBJECTS = 64;
   }
 
   /** A read of a {@link Reply.DeferredWrite}. */
@@ -459,8 +444,6 @@ public sealed interface Request {
    *     are any, it is answered {@link Reply.Granted}.
    * @param firm whether no commit may be deferred behind this reader. A deferred commit is numbered
    *     early if its client stops waiting, and the reader then loses.
-   * @param optional the hot objects among the shared ones that the gateway may leave out. If it
-   *     does, it answers {@link Reply.Shown}.
    * @param slowMillis how long a distant or long update expects to hold its objects, and 0 for any
    *     other. It may have to wait for a round.
    */
@@ -474,10 +457,9 @@ public sealed interface Request {
       List<Held> wanted,
       boolean defers,
       boolean firm,
-      ObjectSet optional,
       long slowMillis)
       implements Sequenced {
-    /** A request that is neither firm nor slow, for all of its objects. */
+    /** A request that is neither firm nor slow. */
     public Reserve(
         long reservation,
         ObjectSet shared,
@@ -486,57 +468,11 @@ public sealed interface Request {
         long limitMillis,
         List<Held> wanted,
         boolean defers) {
-      this(
-          reservation,
-          shared,
-          exclusive,
-          holdMillis,
-          limitMillis,
-          wanted,
-          defers,
-          false,
-          ObjectSet.EMPTY,
-          0);
-    }
-
-    public Reserve withoutOptional() {
-      return with(shared.without(optional), ObjectSet.EMPTY, slowMillis);
-    }
-
-    public Reserve withNothingOptional() {
-      return with(shared, ObjectSet.EMPTY, slowMillis);
+      this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false, 0);
     }
 
     public Reserve withNothingWanted() {
-      return new Reserve(
-          reservation,
-          shared,
-          exclusive,
-          holdMillis,
-          limitMillis,
-          List.of(),
-          defers,
-          firm,
-          optional,
-          slowMillis);
-    }
-
-    public Reserve asQuick() {
-      return with(shared, optional, 0);
-    }
-
-    private Reserve with(ObjectSet reads, ObjectSet optional, long slowMillis) {
-      return new Reserve(
-          reservation,
-          reads,
-          exclusive,
-          holdMillis,
-          limitMillis,
-          wanted,
-          defers,
-          firm,
-          optional,
-          slowMillis);
+      return new Reserve(reservation, shared, exclusive, holdMillis, limitMillis, List.of(), defers, firm, slowMillis);
     }
 
     public int pageCount() {

@@ -1,7 +1,6 @@
 package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.MILLIS;
-import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.simulation.Scene.User;
@@ -38,21 +37,5 @@ final class DistantWritersTest {
                     .allMatch(connection -> connection.gateway().equals(scene.leader())));
     assertThat(changes.stream().map(Supplier::get)).doesNotHaveDuplicates();
     assertThat(planners.getFirst().read(plan)).isEqualTo(100);
-  }
-
-  @Test
-  void gatewaysAnswerMostReadersThemselves() {
-    List<User> engineers = Stream.generate(scene::connectAnywhere).limit(100).toList();
-    List<Supplier<Long>> updates = new ArrayList<>();
-    for (long micros = 0; micros < 2 * SECONDS; micros += MILLIS) {
-      if (micros % (20 * MILLIS) == 0) {
-        updates.add(world.pick(planners).startIncrement(plan));
-      }
-      updates.add(world.pick(engineers).start(db -> db.write(tx -> tx.create(tx.get(plan)))));
-      world.run(MILLIS);
-    }
-    assertThat(updates.stream().map(Supplier::get)).doesNotHaveDuplicates();
-
-    assertThat(scene.total("reservations_pooled")).isGreaterThan(2 * scene.total("reservations"));
   }
 }

@@ -52,7 +52,6 @@ class SimulationTest {
             "node commits_parked",
             "node commits_deferred",
             "node deferred_values_shown",
-            "node reservations_pooled",
             "slow reservations",
             "node updates_deferred",
             "node reservations_lapsed",

@@ -41,13 +41,6 @@ final class ForwardChecks {
           invalid("A reservation needs a positive number");
       case Request.Reserve reserve when reserve.pageCount() > MAX_RESERVED_PAGES ->
           limit("A reservation may cover " + MAX_RESERVED_PAGES + " pages at most");
-      case Request.Reserve reserve when reserve.optional().size() > Request.HotReads.MAX_OBJECTS ->
-          limit(
-              "A reservation may have "
-                  + Request.HotReads.MAX_OBJECTS
-                  + " optional objects at most");
-      case Request.Reserve reserve when reserve.defers() && reserve.optional().pageCount() > 0 ->
-          invalid("A reservation that takes deferred values needs all its objects");
       case Request.Lock lock when lock.lock() < 1 || lock.objects().pageCount() == 0 ->
           invalid("A lock needs a positive number and at least one object");
       case Request.Lock lock when lock.objects().size() > Limits.LOCKED_OBJECTS ->

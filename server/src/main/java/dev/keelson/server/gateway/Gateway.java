@@ -55,7 +55,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   private final Sessions sessions;
   private final Forwarder forwarder;
   private final ClaimListings claimListings;
-  private final HotReaders hotReaders;
   private final Fetches fetches;
   private final LogReads logReads;
   private final Writers writers;
@@ -92,7 +91,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
-    this.hotReaders = new HotReaders(context, feed);
     this.fetches = new Fetches(context, feed, sessions, values, reader);
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
@@ -112,7 +110,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
     this.siteFeeds = new SiteFeeds(context, feed, sessions);
     this.earlyCalls = new EarlyCalls(feed, sessions, this::takeUp);
-    feed.subscribe(hotReaders);
     feed.subscribe(this);
     feed.subscribe(openings);
   }
@@ -425,7 +422,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       sessions.refuse(
           session, call, Reason.OVERLOADED, "Too many requests are waiting for the sequencer");
     } else if (request instanceof Request.Reserve reserve) {
-      reserve(session, call, hotReaders.screen(reserve));
+      reserve(session, call, reserve);
     } else {
       if (request instanceof Request.Resolve resolve) {
         commits.onResolving(writers.of(session), resolve.id());
@@ -444,8 +441,9 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   private void reserve(Session session, long call, Request.Reserve request) {
     long arrivedMicros = context.now();
-    boolean spared = hotReaders.spares(request);
-    Consumer<Reply> then =
+    forwarder.forward(
+        session,
+        request,
         reply -> {
           if (reply instanceof Reply.Refused) {
             sessions.answer(session, call, reply);
@@ -456,29 +454,20 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
                     : Latency.WRITE_RESERVATION,
                 context.now() - arrivedMicros);
             reservationWaits.onGranted(request, context.now() - arrivedMicros);
-            grant(session, call, request, reply, spared);
+            grant(session, call, request, reply);
           }
-        };
-    Request.Reserve needed = spared ? request.withoutOptional() : request;
-    if (spared && needed.pageCount() == 0) {
-      then.accept(Reply.DONE);
-    } else {
-      forwarder.forward(session, needed, then);
-    }
+        });
   }
 
   /** Others wait while the client reads what it has reserved, so the values come along. */
-  private void grant(
-      Session session, long call, Request.Reserve reserve, Reply grant, boolean spared) {
+  private void grant(Session session, long call, Request.Reserve reserve, Reply grant) {
     List<Version> wanted = values.newerThan(reserve.wanted());
     sessions.answer(
         session,
         call,
-        spared
-            ? hotReaders.show(reserve.optional(), wanted)
-            : grant instanceof Reply.Granted shown
-                ? new Reply.Granted(wanted, shown.number(), shown.deferred())
-                : new Reply.Refreshed(wanted),
+        grant instanceof Reply.Granted shown
+            ? new Reply.Granted(wanted, shown.number(), shown.deferred())
+            : new Reply.Refreshed(wanted),
         id ->
             (reserve.shared().contains(id) || reserve.exclusive().contains(id))
                 && wanted.stream().noneMatch(version -> version.id() == id));

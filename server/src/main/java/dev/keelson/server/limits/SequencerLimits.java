@@ -61,12 +61,6 @@ public final class SequencerLimits {
   /** The deferred values that one grant carries. If there are more, they are numbered instead. */
   public static final long MAX_SHOWN_BYTES = 256 << 10;
 
-  /** The writes of a deferred commit that gateways show to the readers of hot objects. */
-  public static final long MAX_SHOWN_COMMIT_BYTES = 20 << 10;
-
-  /** The commits that wait for a deferred one's number. Further ones have it numbered at once. */
-  public static final int MAX_SUCCESSORS = 1 << 13;
-
   /** The pages that all locks cover. The ledger has an entry for each. */
   public static final int MAX_LOCKED_PAGES = 1_500_000;
 

@@ -38,11 +38,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A deferred commit is numbered before any later commit, lock or claim on what it read or
  *       wrote, before its client's ids are fenced, and before its staged writes expire or move.
  *   <li>A new leader first numbers them all, since what they read is not logged.
- *   <li>A writer that is shown a value reads only what it has reserved, and the fourth rule then
+ *   <li>An attempt that is shown a value reads only what it has reserved, and the fourth rule then
  *       covers that too. So even if it is thrown away, it saw the state after some commit.
- *   <li>Gateways show a commit only together with all its predecessors, and beside the other
- *       objects as they then were. That is the state after a serial order of commits, though
- *       perhaps not of the final one.
  * </ol>
  */
 final class DeferredCommits {
@@ -50,7 +47,7 @@ final class DeferredCommits {
   private static final long EXPIRY_MARGIN_MILLIS = 5_000;
 
   /** How many attempts may be shown one commit's values. */
-  private static final int MAX_VIEWERS = 256;
+  private static final int MAX_VIEWERS = 16;
 
   /** The pages that all of them guard, which one step may have to go through. */
   private static final int MAX_GUARDED_PAGES = 1 << 18;
@@ -74,7 +71,6 @@ final class DeferredCommits {
    *
    * @param guarded the objects that no later commit may write ahead of it
    * @param predecessors the keys of the earlier ones that must be numbered first
-   * @param shown whether gateways show its values
    */
   private record Deferred(
       int gateway,
@@ -83,8 +79,7 @@ final class DeferredCommits {
       ObjectSet writes,
       List<ObjectSet> guarded,
       long[] predecessors,
-      long batch,
-      boolean shown) {
+      long batch) {
     long key() {
       return request.commit().stageKey();
     }
@@ -144,32 +139,8 @@ final class DeferredCommits {
     return newer.isEmpty() ? null : new Reply.Conflict(newer);
   }
 
-  /** Whether the commit has read a value that has no number yet. */
-  boolean followsDeferred(Decide request) {
-    for (Request.DeferredRead read : request.deferredReads()) {
-      if (deferred.containsKey(read.key())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether gateways could show this commit, if it were deferred now. */
-  boolean canBeShown(Decide request) {
-    if (!fitsAnswers(request)) {
-      return false;
-    }
-    ObjectSet writes = writesOf(request.commit());
-    return deferred.values().stream().allMatch(one -> one.shown || !precedes(one, request, writes));
-  }
-
-  /**
-   * Defers a valid commit if the rules and the bounds allow it, and tells whether it did.
-   *
-   * @param shown whether gateways are to show it, which it {@linkplain #canBeShown must allow}
-   * @param steady whether the next changes of its objects will be deferred too
-   */
-  boolean tryToDefer(int gateway, Decide request, boolean shown, boolean steady) {
+  /** Defers a valid commit if the rules and the bounds allow it, and tells whether it did. */
+  boolean tryToDefer(int gateway, Decide request) {
     List<Write> values = request.deferrableWrites();
     if (values.isEmpty()
         || !hasRoomToGuard(request.reads().pageCount())
@@ -179,13 +150,7 @@ final class DeferredCommits {
         || !hasReadNewest(request)) {
       return false;
     }
-    speculative.log(
-        new Command.Defer(
-            request.commit(),
-            request.unstaged(),
-            request.message(),
-            shown,
-            steady && fitsAnswers(request)));
+    speculative.log(new Command.Defer(request.commit(), request.unstaged(), request.message()));
     ObjectSet writes = writesOf(request.commit());
     long[] predecessors =
         deferred.values().stream()
@@ -194,14 +159,7 @@ final class DeferredCommits {
             .toArray();
     Deferred one =
         new Deferred(
-            gateway,
-            request,
-            values,
-            writes,
-            new ArrayList<>(),
-            predecessors,
-            speculative.batch(),
-            shown);
+            gateway, request, values, writes, new ArrayList<>(), predecessors, speculative.batch());
     deferred.put(one.key(), one);
     bytes += Staged.weightOf(values);
     guard(one, writes);
@@ -285,12 +243,6 @@ final class DeferredCommits {
   void step() {
     long soon = speculative.ledger().timeMillis() + EXPIRY_MARGIN_MILLIS;
     numberAll(one -> one.request.expiryMillis() < soon);
-  }
-
-  /** Whether gateways will have its values, and they are few enough to send to every reader. */
-  private static boolean fitsAnswers(Decide request) {
-    return !request.unstaged().isEmpty()
-        && Staged.weightOf(request.unstaged()) <= SequencerLimits.MAX_SHOWN_COMMIT_BYTES;
   }
 
   private static ObjectSet writesOf(Command.Commit commit) {

@@ -66,12 +66,6 @@ final class Reservation {
   /** Whether it is a writer that takes deferred values, and whose own commit may be deferred. */
   boolean defers;
 
-  /**
-   * Whether it is shown the values of the commits that were deferred before its grant. Such a
-   * reader waits for no writer that defers, however many of them queue.
-   */
-  boolean takesDeferredValues;
-
   /** Whether it waits in a queue of writers that defer. Readers pass it as they pass those. */
   boolean queuesBehindDeferring;
 
@@ -90,14 +84,11 @@ final class Reservation {
   /** How long a distant or long update expects to hold it. 0 for any other. */
   long slowMicros;
 
-  /** When its round begins at the latest or, once it is deferred, when its grace ends. */
+  /** When its round begins at the latest. */
   long dueMicros = Long.MIN_VALUE;
 
   /** When it came. */
   long askedMicros;
-
-  /** When it came, or when its round began. */
-  long enteredMicros;
 
   /** Whether it has had to wait for a slow holder in its round. */
   boolean missedRound;
@@ -123,11 +114,6 @@ final class Reservation {
 
   boolean isReader() {
     return holdMicros != 0;
-  }
-
-  /** Whether it has waited since then, and would wait for any deferred commit. */
-  boolean isKeptOutSince(long micros) {
-    return state == State.QUEUED && !takesDeferredValues && enteredMicros < micros;
   }
 
   boolean isSlow() {
@@ -166,24 +152,20 @@ final class Reservation {
     if (goesBeside(ownEntry, otherEntry)) {
       return false;
     } else if (own.isCommitting() || own.id == 0 || own.keepsPlace) {
-      boolean follows =
-          own.state == State.DEFERRED && other.takesDeferredValues && other.grant > own.arrival;
+      // A writer that was granted behind a deferred commit has been shown its values.
+      boolean follows = own.state == State.DEFERRED && other.defers && other.grant > own.arrival;
       return other.state == State.HELD ? !follows : ORDER.compare(other, own) < 0;
     } else if (other.state == State.HELD) {
       // A writer may run its body beside those that only read. It is its commit that waits.
       return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;
     } else if (own.defers && other.state == State.QUEUED && other.isReader() && !other.firm) {
       // It would still go first. Only overlapping changes of several objects keep it out for long.
-      return own.placeMicros - other.placeMicros > OVERDUE_LENGTHS * other.holdMicros
-          && !(other.takesDeferredValues && goesBeside(otherEntry, ownEntry));
+      return own.placeMicros - other.placeMicros > OVERDUE_LENGTHS * other.holdMicros;
     }
     return ORDER.compare(other, own) < 0 && !(own.defers && other.state == State.DEFERRED);
   }
 
-  /**
-   * A reader need not wait for a writer that will be deferred, since it will still go first. Nor
-   * need it wait for a deferred commit whose values it takes.
-   */
+  /** A reader need not wait for a writer that will be deferred, since it will still go first. */
   static boolean goesBeside(Entry ownEntry, Entry otherEntry) {
     Reservation own = ownEntry.reservation;
     Reservation other = otherEntry.reservation;
@@ -191,7 +173,7 @@ final class Reservation {
         && !own.firm
         && !own.isCommitting()
         && (other.defers || other.queuesBehindDeferring)
-        && (!other.isCommitting() || (own.takesDeferredValues && other.state == State.DEFERRED))
+        && !other.isCommitting()
         && !ownEntry.changes(otherEntry);
   }
 }

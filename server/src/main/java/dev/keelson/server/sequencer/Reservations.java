@@ -38,8 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  *
- * <p>Most short readers never come here: a change is deferred for a {@linkplain Graces grace}
- * instead. Distant and long updates first wait for a {@linkplain SlowRounds round}.
+ * <p>Distant and long updates first wait for a {@linkplain SlowRounds round}.
  *
  * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
  * #keepPlace keeps its place}, and holds its objects from its turn until it has come again.
@@ -49,9 +48,6 @@ final class Reservations {
 
   /** Readers up to this long count as alike, and as short. */
   private static final long SHORT_HOLD_MICROS = 20_000;
-
-  /** Graces are cut short at most once in so many, since their readers then lose. */
-  private static final int GRACES_A_CUT = 6;
 
   /** Hears what becomes of a request, once. */
   interface Waiter {
@@ -72,15 +68,8 @@ final class Reservations {
 
   private final SlowRounds rounds = new SlowRounds();
 
-  /** The deferred commits that wait only for their graces to end, and some that have ended. */
-  private final PriorityQueue<Reservation> inGrace =
-      new PriorityQueue<>(Comparator.comparingLong(one -> one.dueMicros));
-
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
-
-  /** When graces were last cut short. */
-  private long cutMicros = Long.MIN_VALUE;
 
   private long events;
   private int requestCount;
@@ -99,8 +88,8 @@ final class Reservations {
       reservation.sharedOnly = request.exclusive().pageCount() == 0;
       reservation.holdMicros = micros(request.holdMillis());
       reservation.limitMicros = micros(request.limitMillis());
-      reservation.slowMicros = micros(request.slowMillis());
-      reservation.takesDeferredValues = request.defers();
+      reservation.slowMicros =
+          rounds.slowMicrosOf(reservation.holdMicros, micros(request.slowMillis()));
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       if (enqueue(reservation, request.shared(), request.exclusive())) {
@@ -124,56 +113,33 @@ final class Reservations {
    * hears when it may. A writer keeps its objects and its priority until then.
    *
    * @param id the commit's reservation, or 0
-   * @param graceMicros for how long it should be deferred even if nobody holds its objects
    * @param defer is called unless a firm reader is in the way. It tells whether it has deferred the
    *     commit.
    */
   boolean admitCommit(
-      String owner,
-      long id,
-      long[] written,
-      long[] deleted,
-      long graceMicros,
-      BooleanSupplier defer,
-      Waiter waiter) {
+      String owner, long id, long[] written, long[] deleted, BooleanSupplier defer, Waiter waiter) {
     Reservation own = find(owner, id);
     Predicate<Reservation> inTheWay = inTheWayAt(context.now(), own);
-    boolean isFree = index.size() == 0 || !anyHolder(written, deleted, inTheWay);
-    if (isFree && graceMicros == 0) {
+    if (index.size() == 0 || !anyHolder(written, deleted, inTheWay)) {
       release(owner, id);
       return true;
     }
     ObjectSet writes = union(written, deleted);
-    boolean deferred =
-        own != null
-            && keepsPriority(own, writes)
-            && own.defers
-            && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
-            && defer.getAsBoolean();
-    if (isFree && !deferred) {
-      release(owner, id);
-      return true;
-    } else if (own != null && keepsPriority(own, writes)) {
-      own.dueMicros =
-          deferred && !cutsGrace(own, graceMicros) ? context.now() + graceMicros : Long.MIN_VALUE;
+    if (own != null && keepsPriority(own, writes)) {
+      boolean deferred =
+          own.defers
+              && !anyHolder(written, deleted, inTheWay.and(other -> other.firm))
+              && defer.getAsBoolean();
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
       moveToHead(own, writes, deferred);
+context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     } else {
       release(owner, id);
       enqueue(new Reservation(0, "", ++events, waiter), ObjectSet.EMPTY, writes);
+context.count(Counter.COMMITS_PARKED);
     }
-    context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     return false;
-  }
-
-  /** Whether a distant or long update other than this one holds any of these objects. */
-  boolean hasSlowHolder(String owner, long id, long[] written, long[] deleted) {
-    return anyHolder(
-        written,
-        deleted,
-        inTheWayAt(context.now(), find(owner, id))
-            .and(other -> other.isSlow() && other.state == State.HELD));
   }
 
   /** Whether the holders of a commit's objects may keep it waiting for longer than this. */
@@ -265,9 +231,6 @@ final class Reservations {
         context.count(Counter.RESERVATIONS_EXPIRED);
       }
     }
-    while (inGrace.peek() instanceof Reservation first && first.dueMicros <= now) {
-      unexamined.add(inGrace.remove());
-    }
     rounds.takeRound(now).forEach(this::enter);
     while (unexamined.poll() instanceof Reservation request) {
       if (request.state != State.ENDED) {
@@ -276,9 +239,6 @@ final class Reservations {
     }
     if (awaited.peek() instanceof Reservation holder) {
       context.wakeBy(holder.expiryMicros());
-    }
-    if (inGrace.peek() instanceof Reservation first) {
-      context.wakeBy(first.dueMicros);
     }
     context.wakeBy(rounds.nextMicros());
   }
@@ -307,22 +267,6 @@ final class Reservations {
 
   private static Predicate<Reservation> inTheWayAt(long micros, @Nullable Reservation own) {
     return other -> !other.equals(own) && !other.hasExpired(micros);
-  }
-
-  /**
-   * Graces that overlap leave no moment at which a reader with a reservation could begin. So for
-   * the length of one, further commits get none.
-   */
-  private boolean cutsGrace(Reservation writer, long graceMicros) {
-    long now = context.now();
-    if (graceMicros > 0
-        && now >= cutMicros + GRACES_A_CUT * graceMicros
-        && index.findClash(
-                writer, (_, other) -> other.reservation.isKeptOutSince(now - graceMicros))
-            != null) {
-      cutMicros = now;
-    }
-    return now < cutMicros + graceMicros;
   }
 
   private boolean keepsPriority(Reservation own, ObjectSet writes) {
@@ -368,7 +312,6 @@ final class Reservations {
   }
 
   private void enter(Reservation request) {
-    request.enteredMicros = context.now();
     request.state = request.isReader() ? State.UNPLACED : State.QUEUED;
     request.placeMicros = request.isReader() ? Long.MAX_VALUE : context.now();
     unexamined.add(request);
@@ -408,8 +351,6 @@ final class Reservations {
     if (blocker == null && request.state == State.UNPLACED) {
       request.state = State.QUEUED;
       unexamined.add(request);
-    } else if (blocker == null && request.state == State.DEFERRED && now < request.dueMicros) {
-      inGrace.add(request);
     } else if (blocker == null || fitsBesideLongReaders(request, now)) {
       grant(request, now);
     } else {

@@ -22,7 +22,6 @@ import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.ToSequencer;
 import dev.keelson.server.wire.Principal;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +42,6 @@ final class Sequencer {
   private final Placer placer;
   private final LoggedWrites loggedWrites;
   private final DeferredCommits deferred;
-  private final Graces graces = new Graces();
-  private final Successors successors;
   private final Tickets tickets;
   private final StagingQuorums staging;
   private final LockLeases leases;
@@ -65,8 +62,11 @@ final class Sequencer {
     this.speculative = new SpeculativeState(context, log, start, clock);
     this.reservations = new Reservations(context);
     this.loggedWrites = new LoggedWrites(context, log, speculative);
-    this.deferred = new DeferredCommits(speculative, loggedWrites, this::onNumbered);
-    this.successors = new Successors(deferred::followsDeferred);
+    this.deferred =
+        new DeferredCommits(
+            speculative,
+            loggedWrites,
+            request -> reservations.release(request.name(), request.reservation()));
     this.tickets = new Tickets(speculative.ledger().epoch());
     this.staging = new StagingQuorums(context, speculative.ledger()::topology, this::handle);
     this.leases = new LockLeases(context, speculative);
@@ -99,16 +99,8 @@ final class Sequencer {
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
-      case Decide decide -> {
-        if (decide.hotReads() instanceof Request.HotReads reads) {
-          speculative.open();
-          graces.onReader(
-              reads.objects(),
-              speculative.ledger().timeMillis() * 1000 - reads.shownMicros(),
-              context.now());
-        }
-        decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
-      }
+      case Decide decide ->
+          decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);
@@ -158,7 +150,6 @@ final class Sequencer {
       }
     }
     deferred.step();
-    successors.step(context.now());
     reservations.step();
     speculative.step();
   }
@@ -192,8 +183,6 @@ final class Sequencer {
     }
     if (objection != null) {
       turnAway(from, request, objection);
-    } else if (!hasWaited && successors.takes(request)) {
-      awaitPredecessors(from, request);
     } else if (!hasWaited && lacksRoomToWait(request)) {
       sendBack(from, request);
     } else if (hasWaited || admit(from, request)) {
@@ -211,26 +200,6 @@ final class Sequencer {
     }
   }
 
-  private void onNumbered(Decide request) {
-    successors.onNumbered();
-    reservations.release(request.name(), request.reservation());
-  }
-
-  private void awaitPredecessors(int from, Decide request) {
-    Runnable endWait = whileWaiting(request);
-    successors.add(
-        request,
-        context.now(),
-        isFree -> {
-          endWait.run();
-          if (isFree) {
-            decide(from, request, false);
-          } else {
-            turnAway(from, request, new Reply.Conflict(List.of()));
-          }
-        });
-  }
-
   /**
    * A commit that waits for readers with no reservation stops the writers behind it, and usually
    * loses in the end. So its update is sent back for one.
@@ -240,11 +209,6 @@ final class Sequencer {
       return null;
     }
     ObjectSet held = reservations.beingRead(request.commit().written());
-    for (long id : request.commit().written()) {
-      if (graces.microsFor(id, context.now()) > 0) {
-        held = held.with(ObjectSet.of(id));
-      }
-    }
     return held.pageCount() == 0 ? null : new Reply.MustReserve(held);
   }
 
@@ -296,43 +260,21 @@ final class Sequencer {
     };
   }
 
-  /** Behind a slow holder, readers do better on the old value than waiting for the new one. */
-  private boolean isToBeShown(Decide request) {
-    return request.reservation() != 0
-        && deferred.canBeShown(request)
-        && !reservations.hasSlowHolder(
-            request.name(),
-            request.reservation(),
-            request.commit().written(),
-            request.commit().deleted());
-  }
-
-  private long graceMicros(Decide request) {
-    return Arrays.stream(request.commit().written())
-        .map(id -> graces.microsFor(id, context.now()))
-        .max()
-        .orElse(0);
-  }
-
   private boolean admit(int from, Decide request) {
     Runnable endWait = whileWaiting(request);
-    boolean shown = isToBeShown(request);
-    long graceMicros = request.reservation() == 0 ? 0 : graceMicros(request);
     boolean goesAtOnce =
         reservations.admitCommit(
             request.name(),
             request.reservation(),
             request.commit().written(),
             request.commit().deleted(),
-            shown ? graceMicros : 0,
-            () -> deferred.tryToDefer(from, request, shown, graceMicros > 0),
+            () -> deferred.tryToDefer(from, request),
             granted -> {
               endWait.run();
               if (deferred.number(request)) {
-                if (granted) {
-                  successors.step(context.now()); // The next change may be due too.
-                }
-              } else if (granted) {
+                return;
+              }
+              if (granted) {
                 decide(from, request, true);
               } else {
                 speculative.answer(from, request.call(), busy());
@@ -400,7 +342,6 @@ final class Sequencer {
               ? objection
               : carryOut(from, new Forward(forward.call(), forward.principal(), ticketed.change()));
       case Request.Reserve reserve -> {
-        graces.onReader(reserve.optional(), reserve.holdMillis() * 1000, context.now());
         reservations.reserve(
             name, from, reserve, granted -> answerReserve(from, forward.call(), reserve, granted));
         yield null;

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.server.support.RunningQuantile;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,19 @@ final class SlowRounds {
 
   /** When the pause after those that have ended is over. */
   private long pauseEndMicros = Long.MIN_VALUE;
+
+  private final RunningQuantile usualHoldMicros = new RunningQuantile(0.5);
+
+  /**
+   * A request's {@link Reservation#slowMicros}, given what its client claims. In a backlog near
+   * clients look distant too, so one that takes at most twice as long as most readers is not slow.
+   */
+  long slowMicrosOf(long holdMicros, long claimedMicros) {
+    if (claimedMicros == 0 && holdMicros > 0) {
+      usualHoldMicros.add(holdMicros);
+    }
+    return claimedMicros <= 2 * usualHoldMicros.value() ? 0 : claimedMicros;
+  }
 
   void onHeldUp(Reservation request, Reservation holder) {
     if (holder.isSlow() && !request.isSlow()) {

@@ -37,18 +37,9 @@ public sealed interface Command {
    * start of the next term.
    *
    * @param writes empty if they are staged
-   * @param shown whether gateways may show its writes to updates. If so, the same holds for all its
-   *     deferred predecessors.
-   * @param steady whether an object that it writes has so many readers that each change is deferred
    */
   @Tag(21)
-  record Defer(
-      Commit commit,
-      List<Write> writes,
-      String message,
-      @Since(V0_5) boolean shown,
-      @Since(V0_5) boolean steady)
-      implements Command {}
+  record Defer(Commit commit, List<Write> writes, String message) implements Command {}
 
   /** This transaction, and those before it in its lane, will never commit. */
   @Tag(2)

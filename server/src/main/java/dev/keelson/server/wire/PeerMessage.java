@@ -267,10 +267,6 @@ public sealed interface PeerMessage {
       return deferral == null ? List.of() : deferral.reads();
     }
 
-    public Request.@Nullable HotReads hotReads() {
-      return deferral == null ? null : deferral.hotReads();
-    }
-
     /** Its writes if it may be deferred, and otherwise none. */
     public List<Write> deferrableWrites() {
       return deferral == null ? List.of() : unstaged.isEmpty() ? deferral.staged() : unstaged;
@@ -282,8 +278,7 @@ public sealed interface PeerMessage {
    *
    * @param staged a copy of the staged writes for the next writer, unless they are bulk
    */
-  record Deferral(
-      List<Request.DeferredRead> reads, List<Write> staged, Request.@Nullable HotReads hotReads) {}
+  record Deferral(List<Request.DeferredRead> reads, List<Write> staged) {}
 
   @Tag(11)
   record Forward(long call, Principal principal, Request.Sequenced request) implements ToSequencer {

@@ -87,23 +87,6 @@ class ReservationsTest {
   }
 
   @Test
-  void eachChangeIsNumberedAtTheEndOfItsOwnGrace() {
-    for (long id : new long[] {1, 2}) {
-      writeDeferring(id, PLAN);
-      assertThat(
-              reservations.admitCommit(
-                  "ann", id, new long[] {PLAN}, NONE, 10_000, () -> true, _ -> committed.add(id)))
-          .isFalse();
-      pass(4_000);
-    }
-    assertThat(committed).isEmpty();
-    pass(2_000);
-    assertThat(committed).containsExactly(1L);
-    pass(4_000);
-    assertThat(committed).containsExactly(1L, 2L);
-  }
-
-  @Test
   void slowReadersWaitForARoundOnlyOnceTheyHaveHeldUpAWriter() {
     readSlowly(1);
     release(1);
@@ -143,16 +126,7 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(
-            1,
-            ObjectSet.of(PLAN),
-            ObjectSet.EMPTY,
-            2000,
-            NO_LIMIT,
-            List.of(),
-            false,
-            true,
-            ObjectSet.EMPTY,
-            0),
+            1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 2000, NO_LIMIT, List.of(), false, true, 0),
         ok -> granted.add(ok ? 1L : -1));
     reservations.step();
     writeDeferring(2, PLAN);
@@ -314,7 +288,7 @@ class ReservationsTest {
     reserve(2, ObjectSet.of(KEEL), ObjectSet.EMPTY, 20, Long.MAX_VALUE);
     for (long id : new long[] {PLAN, KEEL}) {
       reservations.admitCommit(
-          "bob", 0, new long[] {id}, NONE, 0, () -> false, _ -> committed.add(host.now));
+          "bob", 0, new long[] {id}, NONE, () -> false, _ -> committed.add(host.now));
     }
     for (; host.now < 11_000_000; host.now += 250_000) {
       reservations.renew("ann", 2);
@@ -365,7 +339,7 @@ class ReservationsTest {
   void onlyItsOwnerEndsAReservation() {
     write(1, PLAN);
     reservations.release("bob", 1);
-    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, 0, () -> false, _ -> {}))
+    assertThat(reservations.admitCommit("bob", 1, NONE, new long[] {PLAN}, () -> false, _ -> {}))
         .isFalse();
   }
 
@@ -414,7 +388,7 @@ class ReservationsTest {
                                   || other.exclusive().contains(object));
                 }
               };
-          if (reservations.admitCommit("ann", id, writes, NONE, 0, () -> false, check)) {
+          if (reservations.admitCommit("ann", id, writes, NONE, () -> false, check)) {
             check.onOutcome(true);
           }
         }
@@ -445,30 +419,14 @@ class ReservationsTest {
   }
 
   @Test
-  void aReaderOfDeferredValuesPassesTheWritersAndDelaysOnlyLaterNumbers() {
-    read(1, PLAN);
-    LongStream.of(2, 3, 4, 5).forEach(id -> writeDeferring(id, PLAN));
-    commit(2, PLAN);
-    readDeferredValues(6);
-    assertThat(granted).containsExactly(1L, 2L, 3L, 6L);
-
-    commit(3, PLAN);
-    release(1);
-    assertThat(granted).endsWith(4L);
-    assertThat(committed).containsExactly(2L);
-    release(6);
-    assertThat(committed).containsExactly(2L, 3L);
-  }
-
-  @Test
   void aWriterThatCannotDeferKeepsReadersOutOnlyOnceItIsNext() {
     writeDeferring(1, PLAN);
     writeDeferring(2, PLAN);
     write(3, PLAN);
-    readDeferredValues(4);
+    read(4, PLAN);
     release(4);
     commit(1, PLAN);
-    readDeferredValues(5);
+    read(5, PLAN);
     commit(2, PLAN);
     assertThat(granted).containsExactly(1L, 4L, 2L, 3L);
     commit(3, PLAN);
@@ -534,31 +492,12 @@ class ReservationsTest {
     reserve(reservation, ObjectSet.of(id), ObjectSet.EMPTY, 20, NO_LIMIT);
   }
 
-  private void readDeferredValues(long id) {
-    reservations.reserve(
-        "ann",
-        1,
-        new Request.Reserve(
-            id, ObjectSet.of(PLAN), ObjectSet.of(apart(id)), 20, NO_LIMIT, List.of(), true),
-        ok -> granted.add(ok ? id : -1));
-    reservations.step();
-  }
-
   private void writeSlowly(long id) {
     reservations.reserve(
         "ann",
         1,
         new Request.Reserve(
-            id,
-            ObjectSet.EMPTY,
-            ObjectSet.of(PLAN),
-            0,
-            NO_LIMIT,
-            List.of(),
-            false,
-            false,
-            ObjectSet.EMPTY,
-            100),
+            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), false, false, 100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -568,16 +507,7 @@ class ReservationsTest {
         "ann",
         1,
         new Request.Reserve(
-            id,
-            ObjectSet.of(PLAN),
-            ObjectSet.EMPTY,
-            100,
-            150,
-            List.of(),
-            false,
-            false,
-            ObjectSet.EMPTY,
-            100),
+            id, ObjectSet.of(PLAN), ObjectSet.EMPTY, 100, 150, List.of(), false, false, 100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
@@ -613,7 +543,6 @@ class ReservationsTest {
         reservation,
         written,
         NONE,
-        0,
         () -> true,
         ok -> committed.add(ok ? reservation : -1))) {
       committed.add(reservation);

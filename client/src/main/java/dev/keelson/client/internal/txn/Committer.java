@@ -130,8 +130,7 @@ public final class Committer {
               upload.bases(),
               tx.message,
               tx.defers(),
-              tx.deferredReads(),
-              reservation == null ? null : reservation.report());
+              tx.deferredReads());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

@@ -7,34 +7,27 @@ import dev.keelson.protocol.Write;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values that came with a grant, from commits that are durable and have no numbers yet, as one
- * attempt sees them. They lie over the other objects as those were at the grant. They never enter
- * the cache.
+ * The values that came with a writer's grant, from commits that are durable and have no numbers
+ * yet. They lie over the reserved objects as those were at the grant, and only one attempt sees
+ * them. They never enter the cache.
  */
 final class DeferredValues {
-  /** The objects that may be read beside them. */
-  private final LongPredicate readable;
-
+  private final Reservation.Terms reserved;
   private final long number;
   private final Map<Long, Reply.DeferredWrite> byId = new LinkedHashMap<>();
   private final PageMasks ids = new PageMasks();
   private final PageMasks read = new PageMasks();
 
-  DeferredValues(LongPredicate readable, long number, List<Reply.DeferredWrite> writes) {
-    this.readable = readable;
-    this.number = number;
-    for (Reply.DeferredWrite deferred : writes) {
+  DeferredValues(Reservation.Terms reserved, Reply.Granted grant) {
+    this.reserved = reserved;
+    this.number = grant.number();
+    for (Reply.DeferredWrite deferred : grant.deferred()) {
       byId.put(deferred.write().id(), deferred);
       ids.add(deferred.write().id());
     }
-  }
-
-  long number() {
-    return number;
   }
 
   PageMasks ids() {
@@ -55,7 +48,7 @@ final class DeferredValues {
 
   /** Whether this version of another object belongs to the same state as the deferred values. */
   boolean goesWith(long id, long version) {
-    return version <= number && readable.test(id);
+    return version <= number && reserved.covers(id);
   }
 
   List<Request.DeferredRead> reads() {

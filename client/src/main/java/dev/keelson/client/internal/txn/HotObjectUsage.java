@@ -88,10 +88,9 @@ final class HotObjectUsage {
     usage.writes = tx.writesHotObject();
   }
 
-  synchronized void onCommitted(boolean writesHotObject, boolean readsHotObject, long nanos) {
+  synchronized void onCommitted(boolean writesHotObject, long nanos) {
     (writesHotObject ? hotCommits : commits).add(nanos);
-    updatesUntilDeferring -=
-        (writesHotObject || readsHotObject) && updatesUntilDeferring > 0 ? 1 : 0;
+    updatesUntilDeferring -= writesHotObject && updatesUntilDeferring > 0 ? 1 : 0;
   }
 
   /** Whether attempts on deferred values have lately been able to commit on them. */

@@ -23,7 +23,6 @@ final class Reservation {
       long limitMillis,
       boolean defers,
       boolean firm,
-      ObjectSet optional,
       long slowMillis) {
     boolean covers(long object) {
       return shared.contains(object) || exclusive.contains(object);
@@ -31,42 +30,19 @@ final class Reservation {
 
     Request request(long id, List<Request.Held> wanted) {
       return new Request.Reserve(
-          id,
-          shared,
-          exclusive,
-          holdMillis,
-          limitMillis,
-          wanted,
-          defers,
-          firm,
-          optional,
-          slowMillis);
-    }
-
-    Terms withoutOptional() {
-      return new Terms(
-          shared.without(optional),
-          exclusive,
-          holdMillis,
-          limitMillis,
-          false,
-          firm,
-          ObjectSet.EMPTY,
-          slowMillis);
+          id, shared, exclusive, holdMillis, limitMillis, wanted, defers, firm, slowMillis);
     }
   }
 
   /** The sequencer has a kept place's terms. If it has lost them, there is nothing to wait for. */
   private static final Terms KEPT_PLACE =
-      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false, ObjectSet.EMPTY, 0);
+      new Terms(ObjectSet.EMPTY, ObjectSet.EMPTY, 0, 0, false, false, 0);
 
   private final Session session;
   private final long id;
-  private Terms terms;
-  private @Nullable Reply grant;
-  private Request.@Nullable HotReads hotReads;
+  private final Terms terms;
+  private Reply.@Nullable Granted grant;
   private boolean ended;
-  private boolean spent;
 
   private Reservation(Session session, long id, Terms terms) {
     this.terms = terms;
@@ -105,7 +81,7 @@ final class Reservation {
     try {
       Reply reply = fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
       granted = reply instanceof Reply.Moved;
-      reservation.onAnswer(reply);
+      reservation.grant = reply instanceof Reply.Granted withValues ? withValues : null;
       return granted ? reservation : null;
     } finally {
       session.counters.onReservationWait(session.platform.nanoTime() - start);
@@ -113,34 +89,6 @@ final class Reservation {
         reservation.release();
       }
     }
-  }
-
-  private void onAnswer(Reply reply) {
-    grant = reply;
-    if (reply instanceof Reply.Shown shown) {
-      hotReads = new Request.HotReads(terms.optional, shown.micros());
-      terms = terms.withoutOptional();
-      if (terms.shared.pageCount() + terms.exclusive.pageCount() == 0) {
-        end(); // The sequencer has never heard of it.
-      }
-    }
-  }
-
-  /**
-   * What its commit tells the sequencer. One that changes no deferred value gives way to their
-   * readers.
-   */
-  Request.@Nullable HotReads report() {
-    return grant instanceof Reply.Granted granted
-            && granted.deferred().stream()
-                .noneMatch(one -> terms.exclusive.contains(one.write().id()))
-        ? new Request.HotReads(ObjectSet.EMPTY, 0)
-        : hotReads;
-  }
-
-  /** The hot objects that the gateway has left out, or null. */
-  Request.@Nullable HotReads hotReads() {
-    return hotReads;
   }
 
   boolean covers(long object) {
@@ -161,12 +109,7 @@ final class Reservation {
 
   /** Those that came with the grant, if any did. Each call gives an attempt its own. */
   @Nullable DeferredValues deferredValues() {
-    if (grant instanceof Reply.Granted granted) {
-      return new DeferredValues(terms::covers, granted.number(), granted.deferred());
-    }
-    return grant instanceof Reply.Shown shown && !shown.deferred().isEmpty()
-        ? new DeferredValues(object -> true, shown.number(), shown.deferred())
-        : null;
+    return grant == null ? null : new DeferredValues(terms, grant);
   }
 
   /** What a commit names, which is 0 once the reservation has ended. */
@@ -176,11 +119,10 @@ final class Reservation {
 
   /** Whether a commit has used it, or it has been given up. */
   boolean isSpent() {
-    return spent;
+    return ended;
   }
 
   void onCommitAnswered() {
-    spent = true;
     end();
   }
 
@@ -191,7 +133,6 @@ final class Reservation {
 
   /** Gives it up, unless a commit has ended it. */
   void release() {
-    spent = true;
     if (!ended) {
       end();
       session.post(new Request.Release(id), null);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
- *       prediction}. A short one lets its gateway answer with their {@link DeferredValues} instead.
+ *       prediction}.
  *   <li>A distant one runs to its end first, and then again under its reservation. Its misses then
  *       hold up nobody.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
@@ -44,9 +44,6 @@ final class Reserver {
   /** A reservation's time runs from its grant, about this long before the body can begin. */
   private static final long GRANT_MILLIS = 25;
 
-  /** After losing this often on hot objects that were left out, an update insists on them. */
-  private static final int MAX_MISSES = 2;
-
   /** A body that computes for this long waits for a round, as a distant one does. */
   private static final long SLOW_BODY_NANOS = 64_000_000;
 
@@ -61,7 +58,6 @@ final class Reserver {
   /** What conflicted or is hot. */
   private final PageMasks contested = new PageMasks();
 
-  private final PageMasks hot = new PageMasks();
   private final PageMasks read = new PageMasks();
   private final PageMasks written = new PageMasks();
   private @Nullable Reservation reservation;
@@ -70,10 +66,6 @@ final class Reserver {
   private @Nullable ObjectSet deferrableReads;
 
   private boolean asked;
-  private boolean askedAfterBody;
-
-  /** Whether the body of the current attempt has returned. */
-  private boolean returned;
 
   private long hotReadNanos;
   private long waitedNanos;
@@ -84,7 +76,6 @@ final class Reserver {
   private long choice;
   private int losses;
 
-  private int misses;
   private int overruns;
   private boolean writesHotObject;
   private boolean keepsForRerun;
@@ -120,7 +111,7 @@ final class Reserver {
   /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
   boolean defers(Tx tx) {
     return reservation != null
-        ? reservation.defers() || reservation.hotReads() != null
+        ? reservation.defers()
         : tx.computeNanos() <= Bodies.LONG_NANOS && suitsDeferral(tx);
   }
 
@@ -164,12 +155,10 @@ final class Reserver {
 
   /** Learns from a body that has returned, and returns the reservation for its commit, if any. */
   @Nullable Reservation prepareCommit(Tx tx, Deadline deadline) {
-    returned = true;
     deadline.shorten(waitedNanos);
     hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
     keepsForRerun = !tx.ranReserved() && tx.writesHotObject();
     if (keepsForRerun) {
-      tx.loseDeferredValues();
       learnFrom(tx);
       reserveNeeds(deadline);
       if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
@@ -177,7 +166,6 @@ final class Reserver {
       }
     } else if (reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody()) {
       asked = true;
-      askedAfterBody = true;
       reserveHotReads(
           tx.hotReads.toSet(), tx.computeNanos() + hotUsage.commitNanos(false), deadline);
     }
@@ -186,16 +174,12 @@ final class Reserver {
   }
 
   void onCommitted(Tx tx) {
-    hotUsage.onCommitted(tx.writesHotObject(), tx.firstHotRead() != 0, now() - commitNanos);
+    hotUsage.onCommitted(tx.writesHotObject(), now() - commitNanos);
   }
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
-    if (reservation != null && reservation.hotReads() instanceof Request.HotReads unreserved) {
-      if (!askedAfterBody || reservation.isSpent()) {
-        onLostUnreserved(tx, unreserved.objects());
-      }
-    } else if (tx.strayed()) {
+    if (tx.strayed()) {
       hotUsage.onStrayed();
     }
     boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
@@ -217,7 +201,6 @@ final class Reserver {
     keptUnused =
         !keptUnused
             && !tx.conflicts.isEmpty()
-            && misses == 0
             && !tx.ranReserved()
             && reservation != null
             && !reservation.isSpent()
@@ -228,8 +211,6 @@ final class Reserver {
       release();
     }
     keepsForRerun = false;
-    returned = false;
-    askedAfterBody = false;
     waitedNanos = 0;
   }
 
@@ -259,44 +240,16 @@ final class Reserver {
     long limit = (long) Math.ceil(READER_SLACK * hold);
     boolean slow = isSlow(nanos - hotUsage.commitNanos(false));
     await(
-        new Reservation.Terms(
-            reads, ObjectSet.EMPTY, hold, limit, false, false, optional(reads), slow ? hold : 0),
+        new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false, false, slow ? hold : 0),
         reads,
         deadline);
   }
 
-  private void onLostUnreserved(Tx tx, ObjectSet objects) {
-    boolean unexplained =
-        tx.conflicts.isEmpty() && tx.restsOnDeferredValues() && !tx.writesHotObject();
-    if (tx.wantedNumbers()
-        || (unexplained && !tx.strayed() && (tx.writes.isEmpty() || !returned))) {
-      misses = MAX_MISSES; // It would end the same way on any deferred value.
-      hotUsage.onStrayed();
-    } else if (unexplained
-        || tx.conflicts.stream().anyMatch(newer -> objects.contains(newer.id()))) {
-      misses++;
-    }
-  }
-
-  /** These hot objects, if the attempt may do without reserving them, and otherwise none. */
-  private ObjectSet optional(ObjectSet objects) {
-    return misses < MAX_MISSES
-            && losses < 2 * CHANCE_LOSSES
-            && !firm
-            && objects.size() <= Request.HotReads.MAX_OBJECTS
-            && hotUsage.suitsDeferral()
-        ? objects
-        : ObjectSet.EMPTY;
-  }
-
-  /** An update that has been given a grace is not distant in its gateway's eyes. */
   private boolean isSlow(long computeNanos) {
-    return computeNanos >= SLOW_BODY_NANOS
-        || (shared.session.roundTrips.isDistant() && misses == 0);
+    return computeNanos >= SLOW_BODY_NANOS || shared.session.roundTrips.isDistant();
   }
 
   private void learnFrom(Tx tx) {
-    hot.addAll(tx.hotReads);
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
     contested.addAll(tx.lostWithoutNumber);
     contested.addAll(tx.hotReads);
@@ -305,9 +258,7 @@ final class Reserver {
     writesHotObject |= tx.writesHotObject();
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
-        (tx.writesHotObject() && suitsDeferral(tx)) || followsDeferredCommits(tx)
-            ? tx.reads.without(tx.created)
-            : null;
+        tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
@@ -325,19 +276,6 @@ final class Reserver {
         && hotUsage.suitsDeferral();
   }
 
-  /**
-   * A reader that has missed its graces reserves the newest deferred values. It would otherwise
-   * need a gap between graces, and making one costs other readers theirs.
-   */
-  private boolean followsDeferredCommits(Tx tx) {
-    return misses == MAX_MISSES
-        && !isSlow(bodyNanos)
-        && !firm
-        && tx.reads.pageCount() <= MODEST_PAGES
-        && hotUsage.suitsDeferral()
-        && losses < 2 * CHANCE_LOSSES;
-  }
-
   private boolean isLong() {
     return bodyNanos > Bodies.LONG_NANOS;
   }
@@ -351,8 +289,7 @@ final class Reserver {
         Math.clamp(SLACK * longest, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
     boolean defers = false;
-    if ((!givesWay || misses == MAX_MISSES) && deferrableReads != null) {
-      givesWay &= !writesHotObject;
+    if (!givesWay && deferrableReads != null) {
       defers = true;
       read.addAll(deferrableReads);
     }
@@ -365,7 +302,6 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            defers ? ObjectSet.EMPTY : optional(hot.without(written)),
             slow ? hold : 0),
         contested.toSet(),
         deadline);

@@ -88,11 +88,6 @@ public sealed class Tx extends Attempt
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
 
-  /**
-   * Values that have come while an object was being located, and that may go with the reads so far.
-   */
-  private @Nullable DeferredValues offered;
-
   private boolean wantedNumbers;
   private boolean strayed;
   private int readCount;
@@ -153,9 +148,7 @@ public sealed class Tx extends Attempt
     Write write = writes.get(id);
     if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
       if (deferred == null) {
-        offered = null;
         super.locate(id, need);
-        takeOffered(id, need);
       } else {
         locateBeside(deferred, id, need);
       }
@@ -167,32 +160,6 @@ public sealed class Tx extends Attempt
       at.pointAt(Copy.NEVER_USED);
     } else {
       pointAt(write);
-    }
-  }
-
-  /**
-   * Goes on with the values that came for this hot object, unless they replace something that the
-   * body has seen. Its other reads were current before the values' number, and still are after it.
-   */
-  private void takeOffered(long id, Need need) {
-    DeferredValues values = offered;
-    if (values == null
-        || need == Need.VERSION
-        || wantedNumbers
-        || isKnownStale()
-        || snapshot() < values.number()) {
-      return;
-    }
-    ObjectSet replaced = values.ids().toSet();
-    if (!reads.intersects(replaced.without(ObjectSet.of(id)))
-        && !writes.ids().intersects(replaced)
-        && values.goesWith(id, at.number())) {
-      deferred = values;
-      if (replaced.contains(id)) {
-        reads.remove(id);
-        readCount--;
-        locateBeside(values, id, need);
-      }
     }
   }
 
@@ -726,13 +693,6 @@ public sealed class Tx extends Attempt
             });
   }
 
-  /** Notes that the attempt has lost, if it has read deferred values. Their grant is given up. */
-  void loseDeferredValues() {
-    if (deferred != null) {
-      lostWithoutNumber.addAll(deferred.read());
-    }
-  }
-
   /** Whether the body asked for a number that it could not have had beside deferred values. */
   boolean wantedNumbers() {
     return wantedNumbers;
@@ -767,17 +727,6 @@ public sealed class Tx extends Attempt
   @Override
   boolean restsOnDeferredValues() {
     return deferred != null && deferred.read().size() > 0;
-  }
-
-  /**
-   * Whether it has read a deferred value that its gateway showed it. Only such an attempt, if it is
-   * thrown away, may have seen another serial order than the final one.
-   */
-  public boolean hasReadShownValues() {
-    return restsOnDeferredValues()
-        && reserver != null
-        && reserver.reservation() instanceof Reservation held
-        && held.hotReads() != null;
   }
 
   @Override
@@ -1013,10 +962,6 @@ public sealed class Tx extends Attempt
         return false;
       }
       fetcher.refresh(cache, id, deadline());
-    } else if (reserver.reservation() instanceof Reservation held
-        && held.deferredValues() instanceof DeferredValues values
-        && values.number() >= snapshot()) {
-      offered = values;
     }
     refreshed = true;
     refreshedNanos = session.platform.nanoTime();

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -28,13 +27,6 @@ public final class History {
   public State at(long id, long number) {
     Map.Entry<Long, State> entry = versions(id).floorEntry(number);
     return entry == null ? State.NEVER_WRITTEN : entry.getValue();
-  }
-
-  /** The first commit after this number that wrote the object. */
-  OptionalLong nextChange(long id, long after) {
-    return versions(id).higherKey(after) instanceof Long number
-        ? OptionalLong.of(number)
-        : OptionalLong.empty();
   }
 
   /** The ids ever written in a range. */

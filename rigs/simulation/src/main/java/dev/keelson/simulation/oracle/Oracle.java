@@ -41,9 +41,6 @@ public final class Oracle implements Tap {
    */
   private record Holding(Workstation holder, long[] ids, long from, long to) {}
 
-  /** At this tick a gateway showed deferred values, beside the database as of this number. */
-  private record Showing(Workstation to, long tick, long number) {}
-
   private static final int RECORD_BYTES = 100;
   private static final int VERSION_BYTES = 40;
 
@@ -54,7 +51,6 @@ public final class Oracle implements Tap {
   private final List<Run> runs = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
   private final List<Holding> holdings = new ArrayList<>();
-  private final List<Showing> showings = new ArrayList<>();
   private final List<Watching> watches = new ArrayList<>();
   private final List<Fate> commits = new ArrayList<>();
   private final Set<Long> indexNodes = new HashSet<>();
@@ -145,14 +141,7 @@ public final class Oracle implements Tap {
   public void onAnswer(Connection connection, Request request, Answer answer) {
     fates.answered(request, answer.reply(), world.nowMicros());
     differences.onAnswer(answer);
-    if (answer.reply() instanceof Reply.Shown shown && !shown.deferred().isEmpty()) {
-      showings.add(new Showing(connection.workstation(), tick(), shown.number()));
-    } else if (answer.reply() instanceof Reply.Committed
-        && request instanceof Request.Commit commit
-        && commit.hotReads() != null
-        && !commit.deferredReads().isEmpty()) {
-      count("commits on values shown by a gateway");
-    } else if (answer.reply() instanceof Reply.Moved
+    if (answer.reply() instanceof Reply.Moved
         && request instanceof Request.Reserve reserve
         && reserve.slowMillis() > 0) {
       count("slow reservations");
@@ -392,37 +381,13 @@ public final class Oracle implements Tap {
 
   private void checkSnapshot(Run run) {
     BitSet snapshots = run.snapshots(history);
-    if (snapshots.isEmpty() && fitsOtherOrder(run)) {
-      count("discarded runs of another order");
-    } else if (snapshots.isEmpty()) {
+    if (snapshots.isEmpty()) {
       throw new Violation("snapshot", "no one store snapshot fits " + run.explain(history));
     }
     if (run.claimedNumber() >= 0 && !snapshots.get((int) run.claimedNumber())) {
       throw new Violation(
           "snapshot", "commit " + run.claimedNumber() + " does not fit " + run.explain(history));
     }
-  }
-
-  /**
-   * Only a discarded run of an update may, and only with commits that were under way when it was
-   * shown them.
-   */
-  private boolean fitsOtherOrder(Run run) {
-    Operation operation = run.operation;
-    boolean stood =
-        run.equals(operation.runs.getLast())
-            && (operation.ending == Ending.RETURNED || operation.ending == Ending.THREW);
-    return !stood
-        && showings.stream()
-            .filter(
-                one ->
-                    one.to.equals(operation.workstation)
-                        && one.tick > operation.beganAt
-                        && (operation.ending == Ending.NONE || one.tick < operation.endedAt))
-            .anyMatch(
-                one ->
-                    new OtherOrder(history, number -> commits.get((int) number - 1).run, one.number)
-                        .explains(run, number -> sentAt(number) < one.tick));
   }
 
   /** Gives the operation the earliest place that real time allows. Called in order of ending. */

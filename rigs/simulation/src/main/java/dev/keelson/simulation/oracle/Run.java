@@ -7,11 +7,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -258,19 +256,6 @@ public final class Run {
       }
     }
     return numbers;
-  }
-
-  /** An object that it did not see in the given state, if there is one. */
-  OptionalLong firstSeenOtherwise(LongFunction<History.State> states) {
-    return sights.stream()
-        .filter(sight -> !sight.test.test(states.apply(sight.id)))
-        .mapToLong(Sight::id)
-        .findFirst();
-  }
-
-  /** The objects that it saw or wrote. */
-  Stream<Long> touched() {
-    return Stream.concat(sights.stream().map(Sight::id), writes.keySet().stream());
   }
 
   long claimedNumber() {

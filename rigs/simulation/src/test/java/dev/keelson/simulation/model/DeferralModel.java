@@ -27,24 +27,13 @@ final class DeferralModel {
     /** A commit that writes what a run saw beside a deferred value goes ahead of that. */
     GUARDS_WHAT_WAS_SHOWN,
     /** A new leader lets other commits go ahead of the deferred ones. */
-    NEW_LEADER_NUMBERS_FIRST,
-    /** Gateways show a commit although they do not show one of its predecessors. */
-    SHOWN_WITH_PREDECESSORS,
-    /** A gateway shows what a commit wrote to the first object, and not its other writes. */
-    SHOWN_WHOLE,
-    /** Beside the values that a gateway showed, a run reads what was numbered afterwards. */
-    OTHERS_AS_THEY_WERE
+    NEW_LEADER_NUMBERS_FIRST
   }
 
   /** What a transaction reads and writes. A write that is not read is blind. */
   record Shape(int reads, int writes) {}
 
-  /** One that defers also says whether gateways show it. */
-  private record Entry(int transaction, boolean defers, boolean shown) {
-    Entry(int transaction, boolean defers) {
-      this(transaction, defers, false);
-    }
-  }
+  private record Entry(int transaction, boolean defers) {}
 
   private enum Stage {
     NEW,
@@ -57,28 +46,22 @@ final class DeferralModel {
    * One transaction.
    *
    * @param view by object, the transaction whose value it gets, or -1
-   * @param unreserved whether a gateway has shown it deferred values
    * @param needed how much of the log must be durable before it runs
    * @param guarded while it is deferred, what no commit may write before it. This is soft state.
    * @param follows while it is deferred, those that are numbered first. This is soft state too.
    */
   private record Run(
-      Stage stage,
-      List<Integer> view,
-      boolean unreserved,
-      int needed,
-      int guarded,
-      List<Integer> follows) {
+      Stage stage, List<Integer> view, int needed, int guarded, List<Integer> follows) {
     Run(Stage stage, List<Integer> view, int needed) {
-      this(stage, view, false, needed, 0, List.of());
+      this(stage, view, needed, 0, List.of());
     }
 
     Run at(Stage next) {
-      return new Run(next, view, unreserved, 0, 0, List.of());
+      return new Run(next, view, 0);
     }
 
     Run guarding(int objects) {
-      return new Run(stage, view, unreserved, needed, objects, follows);
+      return new Run(stage, view, needed, objects, follows);
     }
   }
 
@@ -97,15 +80,6 @@ final class DeferralModel {
 
     List<Integer> numbered(int entries) {
       return log.stream().limit(entries).filter(e -> !e.defers).map(Entry::transaction).toList();
-    }
-
-    boolean isShown(int transaction) {
-      return log.contains(new Entry(transaction, true, true));
-    }
-
-    /** What a gateway knows that has followed so much of the log. */
-    State upTo(int entries) {
-      return new State(log.subList(0, entries), entries, runs, failOvers);
     }
 
     List<Integer> deferred() {
@@ -157,9 +131,6 @@ final class DeferralModel {
       if (run.stage == Stage.NEW) {
         visit(state.with(t, new Run(Stage.RUNNING, viewOf(t, state.numbered(state.durable)), 0)));
         visit(grant(state, t));
-        for (int entries = 1; entries <= state.durable; entries++) {
-          show(state, t, entries);
-        }
       } else if (run.stage == Stage.GRANTED && state.durable >= run.needed) {
         visit(state.with(t, run.at(Stage.RUNNING)));
       } else if (run.stage == Stage.RUNNING) {
@@ -199,25 +170,6 @@ final class DeferralModel {
     return state.with(t, new Run(Stage.GRANTED, viewOf(t, order), needed));
   }
 
-  /** Starts a transaction on the values of a gateway that has followed so much of the log. */
-  private void show(State state, int t, int entries) {
-    State known = state.upTo(entries);
-    List<Integer> shown = viewOf(t, known.deferred().stream().filter(known::isShown).toList());
-    List<Integer> view =
-        viewOf(
-            t, state.numbered(omission == Omission.OTHERS_AS_THEY_WERE ? state.durable : entries));
-    boolean seesAny = false;
-    for (int object = 0; object < (omission == Omission.SHOWN_WHOLE ? 1 : objects); object++) {
-      if (shown.get(object) >= 0) {
-        view.set(object, shown.get(object));
-        seesAny = true;
-      }
-    }
-    if (seesAny) {
-      visit(state.with(t, new Run(Stage.RUNNING, view, true, 0, 0, List.of())));
-    }
-  }
-
   private void decide(State state, int t) {
     Run run = state.runs.get(t);
     List<Integer> order = new ArrayList<>(state.numbered(state.log.size()));
@@ -226,12 +178,8 @@ final class DeferralModel {
     boolean newest = run.view.equals(viewOf(t, order));
     if (newest || (current && omission == Omission.DEFERRED_ONLY_IF_NEWEST)) {
       int guarded = omission == Omission.FOLLOWS_DEFERRED_READERS ? 0 : shapes.get(t).reads;
-      Run deferred = new Run(Stage.ENDED, run.view, false, 0, guarded, predecessors(state, t));
+      Run deferred = new Run(Stage.ENDED, run.view, 0, guarded, predecessors(state, t));
       visit(state.with(t, deferred).append(new Entry(t, true)));
-      if (omission == Omission.SHOWN_WITH_PREDECESSORS
-          || deferred.follows.stream().allMatch(state::isShown)) {
-        visit(state.with(t, deferred).append(new Entry(t, true, true)));
-      }
     }
     State cleared = numberAll(state, predecessors(state, t));
     boolean valid = run.view.equals(viewOf(t, cleared.numbered(cleared.log.size())));
@@ -283,10 +231,7 @@ final class DeferralModel {
     return next;
   }
 
-  /**
-   * Each commit read the state just before it, and every run saw the state after some commit. A
-   * discarded one that a gateway showed values may have seen that of another serial order.
-   */
+  /** Each commit read the state just before it, and every run saw the state after some commit. */
   private void check(State state) {
     List<Integer> order = state.numbered(state.log.size());
     for (int t = 0; t < shapes.size(); t++) {
@@ -297,30 +242,10 @@ final class DeferralModel {
             (!order.contains(t) || order.indexOf(t) == place)
                 && run.view.equals(viewOf(t, order.subList(0, place)));
       }
-      if (!fits
-          && !(run.unreserved
-              && !order.contains(t)
-              && fitsOtherOrder(state, t, List.of(), order))) {
+      if (!fits) {
         violation = "transaction %d of %s saw %s in %s".formatted(t, shapes, run.view, state.log);
       }
     }
-  }
-
-  /**
-   * Whether some of the remaining commits can follow these, each on what it read, and leave the
-   * run's view.
-   */
-  private boolean fitsOtherOrder(State state, int t, List<Integer> order, List<Integer> remaining) {
-    if (remaining.isEmpty()) {
-      return state.runs.get(t).view.equals(viewOf(t, order));
-    }
-    int next = remaining.getFirst();
-    List<Integer> rest = remaining.subList(1, remaining.size());
-    List<Integer> longer = new ArrayList<>(order);
-    longer.add(next);
-    return fitsOtherOrder(state, t, order, rest)
-        || (state.runs.get(next).view.equals(viewOf(next, order))
-            && fitsOtherOrder(state, t, longer, rest));
   }
 
   private List<Integer> viewOf(int t, List<Integer> order) {

@@ -17,7 +17,7 @@ class DeferralModelTest {
   private static final int OBJECTS = 2;
 
   @Test
-  void everyRunSeesAStateOfASerialOrder() {
+  void everyRunSeesAStateOfTheFinalOrder() {
     assertThat(violation(Omission.NONE)).isEmpty();
   }
 

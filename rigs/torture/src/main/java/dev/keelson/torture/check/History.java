@@ -76,7 +76,6 @@ final class History {
       case Event.Opened opened -> source = opened;
       case Event.Ran ran -> add(ran);
       case Event.Ended ended -> end(ended);
-      case Event.Shown(long id) when run(id) instanceof Run run -> run.wasShownValues = true;
       default -> others.add(new Recorded<>(source.client(), event));
     }
   }

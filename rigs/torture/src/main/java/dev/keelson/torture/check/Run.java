@@ -27,9 +27,6 @@ final class Run {
   /** Whether anybody read one of its writes. */
   boolean seen;
 
-  /** Whether it read a deferred value that its gateway had shown it. */
-  boolean wasShownValues;
-
   Run(int index, long id, Event.Opened source) {
     this.index = index;
     this.id = id;

@@ -1,13 +1,9 @@
 package dev.keelson.torture.check;
 
 import dev.keelson.torture.history.Event;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -25,61 +21,21 @@ final class Serializability {
   }
 
   static void check(History history, Findings findings) {
-    Set<Run> ofOtherOrders = new HashSet<>();
-    while (true) {
-      Serializability check = new Serializability(history);
-      history.runs.stream()
-          .filter(run -> !ofOtherOrders.contains(run))
-          .forEach(check::addDependencies);
-      List<int[]> found = check.graph.cycles();
-      // Real time would merge these cycles into vast components, so it is added only to a clean
-      // graph.
-      boolean withRealTime = found.isEmpty();
-      if (withRealTime) {
-        check.addRealTime();
-        found = check.graph.cycles();
-      }
-      List<List<Run>> cycles = found.stream().map(check::runsOf).toList();
-      if (!ofOtherOrders.addAll(
-          cycles.stream().flatMap(List::stream).filter(Serializability::fitsOtherOrder).toList())) {
-        for (List<Run> cycle : cycles) {
-          findings.add(withRealTime ? Anomaly.STALE_READ : classify(cycle), () -> describe(cycle));
-        }
-        return;
+    Serializability check = new Serializability(history);
+    history.runs.forEach(check::addDependencies);
+    List<int[]> cycles = check.graph.cycles();
+    // Real time would merge these cycles into vast components, so it is added only to a clean
+    // graph.
+    if (cycles.isEmpty()) {
+      check.addRealTime();
+      for (int[] cycle : check.graph.cycles()) {
+        findings.add(Anomaly.STALE_READ, () -> describe(check.runsOf(cycle)));
       }
     }
-  }
-
-  /**
-   * A discarded run that was shown a deferred commit needs only some serial order: the commits that
-   * it read from, and all those that they read from or overwrote. It saw the state after them
-   * unless one of them replaced something that it read.
-   */
-  private static boolean fitsOtherOrder(Run run) {
-    if (!run.wasShownValues || run.tookEffect() || run.result == Event.Result.THREW) {
-      return false;
+    for (int[] cycle : cycles) {
+      List<Run> runs = check.runsOf(cycle);
+      findings.add(classify(runs), () -> describe(runs));
     }
-    Set<Run> replacers = new HashSet<>();
-    ArrayDeque<Run> pending = new ArrayDeque<>();
-    for (Version read : run.reads) {
-      pending.add(read.writer);
-      if (read.next != null) {
-        replacers.add(read.next.writer);
-      }
-    }
-    long earliest = replacers.stream().mapToLong(one -> one.number).min().orElse(0);
-    Set<Run> order = new HashSet<>();
-    while (pending.poll() instanceof Run commit) {
-      if ((commit.number <= 0 || commit.number >= earliest) && order.add(commit)) {
-        Arrays.stream(commit.reads).forEach(read -> pending.add(read.writer));
-        for (Version write : commit.writes) {
-          if (write.previous != null) {
-            pending.add(write.previous.writer);
-          }
-        }
-      }
-    }
-    return Collections.disjoint(order, replacers);
   }
 
   private void addDependencies(Run run) {

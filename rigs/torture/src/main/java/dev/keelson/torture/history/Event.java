@@ -89,10 +89,6 @@ public sealed interface Event {
   @Tag(41)
   record Pulled(long pages) implements Event {}
 
-  /** The run read a deferred value that its gateway had shown it. */
-  @Tag(42)
-  record Shown(long run) implements Event {}
-
   /** The run read the database as this commit left it. */
   @Tag(31)
   record ReadAsOf(long run, long commit) implements Event {}

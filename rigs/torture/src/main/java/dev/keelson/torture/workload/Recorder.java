@@ -12,7 +12,6 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Result;
@@ -215,9 +214,6 @@ final class Recorder {
         Event.Ran ran = attempt.record();
         wrote = !ran.writes().isEmpty();
         history.add(ran);
-        if (target instanceof Tx tx && tx.hasReadShownValues()) {
-          history.add(new Event.Shown(run));
-        }
       }
       // What an ordinary transaction read must still be current when it asks to commit.
       from = mode == Mode.READ ? called : history.now();

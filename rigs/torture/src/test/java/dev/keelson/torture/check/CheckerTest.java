@@ -47,7 +47,6 @@ class CheckerTest {
     private final List<Event.Read> reads = new ArrayList<>();
     private final List<Event.Write> writes = new ArrayList<>();
     private String client = "ann";
-    private boolean shown;
 
     Tx(long id) {
       this.id = id;
@@ -55,11 +54,6 @@ class CheckerTest {
 
     Tx by(String name) {
       client = name;
-      return this;
-    }
-
-    Tx wasShown() {
-      shown = true;
       return this;
     }
 
@@ -79,9 +73,6 @@ class CheckerTest {
 
     void dies() {
       add(client, new Event.Ran(id, reads, writes));
-      if (shown) {
-        add(client, new Event.Shown(id));
-      }
     }
 
     void ends(Result result, long from, long to) {
@@ -161,37 +152,6 @@ class CheckerTest {
     new Tx(2).appends(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
     new Tx(3).reads(X, 2).reads(Y, SETUP).ends(ABORTED, 10, 20);
     assertThat(audit(2, 2).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
-  }
-
-  @Test
-  void letsADiscardedRunSeeADeferredCommitWithoutAnEarlierOne() {
-    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(3).reads(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(4).wasShown().reads(X, 2).reads(Y, SETUP).ends(ABORTED, 30, 40);
-    assertThat(audit(2, 3).anomalies()).isEmpty();
-  }
-
-  @Test
-  void findsADiscardedRunThatSawACommitWithoutWhatThatRead() {
-    new Tx(2).appends(Y, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(3).reads(Y, 2).appends(X, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(4).wasShown().reads(X, 3).reads(Y, SETUP).ends(ABORTED, 10, 20);
-    assertThat(audit(3, 2).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
-  }
-
-  @Test
-  void findsHalfOfAShownCommit() {
-    new Tx(2).appends(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(3).wasShown().reads(X, 2).reads(Y, SETUP).ends(ABORTED, 10, 20);
-    assertThat(audit(2, 2).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
-  }
-
-  @Test
-  void findsAnotherOrderInARunThatWasShownNothing() {
-    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(3).reads(X, SETUP).appends(Y, SETUP).ends(COMMITTED, 10, 20);
-    new Tx(4).reads(X, 2).reads(Y, SETUP).ends(ABORTED, 10, 20);
-    assertThat(audit(2, 3).anomalies()).containsOnlyKeys(Anomaly.INCONSISTENT_VIEW);
   }
 
   @Test

@@ -506,9 +506,7 @@ final class Commit {
     boolean copiesWrites = request.reservation() != 0 && !parts.isEmpty() && !Limits.isBulk(weight);
     return request.defers()
         ? new PeerMessage.Deferral(
-            request.deferredReads(),
-            copiesWrites ? request.writes() : List.of(),
-            request.hotReads())
+            request.deferredReads(), copiesWrites ? request.writes() : List.of())
         : null;
   }
 

@@ -54,12 +54,6 @@ final class CommitChecks {
                 .allMatch(read -> commit.reads().contains(read.id())))) {
       return new Refused(Reason.INVALID, "A deferred value is read, but not in the read set");
     }
-    if (commit.hotReads() instanceof Request.HotReads hot
-        && hot.objects().size() > Request.HotReads.MAX_OBJECTS) {
-      return new Refused(
-          Reason.LIMIT,
-          "A commit may name " + Request.HotReads.MAX_OBJECTS + " hot objects at most");
-    }
     long previous = 0;
     for (Write write : commit.writes()) {
       if (write.value().length > Limits.OBJECT_BYTES) {
