@@ -11,9 +11,11 @@ import java.util.List;
  *     versions are then known to be current at the snapshot only.
  * @param later without values, the newest version of each of those objects that changed after the
  *     snapshot and up to the answer's {@code through}
+ * @param busy whether many of the page's objects keep changing. Only advice.
  */
-public record PageImage(long page, VersionList versions, boolean tracked, List<Version> later) {
+public record PageImage(
+    long page, VersionList versions, boolean tracked, List<Version> later, boolean busy) {
   public PageImage(long page, List<Version> versions, boolean tracked, List<Version> later) {
-    this(page, VersionList.of(versions), tracked, later);
+    this(page, VersionList.of(versions), tracked, later, false);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.protocol;
 
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Versions that may travel compressed. A gateway can make one for a page, and send it to any number
  * of clients. On the wire it is a zero and the list, or the list's length in bytes and an LZ4
- * block.
+ * block. Each id and number is given by its distance from the one before, so most versions take
+ * three bytes beside their values.
  */
 public final class VersionList extends AbstractList<Version> implements RandomAccess {
   /** The most that one may expand to. It covers any page of small objects. */
@@ -20,9 +22,14 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
     byte @Nullable [] compress(byte[] bytes, int length);
   }
 
-  record Plain(List<Version> versions) {}
+  private static final Version.Kind[] KINDS = Version.Kind.values();
 
-  private static final Codec<Plain> PLAIN = Codec.of(Plain.class);
+  // A version begins with one integer: its kind, whether its number differs, and its id's distance.
+  private static final int KIND_BITS = 2;
+  private static final int OTHER_NUMBER = 1 << KIND_BITS;
+  private static final int FLAG_BITS = KIND_BITS + 1;
+
+  private static final int VERSION_HEAP_BYTES = 64;
 
   private final List<Version> versions;
   private final byte @Nullable [] block;
@@ -42,7 +49,7 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
   /** These versions, compressed if that pays. The buffer is cleared and used meanwhile. */
   public static VersionList compress(List<Version> versions, Compressor compressor, Output buffer) {
     buffer.clear();
-    PLAIN.write(new Plain(versions), buffer);
+    writePlain(versions, buffer);
     int size = buffer.size();
     byte[] block = size > MAX_EXPANDED_BYTES ? null : compressor.compress(buffer.array(), size);
     return new VersionList(versions, block, size);
@@ -66,7 +73,7 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
   void write(Output out) {
     if (block == null) {
       out.writeVarLong(0);
-      PLAIN.write(new Plain(versions), out);
+      writePlain(versions, out);
     } else {
       out.writeVarLong(expandedBytes);
       out.writeBytes(block, 0, block.length);
@@ -76,6 +83,46 @@ public final class VersionList extends AbstractList<Version> implements RandomAc
   static VersionList read(Input in) {
     int length = in.readBelow(MAX_EXPANDED_BYTES + 1);
     Input plain = length == 0 ? in : new Input(Lz4Block.expand(in.readBytes(), length), 0, length);
-    return of(PLAIN.read(plain).versions());
+    return of(readPlain(plain));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of constants is part of the pinned layout.
+  private static void writePlain(List<Version> versions, Output out) {
+    out.writeVarLong(versions.size());
+    long id = 0;
+    long number = 0;
+    for (Version version : versions) {
+      int flags = version.kind().ordinal() | (version.number() == number ? 0 : OTHER_NUMBER);
+      out.writeVarLong(unsigned(version.id() - id) << FLAG_BITS | flags);
+      if (version.number() != number) {
+        out.writeVarLong(unsigned(version.number() - number));
+      }
+      out.writeBytes(version.bytes(), 0, version.bytes().length);
+      id = version.id();
+      number = version.number();
+    }
+  }
+
+  private static List<Version> readPlain(Input in) {
+    Version[] versions = new Version[in.readCount(VERSION_HEAP_BYTES)];
+    long id = 0;
+    long number = 0;
+    for (int i = 0; i < versions.length; i++) {
+      long first = in.readVarLong();
+      id += signed(first >>> FLAG_BITS);
+      number += (first & OTHER_NUMBER) == 0 ? 0 : signed(in.readVarLong());
+      versions[i] =
+          new Version(id, number, KINDS[(int) first & (OTHER_NUMBER - 1)], in.readBytes());
+    }
+    return Arrays.asList(versions);
+  }
+
+  /** Zigzag coding. An id's top byte is zero, which leaves room for the flags. */
+  private static long unsigned(long distance) {
+    return distance << 1 ^ distance >> (Long.SIZE - 1);
+  }
+
+  private static long signed(long zigzag) {
+    return zigzag >>> 1 ^ -(zigzag & 1);
   }
 }

@@ -41,6 +41,8 @@ import java.util.function.Supplier;
 final class Gateways implements LedgerView.Listener {
   private static final long FADE_MICROS = 10_000_000;
 
+  final Previews previews;
+
   private final CoreContext context;
   private final Routing routing;
   private final Raft raft;
@@ -53,7 +55,7 @@ final class Gateways implements LedgerView.Listener {
   private final Contention contention = new Contention();
   private final Period fading = new Period(FADE_MICROS);
 
-  /** For each decision of the batch that is being applied, its writes that are staged here. */
+  /** For each decision of the batch that is being applied, its writes that are at hand. */
   private List<List<Write>> writes = new ArrayList<>();
 
   private ToGateway.LogState published = new ToGateway.LogState(0, 0, 0, 0, false);
@@ -76,6 +78,7 @@ final class Gateways implements LedgerView.Listener {
     this.shards = shards;
     this.localAdmin = localAdmin;
     this.status = status;
+    this.previews = new Previews(context.tuning().retainedLogBytes() / 8);
     for (int agent = 1; agent <= context.tuning().gateways(); agent++) {
       links.add(new Link(agent));
     }
@@ -102,8 +105,13 @@ final class Gateways implements LedgerView.Listener {
 
   @Override
   public void onDecision(Decision decision) {
-    writes.add(
-        decision.logged() == null ? shards.stagedWrites(decision) : decision.logged().writes());
+    if (decision.logged() != null) {
+      writes.add(decision.logged().writes());
+    } else if (previews.take(decision.commit().stageKey()) instanceof List<Write> previewed) {
+      writes.add(previewed);
+    } else {
+      writes.add(shards.stagedWrites(decision));
+    }
   }
 
   @Override

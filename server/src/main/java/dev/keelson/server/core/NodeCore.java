@@ -205,6 +205,7 @@ public final class NodeCore implements NodeLogic {
         }
       }
       case PeerMessage.ToSoundings sounding -> soundings.onMessage(from, sounding);
+      case PeerMessage.Preview preview -> gateways.previews.add(preview);
       case PeerMessage.Digest digest -> digests.onDigest(from, digest);
       case PeerMessage.LoadReport load -> homes.onReport(from, load);
       case PeerMessage.Homes told -> {

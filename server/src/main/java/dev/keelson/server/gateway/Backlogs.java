@@ -214,6 +214,10 @@ final class Backlogs {
       }
     }
     session.sharedHeard = shared.size();
+    if (session.hasForgotten) {
+      session.hasForgotten = false;
+      count = retainTracked(session, changes, count);
+    }
     if (count == 0) {
       return List.of();
     }
@@ -247,6 +251,24 @@ final class Backlogs {
     session.pending = Session.NO_CHANGES;
     session.pendingCount = 0;
     session.pendingBytes = 0;
+  }
+
+  /** Moves the changes that the session still tracks to the front, and counts them. */
+  private int retainTracked(Session session, Change[] changes, int count) {
+    int retained = 0;
+    long page = -1;
+    long slots = 0;
+    for (int i = 0; i < count; i++) {
+      long id = changes[i].id;
+      if (Ids.page(id) != page) {
+        page = Ids.page(id);
+        slots = interest.trackedSlots(session, page);
+      }
+      if ((slots & Ids.bit(id)) != 0) {
+        changes[retained++] = changes[i];
+      }
+    }
+    return retained;
   }
 
   /**

@@ -47,6 +47,7 @@ final class Fetches {
   private final LedgerView feed;
   private final Sessions sessions;
   private final Values values;
+  private final HotObjects hot;
   private final ShardReader reader;
   private final VersionCompressor compressor = new VersionCompressor();
   private final SharedPages sharedPages;
@@ -55,9 +56,14 @@ final class Fetches {
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
   Fetches(
-      AgentContext context, LedgerView feed, Sessions sessions, Values values, ShardReader reader) {
-    this.sharedPages =
-        new SharedPages(feed, context.node(), context.tuning().valueCacheBytes(), compressor);
+      AgentContext context,
+      LedgerView feed,
+      Sessions sessions,
+      Values values,
+      HotObjects hot,
+      ShardReader reader) {
+    this.hot = hot;
+    this.sharedPages = values.sharedPages;
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
@@ -507,7 +513,12 @@ final class Fetches {
         }
         List<Version> versions = Objects.requireNonNullElse(results.get(i), List.of());
         images.add(
-            new PageImage(query.page(), compressor.compress(toSend(versions)), tracked, later));
+            new PageImage(
+                query.page(),
+                compressor.compress(toSend(versions)),
+                tracked,
+                later,
+                tracked && hot.commitsPerSecondIfBusy(query.page()) > 0));
       }
       return images;
     }

@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
@@ -91,7 +92,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.revocations = new Revocations(feed, sessions);
     this.forwarder = new Forwarder(context, core);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
-    this.fetches = new Fetches(context, feed, sessions, values, reader);
+    this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
     this.logReads = new LogReads(feed, sessions, reader);
     this.writers = new Writers(sessions, forwarder);
     this.affinity = new Affinity(context, core, feed, writers::all);
@@ -100,7 +101,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             context, core, feed, sessions, session -> affinity.shardOf(writers.of(session)));
     this.admission = new Admission(context, this::inFlight);
     this.commits =
-        new Commits(context, core, feed, affinity, new CommitRoute(context, feed, hot::isHot));
+        new Commits(
+            context,
+            core,
+            feed,
+            affinity,
+            new CommitRoute(context, feed, hot::isHot, this::sharedBusyRate));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
     this.readIndex = new ReadIndex(context, core, feed, sessions);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
@@ -187,11 +193,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     revocations.catchUp();
     siteFeeds.catchUp();
     List<Write> writes = batchWrites.next();
-    if (decision.isKept()) {
-      writes.stream()
-          .filter(write -> write.kind() != Write.Kind.DELETE)
-          .forEach(write -> values.offer(write.id(), decision.number(), write.value()));
-    }
+    keepValues(decision, writes);
     sessions.onDecision(decision, writes, Writers.sessionOf(commits.writerOf(decision.commit())));
   }
 
@@ -242,6 +244,26 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case PeerMessage.Homes homes -> affinity.onHomes(homes);
       default -> throw new IllegalStateException("A gateway was sent " + message.getClass());
     }
+  }
+
+  /** Keeps what the replicas may not have yet, and what the next fetch of a busy page will want. */
+  private void keepValues(Decision decision, List<Write> writes) {
+    long page = -1;
+    boolean isWanted = false;
+    for (Write write : writes) {
+      if (Ids.page(write.id()) != page) {
+        page = Ids.page(write.id());
+        isWanted = decision.isKept() || sharedBusyRate(page) > 0;
+      }
+      if (isWanted && write.kind() != Write.Kind.DELETE) {
+        values.offer(write.id(), decision.number(), write.value());
+      }
+    }
+  }
+
+  /** The commits a second on a page that is busy and that many fetch, or 0 for any other. */
+  private int sharedBusyRate(long page) {
+    return values.sharedPages.has(page) ? hot.commitsPerSecondIfBusy(page) : 0;
   }
 
   private int inFlight() {

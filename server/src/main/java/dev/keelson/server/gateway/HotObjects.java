@@ -1,5 +1,7 @@
 package dev.keelson.server.gateway;
 
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.Period;
@@ -8,8 +10,18 @@ import dev.keelson.server.support.Period;
  * The one definition of heat: an object is hot while the feed shows it changing often. Every
  * gateway follows the same feed, so all agree, and they tell their clients. Lost attempts do not
  * count, since delay alone causes those.
+ *
+ * <p>Where commits keep changing different objects of a page, several at a time, it is chance which
+ * of them have changed most. The page is then <i>busy</i>, and none of those objects is hot.
  */
 final class HotObjects {
+  /** The commits on a busy page change this many of its objects each, on average. */
+  private static final int BUSY_CHANGES_A_COMMIT = 3;
+
+  /** Chance gives an object of a busy page up to this many times the average of changes. */
+  private static final int CHANCE_FACTOR = 4;
+
+  private static final int BUSY_COMMITS = 2;
 
   private final LedgerView feed;
   private final Period period = new Period(GatewayLimits.HOT_PERIOD_MICROS);
@@ -35,12 +47,36 @@ final class HotObjects {
    */
   int changesPerSecond(long id) {
     int changes = feed.changes().count(id, recentNumber);
+    if (changes < GatewayLimits.HOT_CHANGES) {
+      return 0;
+    }
+    ChangeLog.Activity page = feed.changes().activity(Ids.page(id), recentNumber);
+    boolean isInEveryCommit = changes == page.commits() && changes >= 2 * GatewayLimits.HOT_CHANGES;
+    int byChance =
+        isBusy(page) && !isInEveryCommit
+            ? CHANCE_FACTOR * (page.changes() - changes) / Ids.SLOTS
+            : 0;
+    return perSecond(Math.max(0, changes - byChance - (GatewayLimits.HOT_CHANGES - 1)));
+  }
+
+  /** How often a busy page changes, or 0 for any other. */
+  int commitsPerSecondIfBusy(long page) {
+    ChangeLog.Activity activity = feed.changes().activity(page, recentNumber);
+    return isBusy(activity) ? perSecond(activity.commits()) : 0;
+  }
+
+  private static boolean isBusy(ChangeLog.Activity page) {
+    return page.commits() >= BUSY_COMMITS
+        && page.changes() >= BUSY_CHANGES_A_COMMIT * page.commits();
+  }
+
+  private int perSecond(int count) {
     long micros =
         Math.clamp(
             nowMicros - recentMicros,
             GatewayLimits.HOT_PERIOD_MICROS,
             2 * GatewayLimits.HOT_PERIOD_MICROS);
-    return (int) (Math.max(0, changes - (GatewayLimits.HOT_CHANGES - 1)) * 1_000_000L / micros);
+    return (int) (count * 1_000_000L / micros);
   }
 
   void tick(long now) {

@@ -157,7 +157,15 @@ final class Interest {
     loaded = sum;
   }
 
+  /** The slots of a page that the session tracks. */
+  long trackedSlots(Session session, long page) {
+    return (wholePages(session, extent(page)) & bit(page)) != 0
+        ? Ids.ALL_SLOTS
+        : slots(session, page);
+  }
+
   void forget(Session session, Request.Forget request) {
+    session.hasForgotten = true;
     expect(request.pages().length, i -> request.pages()[i]);
     expect(request.objects().pageCount(), request.objects()::page);
     for (long page : request.pages()) {

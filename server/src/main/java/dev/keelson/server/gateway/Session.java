@@ -47,6 +47,9 @@ final class Session {
 
   int interestWeight;
 
+  /** Whether its backlog may have changes to objects that it has stopped tracking since. */
+  boolean hasForgotten;
+
   /** Its place in the news of {@link Trends}. */
   long trendsHeard;
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * wants do not all come from one shard's replicas.
  *
  * <p>A copy serves any snapshot that the feed shows no change to the page between. One that has
- * fallen behind is brought up by reading only what has changed.
+ * fallen behind is brought up from the {@link Values} at hand, or else by reading only what has
+ * changed.
  */
 final class SharedPages {
   private static final int OVERHEAD_BYTES = 64;
@@ -29,7 +30,30 @@ final class SharedPages {
   private static final int LOCAL_READS_TO_KEEP = 4;
 
   /** All versions of a page, in slot order. */
-  private record Copy(long snapshot, VersionList versions, long bytes) {}
+  private static final class Copy {
+    final long snapshot;
+    long bytes = OVERHEAD_BYTES;
+
+    /** Compressed once they have been asked for whole. */
+    List<Version> versions;
+
+    Copy(long snapshot, List<Version> versions) {
+      this.snapshot = snapshot;
+      this.versions = versions;
+      for (Version version : versions) {
+        bytes += OVERHEAD_BYTES + version.bytes().length;
+      }
+    }
+
+    @Nullable Version find(long id) {
+      for (int at = Math.min(Ids.slot(id), versions.size() - 1); at >= 0; at--) {
+        if (versions.get(at).id() <= id) {
+          return versions.get(at).id() == id ? versions.get(at) : null;
+        }
+      }
+      return null;
+    }
+  }
 
   /**
    * What to read from a shard for a client's query.
@@ -41,7 +65,8 @@ final class SharedPages {
   private final LedgerView feed;
   private final int node;
   private final long capacityBytes;
-  private final VersionCompressor compressor;
+  private final Values values;
+  private final VersionCompressor compressor = new VersionCompressor();
   private final Long2ObjectLinkedOpenHashMap<Copy> leastRecentFirst =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -52,31 +77,38 @@ final class SharedPages {
 
   private long bytes;
 
-  SharedPages(LedgerView feed, int node, long capacityBytes, VersionCompressor compressor) {
+  SharedPages(LedgerView feed, int node, long capacityBytes, Values values) {
     this.node = node;
     this.feed = feed;
     this.capacityBytes = capacityBytes;
-    this.compressor = compressor;
+    this.values = values;
   }
 
   long bytes() {
     return bytes;
   }
 
+  boolean has(long page) {
+    return leastRecentFirst.containsKey(page);
+  }
+
   /** What a replica would answer, or null if no copy can tell. */
   @Nullable List<Version> answer(PageQuery query, long snapshot) {
     Copy copy = leastRecentFirst.getAndMoveToLast(query.page());
-    if (copy == null) {
-      return null;
+    if (copy != null && !serves(copy, query.page(), query.mask(), snapshot)) {
+      copy = broughtUp(query.page(), copy, snapshot);
     }
-    ChangeLog changes = feed.changes();
-    long earlier = Math.min(copy.snapshot, snapshot);
-    long later = Math.max(copy.snapshot, snapshot);
-    if (earlier < changes.floor()
-        || changes.newest(query.page(), query.mask(), earlier, later, new ArrayList<>()) != 0) {
-      return null;
-    }
-    return select(copy.versions, query);
+    return copy == null ? null : select(copy, query);
+  }
+
+  /** The object's value at a commit number, if a copy can tell. */
+  @Nullable Version valueAt(long id, long number) {
+    return leastRecentFirst.get(Ids.page(id)) instanceof Copy copy
+            && serves(copy, Ids.page(id), Ids.bit(id), number)
+            && copy.find(id) instanceof Version version
+            && version.kind() == Version.Kind.VALUE
+        ? version
+        : null;
   }
 
   /**
@@ -103,32 +135,83 @@ final class SharedPages {
     if (read.base == null) {
       return result;
     }
+    List<Version> whole = merge(read.base, result);
+    for (Version version : result) {
+      if (version.kind() == Version.Kind.WITHHELD) {
+        return select(whole, read.asked);
+      }
+    }
+    return select(keep(read.asked.page(), snapshot, whole), read.asked);
+  }
+
+  /** Whether the feed shows that these slots are at a snapshot as they are in the copy. */
+  private boolean serves(Copy copy, long page, long slots, long snapshot) {
+    ChangeLog changes = feed.changes();
+    long earlier = Math.min(copy.snapshot, snapshot);
+    long later = Math.max(copy.snapshot, snapshot);
+    return earlier >= changes.floor()
+        && changes.newest(page, slots, earlier, later, new ArrayList<>()) == 0;
+  }
+
+  private @Nullable Copy broughtUp(long page, Copy old, long snapshot) {
+    if (old.snapshot > snapshot || old.snapshot < feed.changes().floor()) {
+      return null;
+    }
+    List<Version> newer = new ArrayList<>();
+    feed.changes().newest(page, Ids.ALL_SLOTS, old.snapshot, snapshot, newer);
+    for (int i = 0; i < newer.size(); i++) {
+      Version mark = newer.get(i);
+      if (!(values.complete(mark, old.find(mark.id())) instanceof Version version)) {
+        return null;
+      }
+      newer.set(i, version);
+    }
+    return keep(page, snapshot, merge(old.versions, newer));
+  }
+
+  private static List<Version> merge(List<Version> older, List<Version> newer) {
     @Nullable Version[] bySlot = new Version[Ids.SLOTS];
-    read.base.forEach(version -> bySlot[Ids.slot(version.id())] = version);
-    result.forEach(version -> bySlot[Ids.slot(version.id())] = version);
+    older.forEach(version -> bySlot[Ids.slot(version.id())] = version);
+    newer.forEach(version -> bySlot[Ids.slot(version.id())] = version);
     List<Version> whole = new ArrayList<>(Ids.SLOTS);
-    boolean hasAllValues = true;
     for (Version version : bySlot) {
       if (version != null) {
         whole.add(version);
-        hasAllValues &= version.kind() != Version.Kind.WITHHELD;
       }
     }
-    return select(hasAllValues ? keep(read.asked.page(), snapshot, whole) : whole, read.asked);
+    return whole;
   }
 
-  private VersionList keep(long page, long snapshot, List<Version> whole) {
-    VersionList versions = compressor.compress(whole);
-    long size = (long) OVERHEAD_BYTES + versions.compressedBytes();
-    for (Version version : whole) {
-      size += OVERHEAD_BYTES + version.bytes().length;
+  /** A read that was slow does not replace a later copy. */
+  private Copy keep(long page, long snapshot, List<Version> whole) {
+    Copy copy = new Copy(snapshot, whole);
+    Copy old = leastRecentFirst.get(page);
+    if (old == null || old.snapshot < snapshot) {
+      leastRecentFirst.putAndMoveToLast(page, copy);
+      charge(copy.bytes - (old == null ? 0 : old.bytes));
     }
-    Copy old = leastRecentFirst.putAndMoveToLast(page, new Copy(snapshot, versions, size));
-    bytes += size - (old == null ? 0 : old.bytes);
+    return copy;
+  }
+
+  private void charge(long more) {
+    bytes += more;
     while (bytes > capacityBytes) {
       bytes -= leastRecentFirst.removeFirst().bytes;
     }
-    return versions;
+  }
+
+  private List<Version> select(Copy copy, PageQuery query) {
+    List<Version> wanted = select(copy.versions, query);
+    if (wanted.size() < copy.versions.size() || wanted instanceof VersionList) {
+      return wanted;
+    }
+    VersionList compressed = compressor.compress(wanted);
+    copy.versions = compressed;
+    if (copy.equals(leastRecentFirst.get(query.page()))) {
+      copy.bytes += compressed.compressedBytes();
+      charge(compressed.compressedBytes());
+    }
+    return compressed;
   }
 
   private boolean isReadOften(long page) {

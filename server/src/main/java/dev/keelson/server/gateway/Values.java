@@ -50,6 +50,9 @@ final class Values {
   /** Asks for a version, as a difference from the one that was current at the base, if not 0. */
   private record Load(long id, long number, long base) {}
 
+  /** They are brought up with the values here, and give differences their bases. */
+  final SharedPages sharedPages;
+
   private final AgentContext context;
   private final LedgerView feed;
   private final HotObjects hot;
@@ -69,6 +72,8 @@ final class Values {
     this.context = context;
     this.feed = feed;
     this.reader = reader;
+    this.sharedPages =
+        new SharedPages(feed, context.node(), context.tuning().valueCacheBytes(), this);
   }
 
   long bytes() {
@@ -144,6 +149,24 @@ final class Values {
   /** The version's value, if it is at hand. */
   byte @Nullable [] peek(long id, long number) {
     return find(id, number) instanceof Change change ? valueOf(change) : null;
+  }
+
+  /** The marked version with its value, if that is at hand or can be made of an older one. */
+  @Nullable Version complete(Version mark, @Nullable Version older) {
+    if (mark.kind() == Version.Kind.DELETED) {
+      return mark;
+    }
+    if (!(find(mark.id(), mark.number()) instanceof Change change) || isLarge(change)) {
+      return null;
+    }
+    byte[] value = valueOf(change);
+    if (value == null
+        && older != null
+        && older.kind() == Version.Kind.VALUE
+        && stepsOf(change, older.number()) instanceof byte[] steps) {
+      value = Difference.apply(older.number(), older.bytes(), steps);
+    }
+    return value == null ? null : Version.value(mark.id(), mark.number(), value);
   }
 
   /**
@@ -252,6 +275,9 @@ final class Values {
         && newestChange(change.id, previous.number, change.number - 1) == null
         && valueOf(previous) instanceof byte[] value) {
       return Version.value(change.id, previous.number, value);
+    }
+    if (sharedPages.valueAt(change.id, change.number - 1) instanceof Version shared) {
+      return shared;
     }
     // The replica may not have applied the latest changes yet.
     return localReplicas.tryReadAt(change.id, change.number - 1) instanceof Version stored

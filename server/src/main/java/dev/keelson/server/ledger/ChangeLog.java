@@ -151,6 +151,35 @@ public final class ChangeLog {
     return count;
   }
 
+  /** How many commits have changed a page, and how many versions they made there. */
+  public record Activity(int commits, int changes) {}
+
+  /** What has happened on a page after this number, among its bucket's last few changes. */
+  public Activity activity(long page, long after) {
+    int bucket = bucketOf(page);
+    int commits = 0;
+    int changes = 0;
+    long lastNumber = 0;
+    long position = buckets[bucket + 1];
+    for (int looked = 0;
+        buckets[bucket] > after && looked < MAX_COUNTED && nextPosition - position <= capacity;
+        looked++) {
+      int at = placeOf(position);
+      if (ring[at + NUMBER] <= after) {
+        break;
+      } else if (ring[at + ID] >= 0 && Ids.page(ring[at + ID]) == page) {
+        changes++;
+        commits += ring[at + NUMBER] == lastNumber ? 0 : 1;
+        lastNumber = ring[at + NUMBER];
+      }
+      if (ring[at + STEP] == 0) {
+        break;
+      }
+      position -= ring[at + STEP];
+    }
+    return new Activity(commits, changes);
+  }
+
   /** Some of the known versions after a number that replace a read or delete a blind write. */
   public List<Version> conflicts(ObjectSet reads, ObjectSet blind, long after) {
     List<Version> conflicts = new ArrayList<>();

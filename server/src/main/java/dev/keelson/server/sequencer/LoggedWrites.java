@@ -33,6 +33,9 @@ final class LoggedWrites {
   /** Kept writes last until a checkpoint, so at this rate they weigh about what the log retains. */
   private static final long SECONDS_OF_KEPT_WRITES = 32;
 
+  /** Commits with more, as on a busy page, may owe only half, and so leave room for hot objects. */
+  private static final int FEW_WRITES = 8;
+
   private final AgentContext context;
   private final LogLink log;
   private final SpeculativeState speculative;
@@ -69,7 +72,7 @@ final class LoggedWrites {
     return speculative.backlogBytes() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
         && waitingBytes < MAX_WAITING_BYTES
         && (areOnVoters(shards)
-            || (paidMicros < now + 1_000_000
+            || (paidMicros < now + (request.unstaged().size() <= FEW_WRITES ? 1_000_000 : 500_000)
                 && speculative.ledger().topology().hasMajorities(shards, log::isInStep)));
   }
 

@@ -133,11 +133,11 @@ final class Reservations {
       own.leaseMicros = Long.MAX_VALUE;
       own.waiter = waiter;
       moveToHead(own, writes, deferred);
-context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
+      context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     } else {
       release(owner, id);
       enqueue(new Reservation(0, "", ++events, waiter), ObjectSet.EMPTY, writes);
-context.count(Counter.COMMITS_PARKED);
+      context.count(Counter.COMMITS_PARKED);
     }
     return false;
   }

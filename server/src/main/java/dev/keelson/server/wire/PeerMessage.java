@@ -449,6 +449,13 @@ public sealed interface PeerMessage {
   record Stage(long identity, long call, List<Staged> parts, int leader) implements ToShards {}
 
   /**
+   * All writes of a commit that is being staged, for a node that is not among its replicas. Its
+   * gateways then have the values as soon as they hear the decision. Losing it only costs a read.
+   */
+  @Tag(90)
+  record Preview(long stageKey, List<Write> writes) implements PeerMessage {}
+
+  /**
    * Asks for the credit to stage a bulk commit, or keeps it. Answered {@link CreditResult} at once,
    * and again when it is granted.
    *

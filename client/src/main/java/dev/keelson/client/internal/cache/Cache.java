@@ -98,6 +98,9 @@ public final class Cache {
   /** Objects that the gateway may still track though the cache no longer follows them. */
   private PageMasks toForget = new PageMasks();
 
+  /** Whether a pulled page is among them. */
+  private boolean hasPulled;
+
   /** Pages that a gap left unverified, the most recently used first. */
   private final LinkedHashSet<Long> toVerify = new LinkedHashSet<>();
 
@@ -234,6 +237,11 @@ public final class Cache {
   public long open(Reader reader) {
     readers.put(reader, pool.onOpened());
     return ++clock;
+  }
+
+  /** Begins a transaction that may have several attempts. Needs no lock. */
+  public PullPolicy.Use beginUse() {
+    return pullPolicy.beginUse(clock + 1);
   }
 
   /** The view is between two reads, so no cursor of its own points into a page. */
@@ -437,6 +445,7 @@ public final class Cache {
 
   /** Takes what the gateway should stop tracking, but for the pages that are held back. */
   public ObjectSet takeForgettable(LongPredicate heldBack) {
+    hasPulled = false;
     PageMasks all = toForget;
     toForget = new PageMasks();
     for (int i = 0; i < all.pageCount(); i++) {
@@ -445,6 +454,15 @@ public final class Cache {
       }
     }
     return all.without(toForget);
+  }
+
+  /**
+   * Pulls the busy pages that are no longer in use. Tells whether any page has been pulled since
+   * the gateway was last told.
+   */
+  public boolean pullBusyPages() {
+    pullPolicy.offerBusyPages(this::tryToPull);
+    return hasPulled;
   }
 
   public int forgettablePages() {
@@ -528,10 +546,8 @@ public final class Cache {
     through = changes.through();
     for (Page page : changed) {
       settle(page);
-      if (pullPolicy.shouldPull(page, clock) && mayPull(page)) {
-        untrack(page);
-        page.pulled = true;
-        pullPolicy.onPulled(page);
+      if (pullPolicy.shouldPull(page, clock) && !staysPushed(page) && !isInUse(page)) {
+        pull(page);
       }
     }
     while (readers.isEmpty() && !toTidy.isEmpty()) {
@@ -571,10 +587,8 @@ public final class Cache {
     if (image.tracked()) {
       if (covers && page.verified() >= snapshot) {
         verify(page, Page.TRACKED, image.later());
-        if (page.pulled) {
-          page.pulled = false;
-          pullPolicy.onPushedAgain(page, image.versions().size(), clock);
-        }
+        pullPolicy.onTracked(page, image, clock);
+        page.pulled = false;
       }
       long followed = page.isTracked() ? page.known() : 0;
       long before = toForget.maskOf(page.id);
@@ -872,21 +886,30 @@ public final class Cache {
     return clock - page.lastUsed > PullPolicy.COLD_TRANSACTIONS;
   }
 
-  /**
-   * What is watched or kept for offline work stays pushed. So does what an open view may have read,
-   * and would have to ask about, unless that view is long.
-   */
-  private boolean mayPull(Page page) {
-    if (picture.isKept() || watchedSlots(page.id) != 0) {
-      return false;
-    }
-    for (Reader reader : readers.keySet()) {
-      if (reader.clock() <= page.lastUsed
-          && clock - reader.clock() <= PullPolicy.COLD_TRANSACTIONS) {
+  /** Returns false if it should be tried again later. */
+  private boolean tryToPull(long id) {
+    if (pages.get(id) instanceof Page page && page.isTracked() && !staysPushed(page)) {
+      if (isInUse(page)) {
         return false;
       }
+      pull(page);
     }
     return true;
+  }
+
+  private void pull(Page page) {
+    untrack(page);
+    page.pulled = true;
+    hasPulled = true;
+    pullPolicy.onPulled(page);
+  }
+
+  private boolean staysPushed(Page page) {
+    return picture.isKept() || watchedSlots(page.id) != 0;
+  }
+
+  private boolean isInUse(Page page) {
+    return pullPolicy.isInUse(page, clock, readers.keySet());
   }
 
   private void settle(Page page) {

@@ -1,10 +1,17 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Version;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Decides, page by page, between having changes pushed and pulling them. A pushed page costs its
@@ -12,7 +19,9 @@ import java.util.function.LongConsumer;
  * fetch of what has changed, after which it is pushed again.
  *
  * <p>A page is pulled once its changes since its last read cost enough: soon if it is <i>busy</i>,
- * and after a long time if it is merely <i>cold</i>. Nothing here bears on what a read returns.
+ * and after a long time if it is merely <i>cold</i>. One that its gateway calls busy is pulled as
+ * soon as no transaction uses it, before it has cost anything. Nothing here bears on what a read
+ * returns.
  *
  * <p>Time is the cache's clock, which counts transactions. Guarded by the client's lock.
  */
@@ -27,6 +36,9 @@ public final class PullPolicy {
   private static final int BUSY_SHARE = 8;
 
   private static final int BUSY_COMMITS = 3;
+
+  /** Two commits are enough if they come soon, and change this many objects each. */
+  private static final int SWEEPING_SLOTS = 4;
 
   /** So few hot objects make no page busy, since their values are pulled one by one already. */
   private static final int FEW_OBJECTS = 2;
@@ -50,10 +62,6 @@ public final class PullPolicy {
    */
   private static final int COLD_ANSWERS = 8;
 
-  /** A transaction may need its pages for this many round trips after its last read. */
-  private static final int TRIPS_IN_USE = 2;
-
-  private static final double TRIP_WEIGHT = 1.0 / 16;
   private static final int MAX_REMEMBERED = 512;
 
   /** What has been pushed for one page since it was last read or fetched. */
@@ -96,13 +104,33 @@ public final class PullPolicy {
     }
   }
 
+  /** A transaction, whose pages stay pushed while it commits and between its attempts. */
+  public final class Use implements AutoCloseable {
+    private final long clock;
+
+    private Use(long clock) {
+      this.clock = clock;
+    }
+
+    /** Needs no lock, and does nothing the second time. */
+    @Override
+    public void close() {
+      synchronized (uses) {
+        uses.remove(this);
+      }
+    }
+  }
+
   private record Pulled(long page, long lastRead) {}
 
   /** The pages that have lately become pulled, the oldest first. */
   private final ArrayDeque<Pulled> remembered = new ArrayDeque<>();
 
-  /** How many transactions begin during a round trip, on average. */
-  private double transactionsATrip;
+  /** The pushed pages that were busy when they came, with the clock then. */
+  private final Map<Long, Long> knownBusy = new LinkedHashMap<>();
+
+  /** The calls of {@code read} and {@code update} that are under way. Guarded by itself. */
+  private final List<Use> uses = new ArrayList<>();
 
   /** Tells when to pull a changed page whatever its changes cost. */
   final BooleanSupplier isForced;
@@ -111,18 +139,55 @@ public final class PullPolicy {
     this.isForced = isForced;
   }
 
-  /** Is told how many transactions began during a call. A hint that needs no lock. */
-  public void onRoundTrip(long transactions) {
-    transactionsATrip += TRIP_WEIGHT * (transactions - transactionsATrip);
+  /** Begins a transaction whose first attempt will have at least this clock. Needs no lock. */
+  Use beginUse(long clock) {
+    Use use = new Use(clock);
+    synchronized (uses) {
+      uses.removeIf(other -> isLong(other.clock, clock));
+      uses.add(use);
+    }
+    return use;
+  }
+
+  /** Whether a transaction or view that is not long may have fetched or read the page. */
+  boolean isInUse(Page page, long clock, Collection<Cache.Reader> readers) {
+    long usedAt = Math.max(page.lastUsed, knownBusy.getOrDefault(page.id, 0L));
+    for (Cache.Reader reader : readers) {
+      if (reader.clock() <= usedAt && !isLong(reader.clock(), clock)) {
+        return true;
+      }
+    }
+    synchronized (uses) {
+      for (Use use : uses) {
+        if (use.clock <= usedAt && !isLong(use.clock, clock)) {
+          return !isForced.getAsBoolean();
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isLong(long beganAt, long clock) {
+    return clock - beganAt > COLD_TRANSACTIONS;
+  }
+
+  /** Offers each page that is known to be busy, until the taker says that it is done with it. */
+  void offerBusyPages(LongPredicate isDone) {
+    if (!knownBusy.isEmpty()) {
+      knownBusy.keySet().removeIf(isDone::test);
+    }
   }
 
   /** Tells of the pages that were last read together with this pulled one, and then pulled too. */
   public void forEachReadWith(Page page, LongConsumer told) {
-    if (page.unread instanceof Unread unread) {
-      for (Pulled other : remembered) {
-        if (other.lastRead == unread.since && other.page != page.id) {
-          told.accept(other.page);
+    for (Pulled own : remembered.reversed()) {
+      if (own.page == page.id) {
+        for (Pulled other : remembered) {
+          if (other.lastRead == own.lastRead && other.page != page.id) {
+            told.accept(other.page);
+          }
         }
+        return;
       }
     }
   }
@@ -160,11 +225,18 @@ public final class PullPolicy {
     if (age > COLD_TRANSACTIONS) {
       return unread.isShared ? unread.bytes >= bytesOf(page) : unread.answers >= COLD_ANSWERS;
     }
-    // Its last reader may still be committing, unless the client has done nothing for long.
-    if (age <= TRIPS_IN_USE * transactionsATrip && unread.answers < 2 * COLD_ANSWERS) {
+    // One that every transaction reads stays, unless the client has done nothing for long.
+    if (age <= 0 && unread.answers < 2 * COLD_ANSWERS) {
       return false;
     }
-    return Long.bitCount(unread.commits) >= BUSY_COMMITS + PATIENT_COMMITS * unread.patience
+    int commits = Long.bitCount(unread.commits);
+    if (commits > 1
+        && age <= BUSY_TRANSACTIONS / BUSY_SHARE
+        && Long.bitCount(unread.changedSlots) >= Math.min(SWEEPING_SLOTS * commits, Ids.SLOTS / 2)
+        && unread.bytes >= BUSY_BYTES) {
+      return true;
+    }
+    return commits >= BUSY_COMMITS + PATIENT_COMMITS * unread.patience
         && !(unread.hasHotObject && Long.bitCount(unread.changedSlots) <= FEW_OBJECTS)
         && unread.bytes >= Math.max(BUSY_BYTES, bytesOf(page) / BUSY_SHARE) << unread.patience
         && unread.bytes >= bytesOf(page) * age / BUSY_TRANSACTIONS;
@@ -178,20 +250,25 @@ public final class PullPolicy {
   }
 
   void onPulled(Page page) {
-    if (page.unread instanceof Unread unread) {
-      remembered.add(new Pulled(page.id, unread.since));
-    }
+    remembered.add(new Pulled(page.id, page.lastUsed));
     if (remembered.size() > MAX_REMEMBERED) {
       remembered.removeFirst();
     }
   }
 
-  /** A pulled page is tracked again, after a fetch that found this many objects changed. */
-  void onPushedAgain(Page page, int changed, long clock) {
-    if (page.unread instanceof Unread unread) {
+  /** A fetch has had the page tracked. It still counts as pulled if it was. */
+  void onTracked(Page page, PageImage image, long clock) {
+    int changed = image.versions().size();
+    if (page.pulled && page.unread instanceof Unread unread) {
       boolean saved = 2 * changed > Long.bitCount(unread.changedSlots);
       unread.addPatience(saved ? -1 : 1);
       unread.restart(clock);
+    }
+    // A pull that brings little shows that the page is read about as often as it changes.
+    if (image.busy()
+        && changed * BUSY_SHARE >= Long.bitCount(page.known())
+        && knownBusy.size() < MAX_REMEMBERED) {
+      knownBusy.put(page.id, clock);
     }
   }
 

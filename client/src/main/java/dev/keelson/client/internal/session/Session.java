@@ -373,7 +373,9 @@ public final class Session {
     if (!window.hold(exchange, platform.nanoTime())) {
       queued.add(exchange);
     }
-    if (!(exchange.request instanceof Request.Fetch) || cache.forgettablePages() >= FORGET_PAGES) {
+    if (cache.pullBusyPages()
+        || !(exchange.request instanceof Request.Fetch)
+        || cache.forgettablePages() >= FORGET_PAGES) {
       sendForget();
     }
     sendQueued();

@@ -6,6 +6,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.PullPolicy;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.RoundTrips;
 import dev.keelson.client.internal.session.Session;
@@ -118,7 +119,8 @@ public final class Runner {
       Cache cache, Function<? super Tx, T> body, LongConsumer onCommitted) {
     Deadline deadline = shared.fetcher.newDeadline();
     Result<T> result;
-    try (Permit permit = updateLimiter.enter(deadline)) {
+    try (Permit permit = updateLimiter.enter(deadline);
+        PullPolicy.Use use = cache.beginUse()) {
       result = update(cache, body, deadline, permit);
     }
     onCommitted.accept(result.commitNumber());
@@ -142,13 +144,24 @@ public final class Runner {
     }
   }
 
+  private <T extends @Nullable Object> T read(
+      Cache cache, Function<View, T> body, Deadline deadline, Consumer<Attempt> onEnded) {
+    try (PullPolicy.Use use = cache.beginUse()) {
+      return read(cache, body, deadline, onEnded, use);
+    }
+  }
+
   /**
    * The second attempt starts from a read index sent after the call began, so there is no third.
    *
    * @param onEnded is given each attempt once its body has ended
    */
   private <T extends @Nullable Object> T read(
-      Cache cache, Function<View, T> body, Deadline deadline, Consumer<Attempt> onEnded) {
+      Cache cache,
+      Function<View, T> body,
+      Deadline deadline,
+      Consumer<Attempt> onEnded,
+      PullPolicy.Use use) {
     long present =
         asksFirst(reads)
             ? shared.fetcher.readIndex(cache, cache.favourite(), Request.Sync.NOW, deadline)
@@ -175,6 +188,9 @@ public final class Runner {
         continue;
       }
       long computeNanos = attempt.computeNanos();
+      if (attempt.isConfirmed()) {
+        use.close(); // No change to its pages can matter to it now.
+      }
       boolean committed = attempt.commitReadOnly();
       if (first) {
         boolean failed = !committed && !attempt.hasRiskedHotCopy();

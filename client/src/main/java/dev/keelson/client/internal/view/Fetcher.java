@@ -346,10 +346,7 @@ public final class Fetcher {
   }
 
   private Reply finishTimed(Caller caller, Exchange exchange, long sentNanos) {
-    Cache cache = session.cache();
-    long clock = cache.clock();
     Reply reply = caller.finish(exchange);
-    cache.pullPolicy.onRoundTrip(cache.clock() - clock);
     readAhead.onRoundTrip(session.platform.nanoTime() - sentNanos);
     return reply;
   }

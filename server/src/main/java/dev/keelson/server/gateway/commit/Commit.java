@@ -262,6 +262,7 @@ final class Commit {
       askedAhead = true;
       path.stager().sendWithBatches(log.leader(), new PeerMessage.DecideOnceStaged(beginAsking()));
     }
+    path.route().preview(key, request.writes(), weight);
     if (queuedAsHot) {
       path.stager().flush();
     }

@@ -1,0 +1,169 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Tap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A page on which each commit changes a dozen objects, and which is read at all of five nodes. */
+final class BusyPagesTest {
+  private static final int WRITES = 12;
+
+  private final Scene scene = new Scene(5, Conditions.CALM, Tuning.forHeap(1L << 31));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final User writer = scene.connect(scene.leader());
+  private final List<User> readers = scene.cluster.machines().stream().map(scene::connect).toList();
+  private final long[] parts = createParts();
+  private final List<Answer.Changes> heard = new ArrayList<>();
+  private int writes;
+  private int previews;
+  private int remoteReads;
+  private boolean losesPreviews;
+
+  BusyPagesTest() {
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            remoteReads += from != to && message instanceof PeerMessage.Read ? 1 : 0;
+            previews += message instanceof PeerMessage.Preview ? 1 : 0;
+            return !(losesPreviews && message instanceof PeerMessage.Preview);
+          }
+
+          @Override
+          public void onAnswer(Connection connection, Request request, Answer answer) {
+            if (answer.changes() != null && !connection.workstation().equals(writer.workstation)) {
+              heard.add(answer.changes());
+            }
+          }
+        });
+  }
+
+  @Test
+  void itsChangesAreNotSentToThoseWhoOnlyGlanceAtIt() {
+    sweep(4, 100);
+    readEverywhere();
+    sweep(4, 100);
+    readers.forEach(reader -> reader.call(db -> db.read(_ -> true)));
+
+    assertThat(heard).isNotEmpty().allMatch(changes -> changes.versions().isEmpty());
+    readEverywhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewaysAskAReplicaOnlyIfPreviewsAreLost(boolean lost) {
+    losesPreviews = lost;
+    sweepAndRead(8, 120);
+    remoteReads = 0;
+    sweepAndRead(4, 120);
+
+    assertThat(remoteReads > 0).isEqualTo(lost);
+    assertThat(scene.total("commits_unstaged")).isZero();
+  }
+
+  @Test
+  void frequentCommitsRideInTheLog() {
+    sweepAndRead(12, 20);
+    long before = scene.total("commits_unstaged");
+    sweep(10, 20);
+    assertThat(scene.total("commits_unstaged") - before).isEqualTo(10);
+    readEverywhere();
+  }
+
+  @Test
+  void aPageThatNobodyElseReadsIsOnlyStaged() {
+    sweep(40, 20);
+    assertThat(scene.total("commits_unstaged") + previews).isZero();
+  }
+
+  @Test
+  void onlyAnObjectThatEveryCommitChangesIsHot() {
+    readers.getFirst().call(db -> db.watch(parts, _ -> {}));
+    for (int i = 0; i < 60; i++) {
+      change(LongStream.concat(LongStream.of(parts[0]), someParts()).distinct().toArray());
+      scene.world.run(30 * MILLIS);
+    }
+    List<Answer.Hot> hot = heard.stream().flatMap(changes -> changes.hot().stream()).toList();
+    assertThat(hot)
+        .filteredOn(one -> one.changesPerSecond() > 2)
+        .isNotEmpty()
+        .allMatch(one -> one.id() == parts[0]);
+  }
+
+  private long[] createParts() {
+    return writer.call(
+        db ->
+            db.update(
+                tx -> {
+                  long[] ids = new long[60];
+                  for (int i = 0; i < ids.length; i++) {
+                    ids[i] =
+                        i == 0 ? tx.createApart(new byte[200]) : tx.create(new byte[200], ids[0]);
+                  }
+                  return ids;
+                }));
+  }
+
+  private void sweepAndRead(int rounds, long pauseMillis) {
+    for (int i = 0; i < rounds; i++) {
+      sweep(2, pauseMillis);
+      readers.forEach(reader -> reader.call(db -> db.read(_ -> true)));
+      readEverywhere();
+      readers.forEach(reader -> reader.call(db -> db.read(_ -> true)));
+    }
+  }
+
+  private void sweep(int commits, long pauseMillis) {
+    for (int i = 0; i < commits; i++) {
+      change(someParts().toArray());
+      scene.world.run(pauseMillis * MILLIS);
+    }
+  }
+
+  private LongStream someParts() {
+    return random.ints(0, parts.length).distinct().limit(WRITES).mapToLong(i -> parts[i]);
+  }
+
+  private void change(long[] ids) {
+    writer.call(
+        db ->
+            db.write(
+                tx -> {
+                  for (long id : ids) {
+                    ByteBuffer value = ByteBuffer.wrap(tx.get(id));
+                    tx.put(id, value.putInt(0, value.getInt(0) + 1).array());
+                  }
+                }));
+    writes += ids.length;
+  }
+
+  private void readEverywhere() {
+    for (User reader : readers) {
+      int sum =
+          reader.call(
+              db ->
+                  db.read(
+                      view ->
+                          LongStream.of(parts)
+                              .mapToInt(id -> ByteBuffer.wrap(view.get(id)).getInt())
+                              .sum()));
+      assertThat(sum).isEqualTo(writes);
+    }
+  }
+}
