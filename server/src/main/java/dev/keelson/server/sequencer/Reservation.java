@@ -19,8 +19,11 @@ final class Reservation {
   /** How often a reader that cannot go yet may be passed by later ones. */
   private static final int MAX_PASSES = 32;
 
-  /** A reader holds up writers that defer once it is this many times its own length late. */
-  private static final int OVERDUE_LENGTHS = 8;
+  /**
+   * A reader holds up writers that defer once it has been kept out this often. However long one
+   * group of deferred commits waits, that counts once, so slow holders never stop the writers.
+   */
+  private static final int MAX_KEPT_OUT = 3;
 
   /**
    * A reader begins as UNPLACED, and any other request as QUEUED. A parked commit goes from QUEUED
@@ -105,6 +108,11 @@ final class Reservation {
 
   int timesPassed;
 
+  // How often it has found a writer in its way that was granted or deferred since the last time, and the count
+  // of events at that time.
+  int timesKeptOut;
+  long keptOutAt;
+
   Reservation(long id, String owner, long arrival, Reservations.Waiter waiter) {
     this.id = id;
     this.owner = owner;
@@ -160,9 +168,10 @@ final class Reservation {
       return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;
     } else if (own.defers && other.state == State.QUEUED && other.isReader() && !other.firm) {
       // It would still go first. Only overlapping changes of several objects keep it out for long.
-      return own.placeMicros - other.placeMicros > OVERDUE_LENGTHS * other.holdMicros;
+      return other.timesKeptOut >= MAX_KEPT_OUT && ORDER.compare(other, own) < 0;
     }
-    return ORDER.compare(other, own) < 0 && !(own.defers && other.state == State.DEFERRED);
+    boolean isPassed = other.state == State.DEFERRED || (other.state == State.COMMITTING && !other.firm && !otherEntry.changes(ownEntry));
+    return ORDER.compare(other, own) < 0 && !(own.defers && isPassed);
   }
 
   /** A reader need not wait for a writer that will be deferred, since it will still go first. */

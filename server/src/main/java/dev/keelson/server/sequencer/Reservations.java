@@ -67,6 +67,7 @@ final class Reservations {
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
   private final SlowRounds rounds = new SlowRounds();
+private final ReaderAllowance allowance = new ReaderAllowance();
 
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
@@ -87,11 +88,11 @@ final class Reservations {
       reservation.gateway = gateway;
       reservation.sharedOnly = request.exclusive().pageCount() == 0;
       reservation.holdMicros = micros(request.holdMillis());
-      reservation.limitMicros = micros(request.limitMillis());
       reservation.slowMicros =
           rounds.slowMicrosOf(reservation.holdMicros, micros(request.slowMillis()));
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
+reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
@@ -358,6 +359,10 @@ final class Reservations {
         awaited.add(blocker);
       }
       blocker.blocked.add(request);
+if (blocker.defers && Math.max(blocker.arrival, blocker.grant) > request.keptOutAt) {
+request.keptOutAt = events;
+request.timesKeptOut++;
+}
       if (blocker.state == State.HELD) {
         rounds.onHeldUp(request, blocker);
       }
@@ -477,6 +482,7 @@ final class Reservations {
 
   private void end(Reservation reservation) {
     rounds.onEnded(reservation, context.now());
+allowance.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);
     requestCount--;

@@ -17,9 +17,11 @@ final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
   private static final int PAUSE_LENGTHS = 2;
 
+  /** A near reader of up to this length is never slow. */
+  private static final long QUICK_MICROS = 64_000;
+
   // The longest that a request waits for one round, in its own lengths, and for all its rounds.
-  // After
-  // that it keeps its place in the order, or later ones could send it back for ever.
+  // After that it keeps its place in the order, or later ones could send it back for ever.
   private static final int LONGEST_WAIT_LENGTHS = 6;
   private static final long LONGEST_WAIT_MICROS = 2_000_000;
 
@@ -31,20 +33,24 @@ final class SlowRounds {
   /** The slow holders that a quick request is waiting for. */
   private final Set<Reservation> inTheWay = new LinkedHashSet<>();
 
-  /** When the pause after those that have ended is over. */
+  private final RunningQuantile usualHoldMicros = new RunningQuantile(0.5);
+
+/** When the pause after those that have ended is over. */
   private long pauseEndMicros = Long.MIN_VALUE;
 
-  private final RunningQuantile usualHoldMicros = new RunningQuantile(0.5);
 
   /**
    * A request's {@link Reservation#slowMicros}, given what its client claims. In a backlog near
    * clients look distant too, so one that takes at most twice as long as most readers is not slow.
+   * A reader that takes far longer than most is, whatever the cause.
    */
   long slowMicrosOf(long holdMicros, long claimedMicros) {
-    if (claimedMicros == 0 && holdMicros > 0) {
-      usualHoldMicros.add(holdMicros);
+    long usual = usualHoldMicros.value();
+    if (claimedMicros > 0 || holdMicros == 0) {
+      return claimedMicros <= 2 * usual ? 0 : claimedMicros;
     }
-    return claimedMicros <= 2 * usualHoldMicros.value() ? 0 : claimedMicros;
+    usualHoldMicros.add(holdMicros);
+    return usual > 0 && holdMicros > Math.max(QUICK_MICROS, 3 * usual) ? holdMicros : 0;
   }
 
   void onHeldUp(Reservation request, Reservation holder) {

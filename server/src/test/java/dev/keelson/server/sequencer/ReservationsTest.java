@@ -227,11 +227,73 @@ class ReservationsTest {
   void aLongReaderDoesNotJoinShortOnesAheadOfWriters() {
     write(1, PLAN);
     read(2, PLAN);
-    reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, 750);
-    pass(30_000);
+    reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 60, 90);
+pass(30_000);
     write(4, PLAN);
     commit(1, PLAN);
     assertThat(granted).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void writersGoOnHoweverLongAReaderWaitsBehindASlowHolder() {
+    read(1, PLAN);
+    writeDeferring(2, PLAN);
+    commit(2, PLAN);
+    read(3, PLAN);
+    for (long writer = 4; writer < 40; writer++) {
+      pass(20_000);
+      writeDeferring(writer, PLAN);
+      assertThat(granted).endsWith(writer);
+      commit(writer, PLAN);
+    }
+    assertThat(committed).isEmpty();
+    release(1);
+    assertThat(committed).hasSize(37);
+    assertThat(granted).endsWith(3L);
+  }
+
+  @Test
+  void aReaderThatAlsoWritesThePlanIsPassedByFewWriters() {
+    writeDeferring(1, PLAN);
+    reserve(100, ObjectSet.of(KEEL), ObjectSet.of(PLAN), 10, NO_LIMIT);
+    for (long writer = 2; !granted.contains(100L); writer++) {
+      assertThat(writer).isLessThan(6);
+      pass(20_000);
+      writeDeferring(writer, PLAN);
+      commit(writer - 1, PLAN);
+    }
+  }
+
+  @Test
+  void aNearReaderThatTakesFarLongerThanMostWaitsForARound() {
+    read(1, PLAN);
+    release(1);
+    reserve(2, ObjectSet.of(PLAN), ObjectSet.EMPTY, 300, 450);
+    writeDeferring(3, PLAN);
+    commit(3, PLAN);
+    pass(300_000);
+    release(2);
+    reserve(4, ObjectSet.of(PLAN), ObjectSet.EMPTY, 300, 450);
+    pass(599_000);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
+    pass(1_000);
+    assertThat(granted).endsWith(4L);
+  }
+
+  @Test
+  void aQuickReaderIsNotWaitedForMuchLongerThanOthersHaveNeeded() {
+    for (long reader = 1; reader <= 2000; reader++) {
+      reserve(reader, ObjectSet.of(PLAN), ObjectSet.EMPTY, 20, 30);
+      pass(5_000);
+      release(reader);
+    }
+    reserve(3000, ObjectSet.of(PLAN), ObjectSet.EMPTY, 20, 30);
+    writeDeferring(3001, PLAN);
+    commit(3001, PLAN);
+    pass(5_000);
+    assertThat(committed).isEmpty();
+    pass(5_000);
+    assertThat(committed).containsExactly(3001L);
   }
 
   @Test

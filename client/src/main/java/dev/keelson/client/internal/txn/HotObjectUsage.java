@@ -18,6 +18,9 @@ final class HotObjectUsage {
   /** After a body has strayed from deferred values, so many updates do without them. */
   private static final int UPDATES_AFTER_STRAYING = 32;
 
+private static final double OFTEN = 0.25;
+private static final double WEIGHT = 1.0 / 8;
+
   /** The hot objects that a body is expected to read, and the time from there to its commit. */
   record Prediction(ObjectSet reads, long holdNanos) {}
 
@@ -35,6 +38,9 @@ final class HotObjectUsage {
   private final Durations hotCommits = new Durations();
 
   private long lastBodyNanos;
+
+/** The share of recent bodies that waited for objects other than hot ones. */
+private double fetchingShare;
   private volatile long updateNanos = GUESSED_COMMIT_NANOS;
   private int updatesUntilDeferring;
 
@@ -57,6 +63,15 @@ final class HotObjectUsage {
     return usage.writes
         ? null
         : new Prediction(usage.reads, usage.bodies.medianOr(0) + commitNanos(false));
+  }
+
+  synchronized boolean bodiesOftenFetch() {
+    return fetchingShare > OFTEN;
+  }
+
+  /** Learns from an update's first run. */
+  synchronized void onFirstRun(Tx tx) {
+    fetchingShare += WEIGHT * ((tx.hasFetched() ? 1 : 0) - fetchingShare);
   }
 
   synchronized boolean hasLongBodies() {
