@@ -78,6 +78,12 @@ final class Reservation {
   /** Whether it keeps the place of a commit that waits at its client. It holds once granted. */
   boolean keepsPlace;
 
+  /**
+   * Whether it is a commit whose reservation ran out. It goes first, since behind a queue of
+   * writers who are all late, none would ever commit.
+   */
+  boolean hasQueued;
+
   /** Whether it is a waiting reader with a place of its own. */
   boolean leads;
 
@@ -108,7 +114,8 @@ final class Reservation {
 
   int timesPassed;
 
-  // How often it has found a writer in its way that was granted or deferred since the last time, and the count
+  // How often it has found a writer in its way that was granted or deferred since the last time,
+  // and the count
   // of events at that time.
   int timesKeptOut;
   long keptOutAt;
@@ -170,7 +177,9 @@ final class Reservation {
       // It would still go first. Only overlapping changes of several objects keep it out for long.
       return other.timesKeptOut >= MAX_KEPT_OUT && ORDER.compare(other, own) < 0;
     }
-    boolean isPassed = other.state == State.DEFERRED || (other.state == State.COMMITTING && !other.firm && !otherEntry.changes(ownEntry));
+    boolean isPassed =
+        other.state == State.DEFERRED
+            || (other.state == State.COMMITTING && !other.firm && !otherEntry.changes(ownEntry));
     return ORDER.compare(other, own) < 0 && !(own.defers && isPassed);
   }
 

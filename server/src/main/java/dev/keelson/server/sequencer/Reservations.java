@@ -52,6 +52,13 @@ final class Reservations {
   /** Hears what becomes of a request, once. */
   interface Waiter {
     void onOutcome(boolean granted);
+
+    /**
+     * Whether it is a commit that has lost meanwhile. It then waits, and holds up others, no more.
+     */
+    default boolean isDoomed() {
+      return false;
+    }
   }
 
   private final AgentContext context;
@@ -67,7 +74,7 @@ final class Reservations {
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
   private final SlowRounds rounds = new SlowRounds();
-private final ReaderAllowance allowance = new ReaderAllowance();
+  private final ReaderAllowance allowance = new ReaderAllowance();
 
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
@@ -92,7 +99,7 @@ private final ReaderAllowance allowance = new ReaderAllowance();
           rounds.slowMicrosOf(reservation.holdMicros, micros(request.slowMillis()));
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
-reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
+      reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
@@ -137,7 +144,9 @@ reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMi
       context.count(deferred ? Counter.COMMITS_DEFERRED : Counter.COMMITS_PARKED);
     } else {
       release(owner, id);
-      enqueue(new Reservation(0, "", ++events, waiter), ObjectSet.EMPTY, writes);
+      Reservation parked = new Reservation(0, "", ++events, waiter);
+      parked.hasQueued = id != 0 && own == null;
+      enqueue(parked, ObjectSet.EMPTY, writes);
       context.count(Counter.COMMITS_PARKED);
     }
     return false;
@@ -183,6 +192,11 @@ reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMi
       release(owner, id);
     }
     return hadTurn;
+  }
+
+  /** Whether the reservation is still there. */
+  boolean has(String owner, long id) {
+    return find(owner, id) != null;
   }
 
   /** Those of these objects, which ascend, that readers hold, or a commit that waits for them. */
@@ -314,7 +328,10 @@ reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMi
 
   private void enter(Reservation request) {
     request.state = request.isReader() ? State.UNPLACED : State.QUEUED;
-    request.placeMicros = request.isReader() ? Long.MAX_VALUE : context.now();
+    request.placeMicros =
+        request.isReader()
+            ? Long.MAX_VALUE
+            : request.hasQueued ? Long.MIN_VALUE + 1 : context.now();
     unexamined.add(request);
   }
 
@@ -352,17 +369,19 @@ reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMi
     if (blocker == null && request.state == State.UNPLACED) {
       request.state = State.QUEUED;
       unexamined.add(request);
-    } else if (blocker == null || fitsBesideLongReaders(request, now)) {
+    } else if (blocker == null
+        || fitsBesideLongReaders(request, now)
+        || (request.state != State.DEFERRED && request.waiter.isDoomed())) {
       grant(request, now);
     } else {
       if (blocker.state == State.HELD && blocker.blocked.isEmpty()) {
         awaited.add(blocker);
       }
       blocker.blocked.add(request);
-if (blocker.defers && Math.max(blocker.arrival, blocker.grant) > request.keptOutAt) {
-request.keptOutAt = events;
-request.timesKeptOut++;
-}
+      if (blocker.defers && Math.max(blocker.arrival, blocker.grant) > request.keptOutAt) {
+        request.keptOutAt = events;
+        request.timesKeptOut++;
+      }
       if (blocker.state == State.HELD) {
         rounds.onHeldUp(request, blocker);
       }
@@ -482,7 +501,7 @@ request.timesKeptOut++;
 
   private void end(Reservation reservation) {
     rounds.onEnded(reservation, context.now());
-allowance.onEnded(reservation, context.now());
+    allowance.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);
     requestCount--;

@@ -34,6 +34,9 @@ final class Sequencer {
   /** A gateway need not be told of a wait this short, which is also no reason to upload twice. */
   private static final long BRIEF_WAIT_MICROS = GatewayLimits.COMMIT_RESULT_MICROS / 2;
 
+  /** A waiting commit that has read this few is validated again whenever it is looked at. */
+  private static final int RECHECKED_PAGES = 256;
+
   private final SequencerContext context;
   private final LogLink log;
   private final ClusterClock clock;
@@ -205,7 +208,7 @@ final class Sequencer {
    * loses in the end. So its update is sent back for one.
    */
   private @Nullable Reply checkNeedOfReservation(Decide request) {
-    if (request.deferral() == null || request.reservation() != 0) {
+    if (request.deferral() == null || reservations.has(request.name(), request.reservation())) {
       return null;
     }
     ObjectSet held = reservations.beingRead(request.commit().written());
@@ -269,21 +272,34 @@ final class Sequencer {
             request.commit().written(),
             request.commit().deleted(),
             () -> deferred.tryToDefer(from, request),
-            granted -> {
-              endWait.run();
-              if (deferred.number(request)) {
-                return;
+            new Reservations.Waiter() {
+              @Override
+              public void onOutcome(boolean granted) {
+                endWait.run();
+                onWaited(from, request, granted);
               }
-              if (granted) {
-                decide(from, request, true);
-              } else {
-                speculative.answer(from, request.call(), busy());
+
+              @Override
+              public boolean isDoomed() {
+                return request.reads().pageCount() <= RECHECKED_PAGES
+                    && Validator.objection(request, speculative) instanceof Reply.Conflict;
               }
             });
     if (goesAtOnce) {
       endWait.run();
     }
     return goesAtOnce;
+  }
+
+  private void onWaited(int from, Decide request, boolean granted) {
+    if (deferred.number(request)) {
+      return;
+    }
+    if (granted) {
+      decide(from, request, true);
+    } else {
+      speculative.answer(from, request.call(), busy());
+    }
   }
 
   private void answerReserve(int from, long call, Request.Reserve reserve, boolean granted) {

@@ -35,9 +35,8 @@ final class SlowRounds {
 
   private final RunningQuantile usualHoldMicros = new RunningQuantile(0.5);
 
-/** When the pause after those that have ended is over. */
+  /** When the pause after those that have ended is over. */
   private long pauseEndMicros = Long.MIN_VALUE;
-
 
   /**
    * A request's {@link Reservation#slowMicros}, given what its client claims. In a backlog near

@@ -228,7 +228,7 @@ class ReservationsTest {
     write(1, PLAN);
     read(2, PLAN);
     reserve(3, ObjectSet.of(PLAN), ObjectSet.EMPTY, 60, 90);
-pass(30_000);
+    pass(30_000);
     write(4, PLAN);
     commit(1, PLAN);
     assertThat(granted).containsExactly(1L, 2L, 4L);
@@ -294,6 +294,38 @@ pass(30_000);
     assertThat(committed).isEmpty();
     pass(5_000);
     assertThat(committed).containsExactly(3001L);
+  }
+
+  @Test
+  void aLateCommitWaitsOnlyForTheHolder() {
+    LongStream.of(1, 2, 3).forEach(id -> reserve(id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, 100));
+    pass(100_000);
+    commit(1, PLAN);
+    assertThat(committed).isEmpty();
+    pass(100_000);
+    assertThat(committed).containsExactly(1L);
+  }
+
+  @Test
+  void aParkedCommitThatHasLostHoldsUpNoWriter() {
+    read(1, PLAN);
+    writeDeferring(2, PLAN);
+    boolean[] doomed = {false};
+    Reservations.Waiter parked =
+        new Reservations.Waiter() {
+          @Override
+          public void onOutcome(boolean ok) {}
+
+          @Override
+          public boolean isDoomed() {
+            return doomed[0];
+          }
+        };
+    reservations.admitCommit("bob", 0, new long[] {PLAN}, NONE, () -> false, parked);
+    writeDeferring(3, PLAN);
+    doomed[0] = true;
+    commit(2, PLAN);
+    assertThat(granted).containsExactly(1L, 2L, 3L);
   }
 
   @Test

@@ -18,8 +18,8 @@ final class HotObjectUsage {
   /** After a body has strayed from deferred values, so many updates do without them. */
   private static final int UPDATES_AFTER_STRAYING = 32;
 
-private static final double OFTEN = 0.25;
-private static final double WEIGHT = 1.0 / 8;
+  private static final double OFTEN = 0.25;
+  private static final double WEIGHT = 1.0 / 8;
 
   /** The hot objects that a body is expected to read, and the time from there to its commit. */
   record Prediction(ObjectSet reads, long holdNanos) {}
@@ -39,8 +39,9 @@ private static final double WEIGHT = 1.0 / 8;
 
   private long lastBodyNanos;
 
-/** The share of recent bodies that waited for objects other than hot ones. */
-private double fetchingShare;
+  /** The share of recent bodies that waited for objects other than hot ones. */
+  private double fetchingShare;
+
   private volatile long updateNanos = GUESSED_COMMIT_NANOS;
   private int updatesUntilDeferring;
 

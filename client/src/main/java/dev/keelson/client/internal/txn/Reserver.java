@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
  *       prediction}.
- *   <li>One that is distant, or likely to fetch, runs to its end first, and then again under its reservation. Its misses then
- *       hold up nobody.
+ *   <li>One that is distant, or likely to fetch, runs to its end first, and then again under its
+ *       reservation. Its misses then hold up nobody.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
  *       runs again on the {@link DeferredValues} of the writers before it.
@@ -131,7 +131,9 @@ final class Reserver {
 
   /** Whether a body that meets a hot object goes on with the cached copy. */
   boolean reservesAfterBody() {
-    return (shared.session.roundTrips.isDistant() || hotUsage.bodiesOftenFetch()) && !isLong() && !hotUsage.hasLongBodies();
+    return (shared.session.roundTrips.isDistant() || hotUsage.bodiesOftenFetch())
+        && !isLong()
+        && !hotUsage.hasLongBodies();
   }
 
   /**
@@ -156,9 +158,9 @@ final class Reserver {
   /** Learns from a body that has returned, and returns the reservation for its commit, if any. */
   @Nullable Reservation prepareCommit(Tx tx, Deadline deadline) {
     deadline.shorten(waitedNanos);
-if (losses == 0) {
-hotUsage.onFirstRun(tx);
-}
+    if (losses == 0) {
+      hotUsage.onFirstRun(tx);
+    }
     hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
     keepsForRerun = !tx.ranReserved() && tx.writesHotObject();
     if (keepsForRerun) {
@@ -196,7 +198,10 @@ hotUsage.onFirstRun(tx);
     }
     if (tx.ranReserved() && millis(tx.computeNanos()) + GRANT_MILLIS > limitMillis) {
       overruns++;
-    } else if (tx.ranReserved() && isLong() && millis(now() - tx.beganNanos) <= limitMillis && reservation instanceof Reservation held) {
+    } else if (tx.ranReserved()
+        && isLong()
+        && millis(now() - tx.beganNanos) <= limitMillis
+        && reservation instanceof Reservation held) {
       firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
     }
     reservesAhead |= lostAgain || reservesAll || isLong() || writesHotObject;
@@ -269,9 +274,11 @@ hotUsage.onFirstRun(tx);
     }
   }
 
-  /** An attempt on deferred values that has ended with no conflict would do so again. */
+  /**
+   * An attempt on deferred values that has ended though nobody was in its way would do so again.
+   */
   private boolean suitsDeferral(Tx tx) {
-    return (!tx.ranReserved() || !tx.conflicts.isEmpty())
+    return (!tx.ranReserved() || (tx.isKnownStale() && !tx.strayed()))
         && tx.writes.isSmall()
         && tx.reads.pageCount() <= MODEST_PAGES
         && !tx.wantedNumbers()

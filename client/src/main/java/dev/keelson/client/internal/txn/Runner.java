@@ -261,7 +261,9 @@ public final class Runner {
           throw withAdvice(tx.conflict(), TOO_LONG);
         } else if (reserver.blocksItself() && !tx.conflicts.isEmpty()) {
           throw withAdvice(tx.conflict(), BLOCKS_ITSELF);
-        } else if (mayBeLast && !(tx.restsOnDeferredValues() && tx.conflicts.isEmpty()) && session.platform.nanoTime() - lastAttemptNanos >= 0) {
+        } else if (mayBeLast
+            && !(tx.restsOnDeferredValues() && tx.conflicts.isEmpty())
+            && session.platform.nanoTime() - lastAttemptNanos >= 0) {
           throw tx.lost();
         }
         present = retry(tx);
