@@ -472,7 +472,16 @@ public sealed interface Request {
     }
 
     public Reserve withNothingWanted() {
-      return new Reserve(reservation, shared, exclusive, holdMillis, limitMillis, List.of(), defers, firm, slowMillis);
+      return new Reserve(
+          reservation,
+          shared,
+          exclusive,
+          holdMillis,
+          limitMillis,
+          List.of(),
+          defers,
+          firm,
+          slowMillis);
     }
 
     public int pageCount() {

@@ -23,7 +23,7 @@ final class SlowRounds {
   // The longest that a request waits for one round, in its own lengths, and for all its rounds.
   // After that it keeps its place in the order, or later ones could send it back for ever.
   private static final int LONGEST_WAIT_LENGTHS = 6;
-  private static final long LONGEST_WAIT_MICROS = 5_000_000;
+  private static final long LONGEST_WAIT_MICROS = 2_000_000;
 
   private final NavigableSet<Reservation> waiting =
       new TreeSet<>(

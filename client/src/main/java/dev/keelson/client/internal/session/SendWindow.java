@@ -176,8 +176,9 @@ final class SendWindow {
   private @Nullable Line lineOf(Exchange exchange) {
     return switch (exchange.request) {
       // The next writers of a hot object are waiting for it.
-case Request.Commit commit when commit.defers() && commit.reservation() != 0 -> null;
-case Request.Commit commit -> Limits.isBulk(Limits.commitBytes(commit.reads(), commit.writes())) ? null : calls;
+      case Request.Commit commit when commit.defers() && commit.reservation() != 0 -> null;
+      case Request.Commit commit ->
+          Limits.isBulk(Limits.commitBytes(commit.reads(), commit.writes())) ? null : calls;
       case Request.Fetch fetch -> calls;
       case Request.Scan scan -> calls;
       case Request.OfLog ofLog -> calls;

@@ -256,8 +256,6 @@ final class SiteLink implements Link {
         switch (ofGateway.reply()) {
           case Reply.Refreshed plain -> new Reply.Refreshed(values);
           case Reply.Granted grant -> new Reply.Granted(values, grant.number(), grant.deferred());
-          case Reply.Shown shown ->
-              new Reply.Shown(values, shown.number(), shown.deferred(), shown.micros());
           default -> ofGateway.reply();
         };
     List<Answer.Hot> hot = Stream.concat(changes.hot().stream(), replaced.hot().stream()).toList();
