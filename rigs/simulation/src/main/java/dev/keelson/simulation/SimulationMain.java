@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.simulation.capacity.Census;
 import dev.keelson.simulation.capacity.SixServers;
 import dev.keelson.simulation.model.Bounds;
 import dev.keelson.simulation.model.Search;
@@ -108,12 +109,19 @@ public final class SimulationMain implements Callable<Integer> {
               defaultValue = "-1",
               description = "The index of a rate, from 0.")
           int killBefore,
+      @Option(names = "--nodes", defaultValue = "6", description = "Each has 500 workstations.")
+          int nodes,
+      @Option(names = "--messages", description = "Count those of the last rate, by kind.")
+          boolean messages,
       @Parameters(paramLabel = "RATE", arity = "1..*") int[] rates) {
     if (!(seconds > 0) || Arrays.stream(rates).anyMatch(rate -> rate < 0)) {
       throw new CommandLine.ParameterException(
           new CommandLine(this), "--seconds must be positive, and no rate negative");
     }
-    var servers = new SixServers(seed);
+    if (nodes < 3) {
+      throw new CommandLine.ParameterException(new CommandLine(this), "--nodes must be at least 3");
+    }
+    var servers = new SixServers(seed, nodes);
     if (uneven) {
       servers.addLag(4000);
       servers.stealTime(4);
@@ -122,7 +130,11 @@ public final class SimulationMain implements Callable<Integer> {
       if (i == killBefore) {
         servers.killLeader();
       }
+      Census census = messages && i == rates.length - 1 ? servers.beginCensus() : null;
       out.println(servers.offer(rates[i], seconds).describe());
+      if (census != null) {
+        out.println(census.describe());
+      }
       out.flush();
     }
     servers.audit();

@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class SixServers {
   private static final int SCALE = 5;
   private static final int NODES = 6;
-  private static final int SHARDS = 12;
-  private static final int ENGINEERS = 3000 / SCALE;
+  private static final int ENGINEERS_A_NODE = 500 / SCALE;
   private static final int PLANNERS = 16;
   private static final int PLAN_CHANGES_A_SECOND = 50;
 
@@ -63,7 +62,7 @@ public final class SixServers {
   private final World world;
   private final Cluster cluster;
   private final Cards cards;
-  private final long[] parts = new long[(ENGINEERS + SHARDS) * STRIDE];
+  private final long[] parts;
   private final List<OpenLoop> engineers = new ArrayList<>();
   private final List<OpenLoop> planners = new ArrayList<>();
   private long plan;
@@ -81,19 +80,27 @@ public final class SixServers {
 
   /** Founds the cluster, loads the ship and fills the caches, all at no cost. */
   public SixServers(long seed) {
+    this(seed, NODES);
+  }
+
+  /** The same with more servers, and as many more workstations. */
+  public SixServers(long seed, int nodes) {
+    int shards = 2 * nodes;
+    int seats = ENGINEERS_A_NODE * nodes;
+    parts = new long[(seats + shards) * STRIDE];
     world = new World(seed, null);
     cluster = new Cluster(world, HARDWARE, tuning());
-    cluster.found(NODES, SHARDS, 3);
+    cluster.found(nodes, shards, 3);
     world.await(
         60 * SECONDS,
         () -> cluster.machines().stream().allMatch(node -> node.status().waiting().isEmpty()),
         cluster::describe);
-    for (int shard = 0; shard < SHARDS; shard++) {
-      int first = shard * (parts.length / SHARDS);
-      once(db -> load(db, first, first + parts.length / SHARDS));
+    for (int shard = 0; shard < shards; shard++) {
+      int first = shard * (parts.length / shards);
+      once(db -> load(db, first, first + parts.length / shards));
     }
     once(db -> db.write(tx -> plan = tx.createApart(new byte[PLAN_BYTES])));
-    for (int seat = 0; seat < ENGINEERS; seat++) {
+    for (int seat = 0; seat < seats; seat++) {
       long[] home = Arrays.copyOfRange(parts, seat * STRIDE, (seat + 2) * STRIDE);
       engineers.add(new OpenLoop(cluster, db -> update(db, home), updateMicros::add));
       engineers.getLast().call(db -> db.read(view -> view.getMany(home)));
@@ -160,6 +167,13 @@ public final class SixServers {
     program.freeze();
     world.after(stolenMicros, program::thaw);
     world.after(4 * stolenMicros, () -> stealTime(node));
+  }
+
+  /** Counts the messages from now on. */
+  public Census beginCensus() {
+    Census census = new Census(cluster.leader().orElseThrow().id());
+    cluster.addTap(census);
+    return census;
   }
 
   public void killLeader() {
