@@ -16,7 +16,7 @@ package dev.keelson.server.host;
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
   private static final long MAX_BATCH_MICROS = 550;
-  private static final long MAX_SYNC_MICROS = 3000;
+  public static final long MAX_SYNC_MICROS = 3000;
   private static final double BUSY_SHARE = 0.4;
   private static final int INTERVALS_PER_SYNC = 3;
   private static final double MAX_STRETCH = 2;

@@ -164,6 +164,16 @@ public final class Scheduler {
     return main.loop.batching.syncs();
   }
 
+  /**
+   * How far apart a leader should have the cluster's fsyncs. A crowd of readers that has left the
+   * main thread still keeps the followers busy, and waits for none.
+   */
+  public long syncIntervalMicros() {
+    List<Seat> apart = seats.stream().filter(this::isApart).toList();
+    double crowd = apart.isEmpty() ? 0 : crowdSize(apart);
+    return Math.max(syncs().intervalMicros(), (long) (crowd * Batching.MAX_SYNC_MICROS));
+  }
+
   /** Ends every thread but the main one, and closes all connections. */
   public void stop() {
     if (stopping) {
