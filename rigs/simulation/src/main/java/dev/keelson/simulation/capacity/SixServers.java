@@ -186,21 +186,24 @@ public final class SixServers {
     all.forEach(OpenLoop::dropWaiting);
     world.await(
         120 * SECONDS, () -> all.stream().allMatch(loop -> loop.backlog() == 0), cluster::describe);
-    once(
-        db -> {
-          long stored = db.read(view -> writesOf(view.get(plan)));
-          for (int from = 0; from < parts.length; from += STRIDE) {
-            long[] ids = Arrays.copyOfRange(parts, from, from + STRIDE);
-            stored +=
-                db.read(view -> view.getMany(ids)).stream().mapToLong(SixServers::writesOf).sum();
-          }
-          if (stored < writesAcknowledged || stored > writesAcknowledged + writesInDoubt) {
-            throw new Violation(
-                "audit",
-                "%d writes were acknowledged and %d in doubt, and the ship holds %d"
-                    .formatted(writesAcknowledged, writesInDoubt, stored));
-          }
-        });
+    long[] stored = {0};
+    var auditor = new OpenLoop(cluster, _ -> {}, _ -> {});
+    auditor.call(db -> stored[0] += db.read(view -> writesOf(view.get(plan))));
+    for (int from = 0; from < parts.length; from += STRIDE) {
+      long[] ids = Arrays.copyOfRange(parts, from, from + STRIDE);
+      auditor.call(
+          db ->
+              stored[0] +=
+                  db.read(view -> view.getMany(ids)).stream()
+                      .mapToLong(SixServers::writesOf)
+                      .sum());
+    }
+    if (stored[0] < writesAcknowledged || stored[0] > writesAcknowledged + writesInDoubt) {
+      throw new Violation(
+          "audit",
+          "%d writes were acknowledged and %d in doubt, and the ship holds %d"
+              .formatted(writesAcknowledged, writesInDoubt, stored[0]));
+    }
   }
 
   /** Room for everything, so that only threads and cards are short. Admission is scaled too. */
