@@ -65,6 +65,18 @@ class BatchingTest {
     return pace.dueMicros() - now;
   }
 
+  @Test
+  void aForcedBatchIsDueAtOnceAndPutsOffTheNextByTwoIntervalsAtMost() {
+    Batching.Pace syncs = batching.syncs();
+    for (int i = 0; i < 100; i++) {
+      syncs.force();
+      assertThat(syncs.dueMicros()).isNegative();
+      syncs.begin(0);
+    }
+
+    assertThat(syncs.dueMicros()).isEqualTo(2 * syncs.intervalMicros());
+  }
+
   private long steadyInterval(Batching.Pace pace, long workMicros) {
     for (int batch = 0; batch < 500; batch++) {
       now = Math.max(now, pace.dueMicros());
