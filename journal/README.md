@@ -603,6 +603,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The collapse of the commit path, in the simulation](simulated-collapse.md)
 - [Even load: mixed placement, homes, and waiting before staging](even-load.md)
 - [The commit window](commit-window.md)
+- [Rounds of the log, and replicas that answer the leader](rounds-of-the-log.md)
 - [Staged writes in batches, and what copies cost](staged-batches.md)
 - [The floor started by the clock](floor-start.md)
 - [The peak on six servers, after the redesign](six-servers.md)

@@ -93,10 +93,25 @@ The times at which graces begin and end matter too. One seed each:
 At 40/60, applying the window after 100 ms gave 29 changes, as did leaving out the samples with backlogs.
 The overload in `SixServersTest` lasts 3.5 s and refusals wait for 3, so small changes decide whether it sees any.
 
+## It refused what the cluster could carry
+
+Six real servers still refused 2 to 3% just below their capacity. Reading and the simulation gave four causes.
+
+| cause | now |
+|---|---|
+| Two thirds of the writers are waiting once an update takes 75 ms, backlog or not. Any client with three updates at once then refused | A client refuses only once every update for 2 s has begun beside two others (`Backlog`) |
+| A fail-over's backlog can take longer than 3 s to clear | Gateways see in the feed how far the cluster has fallen behind its usual rate, and refuse nothing while that would be made up within 20 s (`Arrears`) |
+| The window gave up only below seven tenths of the best rate. So it could hold a slower cluster just under its load. And when it did give up, it stayed open | It grows until it lets 5% more through than went through before, or 20% while there are arrears |
+| Refusals relieved the writers, so the gateway stopped them, and waited 3 s again | An overload that is back within 3 s is refused after 300 ms |
+
+With uneven delays and 36,000 offered, about the capacity, the simulation refused 3,568 updates in 8 s before, 994 with a first version of these, and 47 once [replicas answered the leader](rounds-of-the-log.md). The model has a fifth of the updates.
+Of 84,000 it carried 44,200 to 45,200, and 46,700 to 48,700.
+
+We tried growing the window for as long as the rate rose with it. One noisy sample ended each climb.
+
 ## Left to do
 
-- This version has not run on separate machines.
 - Each gateway judges alone. Near capacity, the slowest one's clients may be refused while others have room.
-- With the leader killed at 33,000 or 40,000, the five simulated nodes carry 26,000 to 29,000, with one card full and the plan at 10 to 16 a second. Refusals begin after 3 s. The earlier window carried as much, and refused sooner.
+- A workstation whose updates come faster than it can run them, because commits are slow, is refused although the cluster has room.
 - Writers that wait for reservations are not counted as waiting, so such a backlog is not shed.
 - If the load creeps up over half a minute, the usual time rises with it, and the window is wider than it should be. That was not measured.

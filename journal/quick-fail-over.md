@@ -54,6 +54,25 @@ So locks are still lost there. Connecting the 3,000 in the first place took 21 s
 
 The last two rows got worse, and neither was traced. The dead node starts again after 3 s, so the late misses may come from workstations that are sent back to it while it is cold.
 
+## The new leader kept its writers
+
+`./keelson simulate capacity --kill-leader-before N` shows why waits stayed long after a quick election. The new leader is home to a fifth of the writers, and its card stays full until they leave.
+
+1. **A workstation followed a referral only with no call in flight, so one with a backlog never did.** It now holds back new calls for up to 400 ms, until those in flight have ended.
+2. The leader waited 3 s before it revised the homes, and referred ten sessions a second to each. It now waits 1 s, and refers forty.
+3. Its writers then overloaded two other nodes, whose own could not move on for a minute after their last move. A stay is now 4 s, and doubles up to a minute.
+4. [The window](commit-window.md#it-refused-what-the-cluster-could-carry) gave up in the first second, and the backlog then cost 1.7 attempts for 1.35.
+
+At 33,000 a second, on seed 1, with one run each:
+
+| | the new leader's share of commits | the backlog | refused, of a fifth of the updates |
+|---|---|---|---|
+| before | 12% after 14 s | 35,500 after 14 s | 3,240 |
+| with 1 and 2 | 2% in the fourth second | 12,700 after 9 s | 0 |
+| with all four | 2% in the fourth second | gone after 4 s, and a p99 of 56 ms from then on | 184 |
+
+Moving more often showed another fault. A distant workstation moved just after it was granted a reservation, which then expired with the plan's writers waiting. It now moves only without one.
+
 ## Left to do
 
 - Nothing was done about how soon a restarted node counts again, and that was not measured.
