@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "features",
     description =
-        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export and backups.")
+        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export, backups, rebuilds and following commits.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
@@ -30,6 +30,8 @@ public final class FeaturesCommand implements Callable<Integer> {
     BULK(400, 1 << 20),
     TRANSFER(1_000, 2_000_000),
     BACKUP(1_000, 2_000_000),
+    REBUILD(1_000, 5_000_000),
+    FOLLOW(1_000, 200_000),
     /** Last, since its 3,000 writers can time out on a small machine, which ends the run. */
     TABLE(1_000, 3_000_000);
 
@@ -84,6 +86,8 @@ public final class FeaturesCommand implements Callable<Integer> {
         case HISTORY -> HistoryTimings.run(trial, cluster);
         case BULK -> BulkTimings.run(trial);
         case TRANSFER -> TransferTimings.run(trial);
+        case REBUILD -> RebuildTimings.run(trial, cluster);
+        case FOLLOW -> FollowTimings.run(trial);
         case BACKUP -> BackupTimings.run(trial, nodes);
       }
     } finally {
