@@ -28,9 +28,13 @@ final class IoRateLimiter {
     nanosPerByte = CALM_NANOS_PER_BYTE / Math.pow(1.5, haste);
   }
 
+  boolean isLifted() {
+    return isLifted.getAsBoolean();
+  }
+
   /** Notes work done, and rests if it is ahead. */
   void after(int doneBytes) {
-    if (!isLifted.getAsBoolean()) {
+    if (!isLifted()) {
       LockSupport.parkNanos(lastNanos + (long) (doneBytes * nanosPerByte) - System.nanoTime());
     }
     lastNanos = System.nanoTime();

@@ -23,6 +23,9 @@ final class TableWriter {
   /** A table is synced in steps of this size, so that the log's syncs never queue behind much. */
   private static final int STEP_BYTES = 1 << 20;
 
+  /** The step while writers or a copy wait for the table. Each sync idles the disk for a moment. */
+  private static final int HURRIED_STEP_BYTES = 8 << 20;
+
   private interface Filling<T> {
     T fill(Draft draft);
   }
@@ -76,6 +79,7 @@ final class TableWriter {
     private final IoRateLimiter rateLimiter;
     private final List<Place> places = new ArrayList<>();
     private long flushedBytes;
+    private long syncedBytes;
     private long lastId = -1;
     private boolean lastWasLarge;
     private long lastOffset;
@@ -253,7 +257,10 @@ final class TableWriter {
         for (buffer.flip(); buffer.hasRemaining(); ) {
           file.write(buffer);
         }
-        file.force(false);
+        if (!rateLimiter.isLifted() || flushedBytes - syncedBytes >= HURRIED_STEP_BYTES) {
+          file.force(false);
+          syncedBytes = flushedBytes;
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
