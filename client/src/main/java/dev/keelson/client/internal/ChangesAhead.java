@@ -4,6 +4,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.protocol.Limits;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -28,13 +29,18 @@ final class ChangesAhead {
    */
   private static final int BEHIND_COMMITS = 256;
 
+  /** Nodes read one batch while another travels and a third is taken apart. */
+  private static final int MAX_ASKED = 3;
+
   /** One follower. A thread takes it out of the queue while it uses it. */
   private static final class Run {
     final Cache cache;
     volatile long last;
     int commits = FIRST_BATCH;
     ChangeBatch batch = ChangeBatch.NONE;
-    ChangeBatch.@Nullable Asked next;
+
+    /** The batches that follow it, in order. */
+    final Deque<ChangeBatch.Asked> asked = new ArrayDeque<>();
 
     Run(Cache cache) {
       this.cache = cache;
@@ -76,17 +82,22 @@ final class ChangesAhead {
   }
 
   private static void fetch(PastReads reads, long commit, Run run) {
-    int maxBytes = Math.clamp(reads.cache().budget.changesBytes / RUNS / 4, 0, Limits.FETCH_BYTES);
+    // An answer may have twice the bytes that are asked for.
+    long roomBytes = reads.cache().budget.changesBytes / RUNS / 2;
+    int mostAsked = Math.clamp(roomBytes / Limits.FETCH_BYTES, 2, MAX_ASKED);
+    int maxBytes = Math.clamp(roomBytes / mostAsked, 0, Limits.FETCH_BYTES);
     run.batch = ChangeBatch.NONE;
-    ChangeBatch.Asked asked = run.next;
-    run.next = null;
-    if (asked == null || commit < asked.first() || commit > asked.last()) {
-      asked = ChangeBatch.ask(reads, commit, run.commits, maxBytes);
+    Deque<ChangeBatch.Asked> asked = run.asked;
+    if (asked.isEmpty() || commit < asked.getFirst().first() || commit > asked.getFirst().last()) {
+      asked.clear();
+      asked.add(ChangeBatch.ask(reads, commit, run.commits, maxBytes));
     }
-    if (asked.changed().size() >= BEHIND_COMMITS && asked.last() < reads.cache().through()) {
-      run.next = ChangeBatch.ask(reads, asked.last() + 1, run.commits, maxBytes);
+    while (asked.size() < mostAsked
+        && asked.getLast().changed().size() >= BEHIND_COMMITS
+        && asked.getLast().last() < reads.cache().through()) {
+      asked.add(ChangeBatch.ask(reads, asked.getLast().last() + 1, run.commits, maxBytes));
     }
-    run.batch = asked.await(reads);
+    run.batch = asked.removeFirst().await(reads);
     // Half of the room, since each shard has only its share of it.
     long fitting = run.batch.size() * (maxBytes / 2L) / Math.max(1, run.batch.bytes());
     long next =

@@ -69,7 +69,13 @@ final class VersionBatch {
           }
           return true;
         };
-    generations.forEach(generation -> generation.chain(page).walk(offering));
+    long slots = 0;
+    for (int i = from; i < to; i++) {
+      slots |= Ids.bit(ids[i]);
+    }
+    for (Generation generation : generations) {
+      walk(generation.chain(page), slots, offering);
+    }
     long older = 0;
     for (int i = from; i < to; i++) {
       if (numberFound(i) != numbers[i]) {
@@ -83,6 +89,22 @@ final class VersionBatch {
     }
     if (older != 0) {
       versions.addAll(start.page(page).read(older, first, 0, longest, budget));
+    }
+  }
+
+  /** Visits the versions of these slots, until each has reached the first number. */
+  private void walk(Generation.Chain chain, long slots, ObjectVisitor visitor) {
+    long[] open = {slots & chain.slots()};
+    if (open[0] != 0) {
+      chain.walk(
+          (id, number, bytes, offset, length) -> {
+            if (number <= first) {
+              open[0] &= ~Ids.bit(id);
+            } else if ((open[0] & Ids.bit(id)) != 0) {
+              visitor.visit(id, number, bytes, offset, length);
+            }
+            return open[0] != 0;
+          });
     }
   }
 
