@@ -3,8 +3,10 @@ package dev.keelson.server.history;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.files.HistoryFile;
+import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.VersionFinder;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ final class VersionBatch {
   private final long first;
   private final long last;
   private final History.ReadView start;
+  private final StoredObjects storedAtStart;
   private final List<Generation> generations;
   private final VersionFinder inFiles;
   private final PageSource.Budget budget;
@@ -38,6 +41,8 @@ final class VersionBatch {
       List<HistoryFile> files) {
     this.first = first;
     this.start = start;
+    storedAtStart =
+        start.stored() instanceof PastObjects past ? past.inPageOrder() : start.stored();
     this.generations = generations;
     ids = query.ids();
     numbers = query.numbers();
@@ -88,7 +93,8 @@ final class VersionBatch {
       }
     }
     if (older != 0) {
-      versions.addAll(start.page(page).read(older, first, 0, longest, budget));
+      PageSource source = new PageSource(page, start.page(page).newestFirst(), storedAtStart);
+      versions.addAll(source.read(older, first, 0, longest, budget));
     }
   }
 

@@ -62,23 +62,51 @@ public record PastObjects(
 
   @Override
   public void read(PageLookup lookup) {
-    Unchanged unchanged = new Unchanged(lookup, snapshot);
-    try {
-      later.read(unchanged);
-    } catch (DamagedBlockException e) {
-      if (unchanged.missing() != 0) {
-        newest.read(unchanged);
-      }
-    }
-    VersionFinder finder = new VersionFinder(places, earlier, _ -> unchanged.changed);
-    for (long left = unchanged.changed; left != 0; left &= left - 1) {
-      finder.visit(Ids.of(lookup.page(), Long.numberOfTrailingZeros(left)), snapshot, lookup);
-    }
+    inPageOrder().read(lookup);
+  }
+
+  /**
+   * The same objects for one thread, whose lookups are of ever higher pages. It keeps its place in
+   * each file, and so reads no block twice.
+   */
+  public StoredObjects inPageOrder() {
+    return new InPageOrder();
   }
 
   /** Its parts belong to the history. */
   @Override
   public void release() {}
+
+  private final class InPageOrder implements StoredObjects {
+    /** The slots of the page at hand that the finder is asked for. */
+    private long changed;
+
+    private final VersionFinder finder = new VersionFinder(places, earlier, _ -> changed);
+
+    @Override
+    public void read(PageLookup lookup) {
+      Unchanged unchanged = new Unchanged(lookup, snapshot);
+      try {
+        later.read(unchanged);
+      } catch (DamagedBlockException e) {
+        if (unchanged.missing() != 0) {
+          newest.read(unchanged);
+        }
+      }
+      changed = unchanged.changed;
+      for (long left = changed; left != 0; left &= left - 1) {
+        finder.visit(Ids.of(lookup.page(), Long.numberOfTrailingZeros(left)), snapshot, lookup);
+      }
+    }
+
+    @Override
+    public void scan(long fromId, long toId, ObjectVisitor visitor) {
+      PastObjects.this.scan(fromId, toId, visitor);
+    }
+
+    @Override
+    public void release() {}
+  }
 
   /** Passes on the versions up to a commit, and notes the slots that have later ones. */
   private static final class Unchanged implements PageLookup {
