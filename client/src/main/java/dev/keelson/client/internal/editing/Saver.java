@@ -6,6 +6,7 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.Arrays;
@@ -153,6 +154,9 @@ final class Saver {
       Tx tx, EditLog log, Changes changes, @Nullable Consumer<Transaction> last) {
     outcomes.onLost();
     state.keeper.beginSave(tx);
+    PageMasks editsReads = new PageMasks();
+    log.edits().forEach(edit -> editsReads.addAll(edit.reads));
+    tx.setPreconditions(editsReads);
     List<Clash> clashes = ClashFinder.find(log, tx);
     if (!clashes.isEmpty()) {
       throw new Clashed(clashes);

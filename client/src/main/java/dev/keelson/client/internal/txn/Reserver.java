@@ -194,7 +194,7 @@ final class Reserver {
     boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
     boolean reservesAll = losses >= CHANCE_LOSSES || wastedRound;
     if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
-      read.addAll(tx.reads.without(tx.created));
+      read.addAll(tx.readsWorthReserving());
     }
     if (tx.ranReserved() && millis(tx.computeNanos()) + GRANT_MILLIS > limitMillis) {
       overruns++;
@@ -260,7 +260,7 @@ final class Reserver {
   private void learnFrom(Tx tx) {
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
     contested.addAll(tx.lostWithoutNumber);
-    contested.addAll(tx.hotReads);
+    contested.addAll(tx.withoutPreconditions(tx.hotReads));
     read.addAll(contested);
     written.addAll(tx.writes.ids().without(tx.created));
     writesHotObject |= tx.writesHotObject();
@@ -270,7 +270,7 @@ final class Reserver {
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
-      read.addAll(tx.reads.without(tx.created));
+      read.addAll(tx.readsWorthReserving());
     }
   }
 

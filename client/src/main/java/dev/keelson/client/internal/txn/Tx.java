@@ -82,6 +82,8 @@ public sealed class Tx extends Attempt
   /** The branches of tables' indexes that it has read. */
   private @Nullable PageMasks passed;
 
+  private @Nullable PageMasks preconditions;
+
   /** Whether the upkeep of tables has been done, or is not wanted. */
   private boolean bypassesUpkeep;
 
@@ -601,6 +603,22 @@ public sealed class Tx extends Attempt
     if (creates) {
       created.add(write.id());
     }
+  }
+
+  /**
+   * Notes reads whose change ends the update instead of running it again. A later attempt does not
+   * queue for them, since it would wait for the very commits that end it.
+   */
+  public void setPreconditions(PageMasks objects) {
+    preconditions = objects;
+  }
+
+  ObjectSet withoutPreconditions(PageMasks objects) {
+    return preconditions == null ? objects.toSet() : objects.without(preconditions);
+  }
+
+  ObjectSet readsWorthReserving() {
+    return withoutPreconditions(reads).without(created.toSet());
   }
 
   /** The version that a write will replace, unless it is blind or may follow a deferred commit. */

@@ -26,8 +26,11 @@ final class WorkerJvm {
     int workstations = assignment.workstations().size();
     boolean small = workstations <= SMALL_CREW && cached < 1 << 30;
     // A real restart frees the old caches at once. Here they stay until the new ones have loaded.
+    int thirds = assignment.traffic().upheaval().restart() ? 7 : 4;
+    // Dozens of caches that are full of decoded records would keep the collector running.
+    thirds += assignment.ship().typed() ? 3 : 0;
     long heapBytes =
-        cached * (assignment.traffic().upheaval().restart() ? 7 : 4) / 3
+        cached * thirds / 3
             + (workstations + assignment.hotWriters())
                 * ((256 << 10) + Caches.planBytes(assignment.ship()))
             + (small ? 96 << 20 : 768 << 20);
