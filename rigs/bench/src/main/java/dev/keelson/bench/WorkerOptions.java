@@ -21,6 +21,9 @@ final class WorkerOptions {
   /** What the caches may take of the machine's memory unless their size is given. */
   private static final double MEMORY_SHARE = 0.35;
 
+  /** Caches of records get more heap around them. */
+  private static final double TYPED_MEMORY_SHARE = 0.2;
+
   @Option(
       names = "--processes",
       paramLabel = "N",
@@ -31,7 +34,7 @@ final class WorkerOptions {
       names = "--cache-mb",
       paramLabel = "N",
       description =
-          "Each workstation's cache. Default: enough for its home and the catalogue, or in aged a tenth of the ship, if 35%% of the memory allows.")
+          "Each workstation's cache. Default: enough for its home and the catalogue, or in aged a tenth of the ship, if 35%% of the memory (20%% for records) allows.")
   @Nullable Double cacheMegabytes;
 
   @Option(
@@ -59,7 +62,11 @@ final class WorkerOptions {
 
   /** How many caches that need never evict the memory has room for. */
   static long ampleCaches(Ship ship) {
-    return (long) (MEMORY_SHARE * Machine.memoryBytes() / Caches.ampleBytes(ship));
+    return (long) (bytesForCaches(ship) / Caches.ampleBytes(ship));
+  }
+
+  private static double bytesForCaches(Ship ship) {
+    return (ship.typed() ? TYPED_MEMORY_SHARE : MEMORY_SHARE) * Machine.memoryBytes();
   }
 
   Caches caches(Roster roster, int coldPages) {
@@ -77,8 +84,7 @@ final class WorkerOptions {
     long bytes =
         cacheMegabytes == null
             ? Math.min(
-                Caches.ampleBytes(roster.ship()),
-                (long) (MEMORY_SHARE * Machine.memoryBytes() / working))
+                Caches.ampleBytes(roster.ship()), (long) (bytesForCaches(roster.ship()) / working))
             : (long) (Require.within("--cache-mb", cacheMegabytes, 0, 1 << 20) * (1 << 20));
     // Evenly among the workstations, so that each machine of a run has its share.
     int all = roster.traffic().working();

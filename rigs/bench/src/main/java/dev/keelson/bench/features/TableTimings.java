@@ -6,6 +6,7 @@ import dev.keelson.client.internal.table.TableCheck;
 import dev.keelson.objects.BoxIndex;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
@@ -13,13 +14,16 @@ import dev.keelson.objects.Root;
 import dev.keelson.objects.Shared;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
+import dev.keelson.objects.TableIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +46,7 @@ final class TableTimings {
   private static final int BATCH = 20_000;
   private static final int PARTS_AN_ITEM = 100;
   private static final int QUERIES = 200;
+  private static final int SESSIONS = 1000;
   private static final int WRITERS = 3000;
   private static final int COMMITS_EACH = 2;
   private static final List<Round> ROUNDS =
@@ -94,9 +99,9 @@ final class TableTimings {
                         .forEach(n -> parts.create(tx, part(n, n % items.size()))));
           }
         });
-    trial.time("add an index by tag", size, () -> db.addIndex(parts, TAG));
-    trial.time("add an index by item", size, () -> db.addIndex(parts, ITEM));
-    trial.time("add an index by box", size, () -> db.addIndex(parts, BOX));
+    addIndex("tag", TAG);
+    addIndex("item", ITEM);
+    addIndex("box", BOX);
     query("a tag", 1, (view, n) -> parts.where(view, TAG, tag(n * PARTS_AN_ITEM)));
     query(
         "100 tags",
@@ -111,6 +116,7 @@ final class TableTimings {
         "copy",
         size,
         () -> db.copy(parts, Root.ofTable("sister", Part.class), Shared.of(catalogue)));
+    saveSessions();
     write();
     trial.time(
         "check both",
@@ -122,6 +128,60 @@ final class TableTimings {
             Trial.check(totals.members(), size + count.longValue() + items.size());
           }
         });
+  }
+
+  /** Meanwhile a colleague keeps adding a part and deleting it. */
+  private void addIndex(String name, TableIndex<Part> index) {
+    var build =
+        CompletableFuture.runAsync(
+            () ->
+                trial.time(
+                    "add an index by " + name, count.get(), () -> db.addIndex(parts, index)));
+    List<Long> waits = new ArrayList<>();
+    try (Keelson colleague = trial.connect()) {
+      Random random = new Random(1);
+      do {
+        int n = random.nextInt(count.get());
+        Part part = new Part(tag(n) + "a", items.get(n % items.size()), box(n));
+        long began = System.nanoTime();
+        Ref<Part> added = colleague.update(tx -> parts.create(tx, part));
+        waits.add(System.nanoTime() - began);
+        colleague.write(tx -> tx.delete(added));
+        LockSupport.parkNanos(10_000_000);
+      } while (!build.isDone());
+    }
+    build.join();
+    trial.note(
+        "  beside %,d additions: p99 %.0f ms, worst %.0f ms"
+            .formatted(waits.size(), p99Millis(waits), Collections.max(waits) / 1e6));
+  }
+
+  /** All make their edits before any saves. Each takes a tag and a place beside the others'. */
+  private void saveSessions() {
+    Sum total = db.update(ObjectTransaction::createSum);
+    List<ObjectEditingSession> sessions = Stream.generate(db::edit).limit(SESSIONS).toList();
+    for (ObjectEditingSession session : sessions) {
+      Part part = part(count.getAndIncrement(), items.size() - 1);
+      session.write(
+          "place",
+          tx -> {
+            Trial.check(
+                parts.where(tx, TAG, part.tag).count()
+                    + parts.intersecting(tx, BOX, part.box).count(),
+                0);
+            parts.create(tx, part);
+            total.add(tx, 1);
+          });
+    }
+    trial.time(
+        "save neighbouring sessions with no clash",
+        SESSIONS,
+        () -> sessions.forEach(ObjectEditingSession::save));
+    Trial.check(db.read(total::get), SESSIONS);
+  }
+
+  private static double p99Millis(List<Long> nanos) {
+    return nanos.stream().sorted().toList().get(nanos.size() * 99 / 100) / 1e6;
   }
 
   private void query(
@@ -198,7 +258,7 @@ final class TableTimings {
                     1e9 * WRITERS * COMMITS_EACH / (System.nanoTime() - start),
                     rate,
                     100.0 * lost / (lost + (long) WRITERS * COMMITS_EACH),
-                    waits.stream().sorted().toList().get(waits.size() * 99 / 100) / 1e6));
+                    p99Millis(waits)));
       }
       Trial.check(
           db.read(total::get),
