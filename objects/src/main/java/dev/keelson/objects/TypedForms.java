@@ -1,10 +1,14 @@
 package dev.keelson.objects;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +47,37 @@ public final class TypedForms implements TableForms {
     } catch (WrongTypeException e) {
       return ""; // Plain bytes that begin as a document does.
     }
+  }
+
+  /** Plain bytes may hold anything. */
+  @Override
+  public boolean hasMovedElement(byte[] before, byte[] after) {
+    try {
+      return hasMovedElement(Document.decode(before).fields(), Document.decode(after).fields());
+    } catch (WrongTypeException e) {
+      return true;
+    }
+  }
+
+  private static boolean hasMovedElement(JsonNode before, JsonNode after) {
+    List<Object> earlier = elementsOrKeys(before);
+    List<Object> later = elementsOrKeys(after);
+    Set<Object> known = new HashSet<>(earlier);
+    Iterator<JsonNode> earlierValues = before.iterator();
+    Iterator<JsonNode> laterValues = after.iterator();
+    for (int i = 0; i < Math.min(earlier.size(), later.size()); i++) {
+      if ((!later.get(i).equals(earlier.get(i)) && known.contains(later.get(i)))
+          || hasMovedElement(earlierValues.next(), laterValues.next())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Object> elementsOrKeys(JsonNode node) {
+    List<Object> all = new ArrayList<>();
+    (node.isObject() ? node.fieldNames() : node.iterator()).forEachRemaining(all::add);
+    return all;
   }
 
   @Override

@@ -277,6 +277,26 @@ class EntryClashTest {
         .containsExactly(Optional.empty(), Optional.of(new Pipe(120)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changedLabelsKeepTheirIdsUnlessTheirListHasShifted(boolean shifts) {
+    record Sheet(int revision, List<String> names) {}
+    record Label(int revision, String name) {}
+    Ref<Sheet> sheet = bob.update(tx -> tx.create(new Sheet(1, List.of("a", "b"))));
+    List<Ref<Label>> labels =
+        session.update(
+            "label",
+            tx ->
+                tx.get(sheet).names.stream()
+                    .map(name -> tx.create(new Label(tx.get(sheet).revision, name)))
+                    .toList());
+    bob.write(tx -> tx.put(sheet, new Sheet(2, shifts ? List.of("b", "c") : List.of("A", "b"))));
+
+    session.redo(session.clashes());
+    assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
+        .isEqualTo(shifts ? Optional.empty() : Optional.of(new Label(2, "b")));
+  }
+
   @Test
   void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
     record Leg(int tag, int position) {}

@@ -42,6 +42,29 @@ record Creations(List<Created> objects, List<Source> sources) {
         + sources.stream().mapToLong(one -> SOURCE_BYTES + EntryRead.heapBytesOf(one.what)).sum();
   }
 
+  Set<Long> sourceIds() {
+    Set<Long> ids = new HashSet<>();
+    for (Source source : sources) {
+      if (source.what instanceof ObjectId(long id)) {
+        ids.add(id);
+      }
+    }
+    return ids;
+  }
+
+  /** The same, but no later run counts as having met these objects. */
+  Creations losing(Set<Long> ids) {
+    return new Creations(
+        objects,
+        sources.stream()
+            .map(
+                source ->
+                    source.what instanceof ObjectId(long id) && ids.contains(id)
+                        ? new Source(new Object(), source.createdBefore)
+                        : source)
+            .toList());
+  }
+
   List<Created> ofTypes(Set<String> types) {
     return objects.stream().filter(one -> types.contains(one.type)).toList();
   }

@@ -60,7 +60,13 @@ final class Drafter {
    *
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
-  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
+  RecordedEdit redo(
+      RecordedEdit old,
+      EditLog to,
+      long present,
+      PageMasks gone,
+      Accepted accepted,
+      Creations former) {
     if (old.body == null) {
       throw new KeelsonException(
           ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
@@ -69,7 +75,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    for (NewIds ids = new NewIds(old.creations); ; ids = ids.narrowed()) {
+    for (NewIds ids = new NewIds(former); ; ids = ids.narrowed()) {
       if (run.append(ids) instanceof RecordedEdit edit) {
         return edit;
       }
