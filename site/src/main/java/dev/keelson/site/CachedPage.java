@@ -87,6 +87,15 @@ final class CachedPage {
         : Version.mark(object, numbers[slot], (deleted & 1L << slot) != 0);
   }
 
+  /** The tracked slots whose values are probably small, and not here. */
+  long withoutSmallValues() {
+    long lacking = 0;
+    for (long rest = tracked & ~deleted & ~large; rest != 0; rest &= rest - 1) {
+      lacking |= values[Long.numberOfTrailingZeros(rest)] == null ? Long.lowestOneBit(rest) : 0;
+    }
+    return lacking;
+  }
+
   /** Sets a head, which must not be a difference. */
   void setHead(Version version) {
     int slot = Ids.slot(version.id());

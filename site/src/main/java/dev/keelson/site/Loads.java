@@ -46,6 +46,22 @@ final class Loads {
     }
   }
 
+  /** Asks for the values that changes came without, unless that would delay what is waited for. */
+  void complete() {
+    List<Load> loads = new ArrayList<>(0);
+    while (!cache.incomplete.isEmpty()) {
+      CachedPage page = cache.incomplete.removeFirst();
+      long slots = page.isOnDisk || uplink.isBackedUp() ? 0 : page.withoutSmallValues();
+      for (Load underWay : page.loads) {
+        slots &= ~underWay.slots;
+      }
+      if (slots != 0) {
+        loads.add(new Load(page, slots, 0, false, false));
+      }
+    }
+    send(loads, cache.through(), true, true);
+  }
+
   /** Sends loads, with the meanings of a {@link Request.Fetch}. */
   void send(List<Load> loads, long snapshot, boolean guess, boolean orLater) {
     for (int from = 0, to = 0; from < loads.size(); from = to) {

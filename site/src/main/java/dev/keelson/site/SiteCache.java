@@ -11,7 +11,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2LongMaps;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ final class SiteCache {
 
   /** The pages that the gateway must be told to forget, before anything else is fetched. */
   private final LongArrayList toForget = new LongArrayList();
+
+  /** The tracked pages with small values that did not come, which their holders will ask for. */
+  final SequencedSet<CachedPage> incomplete = new LinkedHashSet<>();
 
   private Place place;
 
@@ -97,6 +102,7 @@ final class SiteCache {
   void onGap() {
     pages.all().forEach(page -> page.freeze(through()));
     toForget.clear();
+    incomplete.clear();
   }
 
   /** Takes in an answer's changes, and gives them to the workstations that hold their objects. */
@@ -118,6 +124,10 @@ final class SiteCache {
         page.unapplied.add(sent);
         page.valueBytes += sent.bytes().length;
         pages.onChanged(page, sent.bytes().length);
+      }
+      boolean isAnnounced = sent.kind() == Version.Kind.DELTA && sent.bytes().length == 0;
+      if (whole.kind() == Version.Kind.WITHHELD && !isAnnounced && !page.holders.isEmpty()) {
+        incomplete.add(page);
       }
       Update update = new Update(base, whole, sent, hot.get(sent.id()));
       for (var holder : Object2LongMaps.fastIterable(page.holders)) {
@@ -163,6 +173,7 @@ final class SiteCache {
       for (Version later : image.later()) {
         if ((load.slots & Ids.bit(later.id())) != 0) {
           put(page, later, through());
+          incomplete.add(page);
         }
       }
       page.tracked |= load.slots;
@@ -228,6 +239,7 @@ final class SiteCache {
     if (page.tracked != 0) {
       page.freeze(through());
       toForget.add(page.id);
+      incomplete.remove(page);
     }
   }
 }

@@ -131,18 +131,18 @@ final class SiteFetch {
    */
   private void loadValues() {
     List<Load> needed = new ArrayList<>();
-    List<Load> forLater = new ArrayList<>();
+
     for (int i = 0; i < pageCount(); i++) {
       CachedPage page = pages.get(i);
       PageQuery query = queries.get(i);
       long lacking = lacking(i, true);
       if (lacking != 0 && lacking(i, insistsOnValues(query)) != 0) {
         addValueLoad(page, share(page, lacking, false, this::passOn), query, needed);
-      } else if (page.loads.isEmpty()) {
-        addValueLoad(page, lacking, query, forLater);
+      } else if ((lacking & page.tracked) != 0) {
+        cache.incomplete.add(page);
       }
     }
-    loads.send(forLater, cache.through(), false, true);
+
     send(needed, snapshot, false, this::passOn);
   }
 

@@ -70,6 +70,7 @@ final class SiteFetches {
   void step() {
     start(small);
     start(batches);
+    loads.complete();
   }
 
   private void start(Line line) {

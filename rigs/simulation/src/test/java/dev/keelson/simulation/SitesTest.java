@@ -22,6 +22,7 @@ import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +150,22 @@ final class SitesTest {
     ann.increment(counter);
 
     assertThat(outcomes).singleElement().isInstanceOf(Reply.Committed.class);
+  }
+
+  @Test
+  void aWarmUpdateCrossesTheLinkOnceThoughItsCacheIsStaleAndItCreates() {
+    User ann = engineer("ann");
+    Function<Database, Long> save = db -> db.write(tx -> tx.createApart(tx.get(counter)));
+    ann.call(save);
+    for (int i = 0; i < 8; i++) {
+      headOffice.increment(counter);
+      world.run(3 * SECONDS);
+      long start = world.nowMicros();
+
+      ann.call(save);
+
+      assertThat(world.nowMicros() - start).isBetween(ROUND_TRIP, ROUND_TRIP * 3 / 2);
+    }
   }
 
   @Test

@@ -47,6 +47,8 @@ final class Backlogs {
   /** The most changes that one bulk commit adds, since its step may hold up the core's thread. */
   static final int MAX_BULK_CHANGES = 1 << 20;
 
+  private static final int SITE_WEIGHT = 16;
+
   private static final long ACTIVE_MICROS = 2_000_000;
   private static final int FIRST_LIST_LENGTH = 16;
 
@@ -147,7 +149,7 @@ final class Backlogs {
       } else if (value == null) {
         tellHolders(isAwaited(id) ? values.onWriteElsewhere(id, number) : withheld(id, number));
       } else if (!holders.isEmpty() || value.length > Limits.SMALL_OBJECT_BYTES) {
-        tellHolders(values.onWrite(id, number, value, holders.size()));
+        tellHolders(values.onWrite(id, number, value, weightOfHolders()));
       }
     }
     for (long id : decision.commit().deleted()) {
@@ -313,6 +315,16 @@ final class Backlogs {
       return new Version(change.id, change.number, Version.Kind.DELTA, Difference.NONE);
     }
     return values.shortest(change, oldest.number - 1, Limits.SMALL_OBJECT_BYTES);
+  }
+
+  /** Bytes on a long link are dear, so a site node counts as many. It matters only among few. */
+  private int weightOfHolders() {
+    for (int i = 0; i < holders.size() && holders.size() < SITE_WEIGHT; i++) {
+      if (interest.sessionAt(holders.getInt(i)) instanceof Session session && session.isSite) {
+        return SITE_WEIGHT;
+      }
+    }
+    return holders.size();
   }
 
   private static int roomFor(Change change) {

@@ -70,6 +70,9 @@ final class Session {
   /** Whether its watched objects did not fit, so that it is pushed all of its changes instead. */
   boolean watchesAll;
 
+  /** Whether it is a site node's. See {@link SiteFeeds}. */
+  boolean isSite;
+
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;
 

@@ -44,6 +44,7 @@ final class SiteFeeds {
       return;
     }
     followers.add(session);
+    session.isSite = true;
     session.watchesAll = true;
     tellRevoked(session);
     sessions.answer(session, call, Reply.DONE);

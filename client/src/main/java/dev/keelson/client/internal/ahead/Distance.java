@@ -35,6 +35,12 @@ final class Distance {
   private volatile int lateAnswers;
 
   private double windowPages = FIRST_WINDOW_PAGES;
+  private volatile boolean hasSite;
+
+  /** With a site node most waits are short, and a wrong guess takes the long link's bytes. */
+  void setHasSite(boolean hasSite) {
+    this.hasSite = hasSite;
+  }
 
   /** Needs no lock. */
   synchronized void onRoundTrip(long nanos) {
@@ -61,7 +67,7 @@ final class Distance {
 
   /** How many guesses are worth fetching to save one wait. */
   int worthOfAWait() {
-    return Math.clamp(roundTripNanos / NANOS_A_PAGE, MIN_WORTH, MAX_WORTH);
+    return hasSite ? MIN_WORTH : Math.clamp(roundTripNanos / NANOS_A_PAGE, MIN_WORTH, MAX_WORTH);
   }
 
   /** How many guessed pages may be in flight, which is what a real fetch can be stuck behind. */

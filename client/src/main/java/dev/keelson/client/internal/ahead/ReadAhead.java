@@ -51,7 +51,10 @@ public final class ReadAhead implements Session.Tenant {
 
   /** Is told how long each of the client's own fetches and read indexes took. */
   public void onRoundTrip(long nanos) {
-    distance.onRoundTrip(nanos);
+    boolean hasSite = session.hasSite();
+    distance.setHasSite(hasSite);
+    // Or else every call that a site node passes on would count as late.
+    distance.onRoundTrip(hasSite ? Math.max(nanos, session.roundTrips.shortestNanos()) : nanos);
   }
 
   /**

@@ -306,7 +306,7 @@ public final class Session {
     return current != null && current.open;
   }
 
-  /** Whether the session reads through a site node. Needs the lock. */
+  /** Whether the session reads through a site node. Needs no lock. */
   public boolean hasSite() {
     return connection instanceof Connection current
         && current.link instanceof SiteLink both

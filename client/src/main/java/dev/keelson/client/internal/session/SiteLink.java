@@ -62,7 +62,7 @@ final class SiteLink implements Link {
   /** By call, the values that a reservation wants. They must come with the changes. */
   private final Map<Long, List<Request.Held>> wanted = new HashMap<>();
 
-  private State state = State.AWAITING_GATEWAY;
+  private volatile State state = State.AWAITING_GATEWAY;
   private boolean isListed;
   private long gatewayThrough;
   private long siteThrough;

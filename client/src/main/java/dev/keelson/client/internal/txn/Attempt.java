@@ -464,7 +464,7 @@ public class Attempt extends OnlineView {
   boolean movesForHotObject(long id) {
     if (isConfirmed()) {
       return false;
-    } else if (risksHotCopies && isCached(id, Need.VALUE)) {
+    } else if (risksHotCopies && (isCached(id, Need.VALUE) || session.hasSite())) {
       wantedWithIndex = firstHotRead;
       return false;
     }
@@ -526,7 +526,7 @@ public class Attempt extends OnlineView {
   private void pull(long id) {
     session.counters.onPull();
     hasFetched = true;
-    if (afterCall != Request.Sync.NOW && mayAdvance()) {
+    if (afterCall != Request.Sync.NOW && mayAdvance() && !session.hasSite()) {
       long start = session.platform.nanoTime();
       onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
       advance(true);

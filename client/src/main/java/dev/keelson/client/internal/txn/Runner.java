@@ -172,7 +172,7 @@ public final class Runner {
       boolean first = earlier == null;
       if (earlier != null) {
         attempt.beLastAfter(earlier);
-      } else if (reads.prefersReruns(session.roundTrips.shortestNanos())) {
+      } else if (session.hasSite() || reads.prefersReruns(session.roundTrips.shortestNanos())) {
         attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.favourite() : 0);
       }
       attempt.settleForPresentAtStart();
@@ -212,6 +212,8 @@ public final class Runner {
     boolean askedFirst = asksFirst(updates);
     if (askedFirst) {
       shared.fetcher.refresh(cache, cache.favourite(), deadline);
+    } else if (session.hasSite()) {
+      shared.fetcher.catchUpWithSite(cache, deadline);
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, cache, permit);

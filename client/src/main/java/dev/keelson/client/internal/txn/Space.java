@@ -9,7 +9,11 @@ import dev.keelson.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The room that a client has for new objects in one history. */
@@ -43,6 +47,9 @@ final class Space {
   /** By shard, when the cluster last handed out pages of it. */
   private final Map<Integer, Long> offeredAt = new ConcurrentHashMap<>();
 
+  /** They arrive under the client's lock, whose holder takes no monitor. */
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+
   private int batchPages = 1;
   private long fullBatches;
   private long lastPage;
@@ -65,32 +72,69 @@ final class Space {
   long takeEmptyPage(boolean hurried) {
     while (pollEmpty() instanceof Long page) {
       if (hurried || takesObjects(page)) {
+        restockIfDistant();
         return page;
       }
     }
-    Request.Allocate request;
-    synchronized (this) {
-      boolean stays = batchPages == MAX_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
-      request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
-      batchPages = Math.min(batchPages * 2, MAX_PAGES_AT_ONCE);
-    }
-    Reply.Allocated allocated = allocate(request);
+    Reply.Allocated allocated = allocate(nextBatch());
     synchronized (this) {
       lastPage = allocated.firstPage();
       for (int i = 1; i < allocated.pages(); i++) {
         empty.add(allocated.firstPage() + i);
       }
     }
+    restockIfDistant();
     return allocated.firstPage();
   }
 
+  private synchronized Request.Allocate nextBatch() {
+    boolean stays = batchPages == MAX_PAGES_AT_ONCE && ++fullBatches % BATCHES_A_SHARD != 0;
+    var request = new Request.Allocate(stays ? Ids.of(lastPage, 0) : 0, batchPages);
+    batchPages = Math.min(batchPages * 2, MAX_PAGES_AT_ONCE);
+    return request;
+  }
+
+  /** Far away, a transaction that waited for pages would take two round trips instead of one. */
+  private void restockIfDistant() {
+    if (session.roundTrips.isDistant() && isOutOfStock()) {
+      allocateLater(
+          nextBatch(),
+          more -> LongStream.range(0, more.pages()).forEach(i -> empty.add(more.firstPage() + i)));
+    }
+  }
+
+  private synchronized boolean isOutOfStock() {
+    return empty.isEmpty();
+  }
+
+  /** The answer is acted on, under this monitor, when a page is next needed. */
+  private void allocateLater(Request.Allocate request, Consumer<Reply.Allocated> then) {
+    session.submit(
+        cache,
+        request,
+        reply -> {
+          if (reply instanceof Reply.Allocated allocated) {
+            answers.add(() -> then.accept(allocated));
+          }
+        });
+  }
+
+  private synchronized void takeAnswers() {
+    while (answers.poll() instanceof Runnable answer) {
+      answer.run();
+    }
+  }
+
   synchronized @Nullable Long pollEmpty() {
+    takeAnswers();
     return empty.pollFirst();
   }
 
   /**
    * Whether the page's shard still has a majority and room. The cluster hands out pages only of
-   * such shards, so asking for one more tells. If not, the client gives up all its pages there.
+   * such shards, so asking for one more tells. If not, the client gives up all its pages there. A
+   * distant client does not wait to hear that, so one more of its transactions may meet such a
+   * shard.
    */
   private boolean takesObjects(long page) {
     int shard = shardOf(page);
@@ -98,13 +142,22 @@ final class Space {
         || (offeredAt.get(shard) instanceof Long at
             && session.platform.nanoTime() - at < TRUSTED_NANOS)) {
       return true;
-    } else if (shardOf(allocate(new Request.Allocate(Ids.of(page, 0), 1)).firstPage()) == shard) {
+    }
+    Request.Allocate oneMore = new Request.Allocate(Ids.of(page, 0), 1);
+    if (session.roundTrips.isDistant()) {
+      offeredAt.put(shard, session.platform.nanoTime());
+      allocateLater(oneMore, given -> keepIfOffered(shard, given));
       return true;
     }
-    synchronized (this) {
-      empty.removeIf(other -> shardOf(other) == shard);
-      open.keySet().removeIf(other -> shardOf(other) == shard);
+    return keepIfOffered(shard, allocate(oneMore));
+  }
+
+  private synchronized boolean keepIfOffered(int shard, Reply.Allocated given) {
+    if (shardOf(given.firstPage()) == shard) {
+      return true;
     }
+    empty.removeIf(other -> shardOf(other) == shard);
+    open.keySet().removeIf(other -> shardOf(other) == shard);
     return false;
   }
 
@@ -123,6 +176,7 @@ final class Space {
   @Nullable Long borrow(long page, boolean hurried) {
     Long takenSlots;
     synchronized (this) {
+      takeAnswers();
       takenSlots = open.remove(page);
     }
     return takenSlots != null && (hurried || takesObjects(page)) ? takenSlots : null;

@@ -91,6 +91,12 @@ public final class Fetcher {
         move(cache, oneOrNone(id), Request.Refresh::new, deadline), Reply.Refreshed.class);
   }
 
+  /** Moves the cache as far as the site node has come, which does not cross the long link. */
+  public void catchUpWithSite(Cache cache, Deadline deadline) {
+    new Caller(session, deadline)
+        .call(cache, request(cache.through(), List.of()), Reply.Pages.class);
+  }
+
   /**
    * Brings an object's pulled page up to date, and asks for a read index in the same round trip.
    *
