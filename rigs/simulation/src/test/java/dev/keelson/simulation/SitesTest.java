@@ -169,6 +169,16 @@ final class SitesTest {
   }
 
   @Test
+  void aWorkstationThatOnlyLookedDistantLeavesTheSiteNode() {
+    User ann = engineer("ann");
+
+    cluster.moveAway(ann.workstation, 0);
+    world.run(3 * SECONDS);
+
+    assertThat(site.report().workstations()).isZero();
+  }
+
+  @Test
   void aWatchIsPushedThroughTheSiteNode() {
     User ann = engineer("ann");
     List<Watch.Change> seen = new ArrayList<>();

@@ -47,6 +47,11 @@ public final class RoundTrips {
     return shortestNanos;
   }
 
+  /** With a margin, so that a client at the threshold does not keep changing its mind. */
+  boolean isClearlyNear() {
+    return shortestNanos < DISTANT_NANOS / 2;
+  }
+
   /** Whether the client is at another site than its gateway. */
   public boolean isDistant() {
     return shortestNanos >= DISTANT_NANOS;

@@ -170,6 +170,8 @@ final class SiteLink implements Link {
       giveUp("fell silent", false);
     } else if (state == State.JOINING && ticksInState > JOINING_TICKS) {
       giveUp("is behind the cluster", false);
+    } else if (session.roundTrips.isClearlyNear()) {
+      giveUp("is of no use so near the cluster", false); // A backlog only made it look distant.
     } else {
       if (state == State.JOINING) {
         listener.onProgress(); // The gateway has answered, and is not to blame.

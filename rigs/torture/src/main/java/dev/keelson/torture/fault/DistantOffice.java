@@ -5,11 +5,16 @@ import dev.keelson.cli.LocalSite;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A site node and the workstations of two desks in four, all behind a long link. */
+/**
+ * A site node and the workstations of two desks in four, all behind a long link. They are that far
+ * only during a fault of the site and for a while after it, so that other faults meet both them and
+ * the full rate of changes.
+ */
 final class DistantOffice {
   static final String SITE = "site-far";
 
@@ -20,7 +25,17 @@ final class DistantOffice {
 
   private static final Pattern WORKSTATION = Pattern.compile("w(\\d+)\\.\\d+");
 
-  private DistantOffice() {}
+  private static final Duration STAY = Duration.ofSeconds(15);
+
+  private volatile long awayUntilNanos = System.nanoTime();
+
+  void moveAway() {
+    awayUntilNanos = System.nanoTime() + Duration.ofDays(1).toNanos();
+  }
+
+  void comeBackLater() {
+    awayUntilNanos = System.nanoTime() + STAY.toNanos();
+  }
 
   static boolean includes(String party) {
     Matcher name = WORKSTATION.matcher(party);
@@ -33,9 +48,12 @@ final class DistantOffice {
     return includes(from) != includes(to);
   }
 
-  /** Moves the office away for good, and starts its site node. */
-  static LocalSite open(LocalCluster cluster, Network network) throws IOException {
-    var _ = network.disturb(DistantOffice::crosses, new Network.Effect.Late(ONE_WAY_MILLIS, 100));
+  /** Starts the site node. */
+  LocalSite open(LocalCluster cluster, Network network) throws IOException {
+    var _ =
+        network.disturb(
+            (from, to) -> System.nanoTime() - awayUntilNanos < 0 && crosses(from, to),
+            new Network.Effect.Late(ONE_WAY_MILLIS, 100));
     String listen = LoopbackPorts.reserve();
     return new LocalSite(
         cluster.folder(),

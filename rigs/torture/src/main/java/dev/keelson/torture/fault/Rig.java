@@ -42,6 +42,7 @@ public final class Rig implements AutoCloseable {
 
   final Network network = new Network();
   final RollingUpgrade upgrade = new RollingUpgrade(this);
+  final DistantOffice office = new DistantOffice();
   final LocalCluster cluster;
   final Clocks clocks;
   final Admin admin;
@@ -86,9 +87,9 @@ public final class Rig implements AutoCloseable {
     await("the cluster to form", this::complaints);
   }
 
-  /** Puts some workstations far away, with a site node. */
+  /** Gives some workstations a site node, for the times when they are far away. */
   public void openDistantOffice() throws IOException {
-    site = DistantOffice.open(cluster, network);
+    site = office.open(cluster, network);
   }
 
   /** The site node, once it serves so many workstations. */

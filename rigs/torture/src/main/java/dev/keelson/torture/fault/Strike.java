@@ -126,6 +126,9 @@ final class Strike {
       case BACKUP -> backUp();
       case UPGRADE -> notes.add(rig.upgrade.advance(everyNodeLeft(), random));
     }
+    if (kind.needsSite()) {
+      rig.office.comeBackLater();
+    }
   }
 
   // Processes
@@ -417,6 +420,7 @@ final class Strike {
   // The distant office
 
   private LocalSite siteInUse() {
+    rig.office.moveAway();
     return rig.awaitSite(Math.min(1, scene.fleet.size() - 1));
   }
 
