@@ -15,6 +15,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Updates that read a hot object](hot-objects.md). First attempts on a hot object reserve too.
 - [Deferred numbers](deferred-numbers.md). Writers of a hot object get their commit numbers later, and wait for no round.
 - [Graces, and rounds for slow updates](graces-and-slow-rounds.md). Short updates read a hot object with no reservation, and distant ones take a bounded share of its time.
+- [Site nodes](site-nodes.md). One reader caches for a distant office, and each workstation keeps its own session for all that it does in its own name.
 - [Versions that nobody has seen](unseen-versions.md). Keeps a deferred number or an unseen version from being taken for one that was read.
 - [One definition of heat](one-heat.md). One definition of a hot object, in place of four.
 - [Round trips: starting on the cache, and overlapping the two durable rounds](round-trips.md). A read starts on the cache, and an update's two durable rounds overlap.
