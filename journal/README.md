@@ -28,6 +28,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [Overload that fed on itself](overload.md). The first limits on reads and updates, since replaced by the next two entries.
 - [One flow control](flow-control.md). Credits, given before bytes move, in place of nine throttles.
+- [A turn for large commits](bulk-turns.md). Not built: what it would replace, and what not.
 - [Admission: why overload fed itself, and the two limits that stop it](admission.md). Two limits on admission keep overload from feeding itself.
 - [Agents and threads](agents.md). A node's parts are agents that exchange messages, so they can run on several threads.
 - [A leader that only orders](a-leader-that-only-orders.md). The sequencer and the nodes' sockets leave the core, and two nodes share a connection.

@@ -42,10 +42,24 @@ A failed replica still says so in its report, serves the past from when it was w
 - **That a replica could fetch into its reserve until the disk is overfull.** New checkpoints count as clearable until a merge has looked at them, and the history doubles them for a while. A node reached 88 to 97 MB of its 67.
   Judging by the folder's whole size did not help. Now a copy takes no value on a full disk, and a backlog of over a margin makes the replica fail at once.
 
+## On real file systems
+
+Small disks were in-memory file systems of 300 MiB. Four writers made commits of 1 MB until they were refused, or had made 700. In the first two runs another program then took the last byte.
+Three quarters of the objects were deleted, each commit also rewriting a parent of 20 KB, and the rest were compared. One run each, on crowded cores.
+
+| small disks | written | least free when writing ended | the deletions took | 20 MB more took | healthy after those |
+|---|---|---|---|---|---|
+| 3 of 3 | 199 MB | 28 MiB | 1.4 s | 3.7 s | at once |
+| 1 of 3 | 210 MB | 21 MiB | 2.6 s | 0.7 s | 6 s |
+| 2 of 5 | 703 MB, and no call failed | 38 MiB | 8.4 s | 0.4 s | 4 s |
+
+A node that had just left its reserve still declined a large commit until its next periodic checkpoint, since the deletions were not stored yet. A declined commit now starts a checkpoint.
+
 ## What it costs
 
 - One full node makes its shards read-only but for deletions, where no other node has room.
 - A disk of tens of MB has a margin of one or two large commits. Fast writers can outrun that, and the node then fails instead of stopping growth.
+- A failed replica reaches the deletions only after its peers' next checkpoint, which can take 30 s.
 - A commit that only makes objects smaller is refused, and such commits do not free a failed node.
 - Commits that delete something and add more can use up the budget. Then only plain deletions pass on that node, until they have made room.
 
