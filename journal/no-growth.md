@@ -41,6 +41,7 @@ A failed replica still says so in its report, serves the past from when it was w
   Now its backlog counts against its room in what it reports, it reports at once, and it fetches a backlog of up to a margin into its reserve.
 - **That a replica could fetch into its reserve until the disk is overfull.** New checkpoints count as clearable until a merge has looked at them, and the history doubles them for a while. A node reached 88 to 97 MB of its 67.
   Judging by the folder's whole size did not help. Now a copy takes no value on a full disk, and a backlog of over a margin makes the replica fail at once.
+- **That an early move could not be undone.** Balancing by count sent replicas back to the nearly full node for ever (seed 20134). It now leaves a node twice the room that it had while nearly full.
 
 ## On real file systems
 

@@ -137,6 +137,23 @@ class ReliefTest {
     assertThat(replicasOn(scene, small)).isLessThan(before);
   }
 
+  @Test
+  void aNearlyFullNodeGivesUpAReplicaBeforeGrowthStopsAndTheMovesEnd() {
+    Scene scene = new Scene(cluster -> cluster.found(4, 8, 3));
+    Machine small = scene.cluster.machine(shardOf(scene, create(scene)).replicas().getLast());
+    long before = replicasOn(scene, small.id());
+    small.setCapacity(
+        small.disk().liveBytes() + small.disk().logBytes() + Machine.RESERVE_BYTES / 5);
+
+    scene.await("relief", () -> replicasOn(scene, small.id()) < before);
+    assertThat(scene.leader().status().shards()).noneMatch(NodeStatus.Shard::noGrowth);
+    scene.world.run(30 * SECONDS);
+    for (int look = 0; look < 100; look++) {
+      assertThat(scene.leader().status().shards()).allMatch(shard -> shard.moving() == 0);
+      scene.world.run(SECONDS / 5);
+    }
+  }
+
   private static NodeStatus.Shard shardOf(Scene scene, long id) {
     return scene.leader().status().shards().get(Ids.shard(id));
   }

@@ -166,7 +166,7 @@ public final class Disk {
     return historyFiles.values().stream().mapToLong(file -> file.length).sum();
   }
 
-  long logBytes() {
+  public long logBytes() {
     return log.stream().mapToLong(record -> record.length).sum();
   }
 
