@@ -73,6 +73,22 @@ At 33,000 a second, on seed 1, with one run each:
 
 Moving more often showed another fault. A distant workstation moved just after it was granted a reservation, which then expired with the plan's writers waiting. It now moves only without one.
 
+## A kill on cores that were full
+
+Six real nodes shared two cores, which were nine tenths busy with 700 updates a second from 100 workstations. One run, read from the nodes' logs and each second's p99:
+
+| after the kill | what happened | p99, ms |
+|---|---|---|
+| the first second | Every node knew the new leader within 0.4 s | 786 |
+| the next two | | 139 and 188 |
+| from 3 s | The dead node's JVM started on the same cores, and took 19 s to listen | 426 to 2,490 |
+| from 15 s | A second election, with nobody dead | up to 3,408 |
+
+The restarted node counted 7 s after it listened. So the long waits there came with the start of a JVM on full cores, and not with the election. Separate machines do not share that cost.
+There were also 232 referrals, each with its check of a cache. A gap of 100 commits a second between two homes is therefore left alone after a fail-over too. That was not measured again.
+
+Referring workstations more slowly to a node that has just restarted is [a diff](slow-start-of-a-home.diff). It was never run, since no run has shown that it is needed.
+
 ## Left to do
 
 - Nothing was done about how soon a restarted node counts again, and that was not measured.

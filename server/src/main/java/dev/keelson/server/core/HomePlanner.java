@@ -63,8 +63,8 @@ final class HomePlanner {
 
   private HomeTable plan() {
     shards.forEach(Shard::houseTheHomeless);
-    if (shards.stream().anyMatch(shard -> shard.homeless > TRIFLE)
-        || sweep(UNEVEN * mean + TRIFLE)) {
+    boolean manyMove = shards.stream().anyMatch(shard -> shard.homeless > TRIFLE);
+    if (sweep((manyMove ? EVEN : UNEVEN) * mean + TRIFLE)) {
       int sweeps = 0;
       while (sweeps < MAX_SWEEPS && sweep(EVEN * mean)) {
         sweeps++;
