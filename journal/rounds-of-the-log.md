@@ -55,6 +55,14 @@ On real processes, two clusters of four nodes ran at once on three busy cores, o
 So **at a low rate there is no gain**: a round then has two commits. Six nodes, one cluster after the other, made 10,400 socket writes and 2,100 fsyncs a second against 14,900 and 2,900.
 But starved workstations let them carry only 1,880 and 2,480 commits, at 1,002 and 795 µs each, so that pair says nothing about CPU.
 
+## TCP is not what delays the peers
+
+We had suspected TCP's windows, since a round trip between nodes takes three or four bare ones. `ss` was read on three of six separate servers during `peak-b`, with all of this built.
+The links for small messages had windows of 21 to 162 packets and at most 28 in flight, and had resent fewer than one packet in a thousand. TCP's own round trips on them were 4 to 24 ms. So the delay is below TCP.
+
+In that run two hosts lost up to 30% of their CPU, and their nodes were judged to have a slow network four times in 85 s, for 3 to 6 s each.
+Each verdict sends a node's workstations away, and they are then referred back. What that costs was not measured, and it should be next.
+
 ## Tried, and not kept
 
 | option | result |
