@@ -55,6 +55,10 @@ On real processes, two clusters of four nodes ran at once on three busy cores, o
 So **at a low rate there is no gain**: a round then has two commits. Six nodes, one cluster after the other, made 10,400 socket writes and 2,100 fsyncs a second against 14,900 and 2,900.
 But starved workstations let them carry only 1,880 and 2,480 commits, at 1,002 and 795 µs each, so that pair says nothing about CPU.
 
+Six separate servers then ran it while two of their hosts took 35 to 50% of their CPU. Even the floor was not carried, and Keelson carried 24,000 to 32,000 a second at 450 to 500 µs each. So **no gain has been shown on real machines**.
+Entries had fallen from 1,330 a second to 320 to 470. But 0.16 to 0.24 attempts for each commit were staged and lost, against 0.12 on a network twice as quick.
+And gateways sent about 100 referrals a second, many of which were not followed. A workstation with a backlog nearly always holds or awaits a reservation, which may be why.
+
 ## TCP is not what delays the peers
 
 We had suspected TCP's windows, since a round trip between nodes takes three or four bare ones. `ss` was read on three of six separate servers during `peak-b`, with all of this built.
