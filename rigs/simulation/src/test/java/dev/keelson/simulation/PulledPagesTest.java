@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,9 +66,9 @@ final class PulledPagesTest {
   }
 
   @Test
-  void aReadPullsAllItsPagesInOneRoundTripAndRunsOnce() {
-    read();
-    for (int i = 0; i < 4; i++) {
+  void aReadOfAClientThatOftenFetchesPullsAllItsPagesAtOnceAndRunsOnce() {
+read();
+for (int i = 0; i < 2; i++) {
       workElsewhere(8);
       ClientStats before = stats();
       Set<Long> trips = momentsOfRequests();
@@ -76,6 +77,46 @@ final class PulledPagesTest {
       assertThat(stats().pulls()).isGreaterThan(before.pulls());
       assertThat(stats().retries()).isEqualTo(before.retries());
     }
+  }
+
+  @Test
+  void aWarmReadRunsOnOldPulledCopiesAndTakesOneRoundTrip() {
+    warmUp();
+    for (int i = 0; i < 4; i++) {
+      workElsewhere(14);
+      ClientStats before = stats();
+      Set<Long> trips = momentsOfRequests();
+      List<Set<Byte>> seen = new ArrayList<>();
+      reader.call(db -> db.read(view -> seen.add(roundsIn(view))));
+
+      assertThat(trips).hasSize(1);
+      assertThat(stats().pulls()).isGreaterThan(before.pulls());
+      assertThat(seen).hasSize(2).allMatch(rounds -> rounds.size() == 1);
+      assertThat(seen.getLast()).containsExactly(round);
+    }
+  }
+
+  /** The stamp is pushed, and has the round of the last change that came before it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldPulledCopyIsNeverSeenBesideALaterCommit(boolean stampFirst) {
+    long stamp = writer.call(db -> db.update(tx -> tx.createApart(new byte[1])));
+    reader.call(db -> db.read(view -> view.get(stamp)[0]));
+    warmUp();
+    workElsewhere(14);
+    writer.call(db -> db.write(tx -> tx.put(stamp, new byte[] {round})));
+    workElsewhere(1);
+    List<Integer> lags = new ArrayList<>();
+    reader.call(
+        db ->
+            db.read(
+                view -> {
+                  int early = stampFirst ? view.get(stamp)[0] : 0;
+                  int seen = view.get(parts[0])[0];
+                  return lags.add(Math.max(early, view.get(stamp)[0]) - seen);
+                }));
+    assertThat(stats().pulls()).isPositive();
+    assertThat(lags).allMatch(lag -> lag <= 0).endsWith(-1);
   }
 
   @Test
@@ -179,6 +220,13 @@ final class PulledPagesTest {
     changeAll();
     assertThat(read()).containsExactly(round);
     assertThat(stats().retries()).isZero();
+  }
+
+  /** Until the client has learnt that its reads seldom fetch. */
+  private void warmUp() {
+    for (int i = 0; i < 40; i++) {
+      read();
+    }
   }
 
   private long[] createParts() {

@@ -52,6 +52,7 @@ final class Fetches {
   private final VersionCompressor compressor = new VersionCompressor();
   private final SharedPages sharedPages;
   private final ReadCredits credits;
+private final CacheChecks checks;
   private final Trends trends = new Trends();
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
@@ -69,6 +70,7 @@ final class Fetches {
     this.sessions = sessions;
     this.values = values;
     this.reader = reader;
+this.checks = new CacheChecks(context);
     this.credits = new ReadCredits(context, sessions::answer);
   }
 
@@ -84,8 +86,10 @@ final class Fetches {
       sessions.answer(session, call, LogReads.BEFORE_RESTORE);
     } else if (request.guess() && credits.holdsUpOthersThan(session)) {
       sessions.answer(session, call, NO_ROOM_FOR_GUESS);
-    } else {
+    } else if (!CacheChecks.isCheck(request)) {
       new Fetch(session, call, request).begin();
+    } else if (!checks.offer(new Fetch(session, call, request))) {
+      sessions.refuse(session, call, Reason.OVERLOADED, "Too many caches are being checked");
     }
   }
 
@@ -119,7 +123,8 @@ final class Fetches {
   }
 
   void step() {
-    credits.step();
+    checks.step();
+credits.step();
   }
 
   private void scan(int shard, PeerMessage.RangeAt range, ReadCredits.Read credit) {
@@ -187,7 +192,7 @@ final class Fetches {
     };
   }
 
-  private final class Fetch {
+  private final class Fetch implements CacheChecks.Check {
     private final Session session;
     private final ReadCredits.Read credit;
     private final long snapshot;
@@ -224,7 +229,13 @@ final class Fetches {
       this.reads = new SharedPages.Read[queries.size()];
     }
 
-    void begin() {
+    @Override
+public boolean hasEnded() {
+return session.closed || credit.isAnswered();
+}
+
+@Override
+public void begin() {
       noteMisses();
       // One object that has changed lately may be hot, so everyone shares one read of it.
       if (queries.size() == 1
@@ -284,7 +295,6 @@ final class Fetches {
       if (unanswered.isEmpty()) {
         finish();
       } else {
-        credit.expect(unanswered);
         credit.start(bytes + ReadCredits.likelyBytes(unanswered), this::read);
       }
     }

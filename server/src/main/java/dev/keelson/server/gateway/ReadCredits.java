@@ -30,11 +30,6 @@ final class ReadCredits {
   private static final int MAX_WAITING_PER_SESSION = 256;
   private static final int LIKELY_OBJECT_BYTES = 2 << 10;
 
-  /**
-   * A check of a cached page brings little, but is about half the work of reading it. So that much
-   * of the window is taken for it, and a crowd with old caches lengthens a step by only two calls.
-   */
-  private static final int CHECKED_PAGE_BYTES = 16 << 10;
 
   interface Answerer {
     void answer(Session session, long call, Reply reply);
@@ -114,7 +109,7 @@ final class ReadCredits {
     /** What it was last granted. That stands even if the credit has expired. */
     private long grantedBytes;
 
-    private long leastPlaceBytes;
+    private boolean isAnswered;
     private long placeBytes;
     private long startMicros;
 
@@ -132,13 +127,9 @@ final class ReadCredits {
       return Limits.isBulk(grantedBytes) ? grantedBytes * 5 / 4 : Limits.BULK_BYTES;
     }
 
-    /** Is told which queries will go to the shards. */
-    void expect(List<PageQuery> queries) {
-      leastPlaceBytes = 0;
-      for (PageQuery query : queries) {
-        leastPlaceBytes += query.since() > 0 ? CHECKED_PAGE_BYTES : 0;
-      }
-    }
+boolean isAnswered() {
+return isAnswered;
+}
 
     /** Runs the work now if it is small or has its credit, and otherwise when that comes. */
     void start(long likelyBytes, Runnable work) {
@@ -177,7 +168,8 @@ final class ReadCredits {
     }
 
     void answer(Reply reply) {
-      answerer.answer(session, call, reply);
+      isAnswered = true;
+answerer.answer(session, call, reply);
       if (credit != null) {
         session.link.releaseWhenSent(credit);
         if (credit.isHeld() && Limits.isBulk(credit.bytes())) {
@@ -198,9 +190,8 @@ final class ReadCredits {
         if (placeBytes == 0) {
           window.add(this);
         }
-        long bytes = Math.max(grantedBytes, leastPlaceBytes);
-        windowBytes += bytes;
-        placeBytes += bytes;
+        windowBytes += grantedBytes;
+placeBytes += grantedBytes;
         startMicros = context.now();
       }
       work.run();

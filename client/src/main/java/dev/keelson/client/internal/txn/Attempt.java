@@ -91,6 +91,12 @@ public class Attempt extends OnlineView {
   private boolean risksHotCopies;
   private boolean hasFetched;
 
+/** Whether it has moved back, to where the old copy of a pulled page is current. */
+private boolean wentBack;
+
+/** Whether nothing but the read set ties the body to its snapshot. */
+private boolean isFreeToMove = true;
+
   /** The hot object whose newest value comes with the read index, or 0. */
   private long wantedWithIndex;
 
@@ -203,7 +209,7 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * Has a read-only attempt use the copies of hot objects that it finds. It will probably run
+   * Has a read-only attempt use the copies of hot objects and pulled pages that it finds. It will probably run
    * again, but takes one round trip instead of two. See journal/cpu-of-a-read.md.
    *
    * @param favourite the hot object whose copy the next attempt should find, or 0
@@ -213,8 +219,8 @@ public class Attempt extends OnlineView {
     wantedWithIndex = favourite;
   }
 
-  final boolean hasRiskedHotCopy() {
-    return risksHotCopies && firstHotRead != 0;
+  final boolean hasRiskedOldCopy() {
+return wentBack || (risksHotCopies && firstHotRead != 0);
   }
 
   /** Whether it has needed more than the cache had, other than a hot object. */
@@ -287,6 +293,7 @@ public class Attempt extends OnlineView {
    */
   public final void moveOnlyWhile(BooleanSupplier condition) {
     mayMove = condition;
+isFreeToMove = false;
   }
 
   /** Ends the reading. All waits from here on share this deadline. */
@@ -340,7 +347,7 @@ public class Attempt extends OnlineView {
 
   /** Syncs, and advances to the present unless something that was read has changed. */
   final boolean catchUp() {
-    onReadIndex(fetcher.readIndex(cache, wantedWithIndex, afterCall, deadline()));
+    onReadIndex(wentBack ? fetcher.pullWithReadIndex(cache, reads, wantedWithIndex, afterCall, deadline()) : fetcher.readIndex(cache, wantedWithIndex, afterCall, deadline()));
     return advance(true);
   }
 
@@ -520,18 +527,50 @@ public class Attempt extends OnlineView {
   }
 
   /**
-   * A {@code read} asks for its read index as it meets the first pulled page. For any other
-   * attempt, and any later page, a copy whose range ends before the snapshot is an ordinary miss.
+   * A {@code read} that meets a pulled page runs on the old copy if it can, and otherwise asks for
+   * its read index now. For any other attempt, and once it has that, a copy whose range ends before
+   * the snapshot is an ordinary miss.
    */
   private void pull(long id) {
     session.counters.onPull();
-    hasFetched = true;
-    if (afterCall != Request.Sync.NOW && mayAdvance() && !session.hasSite()) {
+    if (afterCall == Request.Sync.NOW || !mayAdvance() || session.hasSite()) {
+      hasFetched = true;
+      return;
+    }
+    boolean fits = isFreeToMove && session.callInOrder(() -> fitsOldCopy(Ids.page(id)));
+    hasFetched |= !fits;
+    if (!(fits && risksHotCopies)) {
       long start = session.platform.nanoTime();
       onReadIndex(fetcher.pullWithReadIndex(this, id, afterCall));
       advance(true);
       waitedNanos += session.platform.nanoTime() - start;
     }
+  }
+
+  /**
+   * Whether all that was read was already current where this page's range ends. If so, an attempt
+   * that risks old copies moves back there. Needs the client's lock.
+   */
+  private boolean fitsOldCopy(long pageId) {
+    if (!(cache.page(pageId) instanceof Page pulled)
+        || pulled.completeThrough() < pulled.verified()
+        || reads.pageCount() > CHEAP_CHECK_PAGES) {
+      return false;
+    }
+    long number = Math.min(pulled.verified(), snapshot());
+    for (int i = 0; i < reads.pageCount(); i++) {
+      Page page = cache.page(reads.page(i));
+      for (long rest = reads.mask(i); rest != 0; rest &= rest - 1) {
+        if (page == null || page.verified() < snapshot() || page.number(Long.numberOfTrailingZeros(rest)) > number) {
+          return false;
+        }
+      }
+    }
+    if (risksHotCopies) {
+      wentBack = true;
+      moveTo(number);
+    }
+    return true;
   }
 
   private void locateSlowly(long id, Need need, boolean first) {
@@ -551,7 +590,7 @@ public class Attempt extends OnlineView {
     if (isCached(id, need)) {
       countHit(id);
     } else {
-      hasFetched |= !hot;
+      hasFetched |= !hot || wentBack;
       load(id, need);
     }
     if (hot && at.length <= Limits.SMALL_OBJECT_BYTES) {

@@ -193,7 +193,7 @@ public final class Runner {
       }
       boolean committed = attempt.commitReadOnly();
       if (first) {
-        boolean failed = !committed && !attempt.hasRiskedHotCopy();
+        boolean failed = !committed && !attempt.hasRiskedOldCopy();
         reads.record(computeNanos, present != Attempt.NO_READ_INDEX, failed);
         reads.recordFetching(attempt.hasFetched());
       }

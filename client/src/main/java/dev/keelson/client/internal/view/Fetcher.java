@@ -124,6 +124,28 @@ public final class Fetcher {
     return cache.through();
   }
 
+  /** The same for all pulled pages among these, once a body has run on their old copies. */
+  public long pullWithReadIndex(Cache cache, PageMasks reads, long wanted, long afterCall, Deadline deadline) {
+    long through = cache.through();
+    List<Ask> asks = new ArrayList<>();
+    session.runInOrder(
+        () -> {
+          for (int i = 0; i < reads.pageCount() && asks.size() < Limits.FETCH_PAGES; i++) {
+            if (cache.page(reads.page(i)) instanceof Page page && page.isPulled()) {
+              asks.add(Asks.check(page, through));
+            }
+          }
+        });
+    if (asks.isEmpty()) {
+      return readIndex(cache, wanted, afterCall, deadline);
+    }
+    Exchange pull = session.submitUnflushed(cache, request(through, asks, true), reply -> install(cache, asks, reply));
+    long present = readIndex(cache, wanted, afterCall, deadline);
+    // If it is refused, the pages stay as they were, and are asked about again.
+    new Caller(session, deadline).finish(pull);
+    return present;
+  }
+
   /**
    * Finds an object's version at the snapshot of a view that is open. A view that may advance gets
    * the page as it is now, and moves on if the object is too new for it.

@@ -31,7 +31,9 @@ final class PullModel {
     FORGET_WAITS_FOR_FETCH,
     /** A fetch of the newest page that the gateway knows is no read index. */
     ONLY_A_READ_INDEX_CONFIRMS,
-    /** An update asks for its read index after its body. */
+    /** A snapshot moves back to an old copy only as far as all that was read is current. */
+GOING_BACK_KEEPS_THE_READS,
+/** An update asks for its read index after its body. */
     UPDATE_ASKS_AFTER_ITS_BODY
   }
 
@@ -206,6 +208,10 @@ final class PullModel {
           && (quietRead == NONE || version(QUIET, through) <= snapshot);
     }
 
+    boolean canGoBack() {
+      return !hasEnded && !(present != NONE && snapshot >= present) && busyRead == NONE && verified < snapshot && (quietRead <= verified || !keeps(Omission.GOING_BACK_KEEPS_THE_READS));
+    }
+
     boolean hasCommitted() {
       return hasEnded && present != NONE && snapshot >= present;
     }
@@ -281,7 +287,8 @@ final class PullModel {
     step(s, s.quietRead == NONE, next -> next.quietRead = version(QUIET, s.snapshot));
     step(s, s.busyRead != NONE && s.quietRead != NONE && !s.hasEnded, State::endBody);
     step(s, !s.hasAsked && mayAsk, State::askForReadIndex);
-    step(s, s.canAdvance(), next -> next.snapshot = s.through);
+    step(s, !isUpdate && s.canGoBack(), next -> next.snapshot = s.verified);
+step(s, s.canAdvance(), next -> next.snapshot = s.through);
   }
 
   private void step(State from, boolean isEnabled, Consumer<State> action) {
