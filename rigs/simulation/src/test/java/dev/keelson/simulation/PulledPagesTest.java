@@ -1,6 +1,5 @@
 package dev.keelson.simulation;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,8 +67,8 @@ final class PulledPagesTest {
 
   @Test
   void aReadOfAClientThatOftenFetchesPullsAllItsPagesAtOnceAndRunsOnce() {
-read();
-for (int i = 0; i < 2; i++) {
+    read();
+    for (int i = 0; i < 2; i++) {
       workElsewhere(8);
       ClientStats before = stats();
       Set<Long> trips = momentsOfRequests();

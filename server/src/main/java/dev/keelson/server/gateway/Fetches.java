@@ -52,7 +52,7 @@ final class Fetches {
   private final VersionCompressor compressor = new VersionCompressor();
   private final SharedPages sharedPages;
   private final ReadCredits credits;
-private final CacheChecks checks;
+  private final CacheChecks checks;
   private final Trends trends = new Trends();
   private LocalReplicas localReplicas = LocalReplicas.NONE;
 
@@ -70,7 +70,7 @@ private final CacheChecks checks;
     this.sessions = sessions;
     this.values = values;
     this.reader = reader;
-this.checks = new CacheChecks(context);
+    this.checks = new CacheChecks(context);
     this.credits = new ReadCredits(context, sessions::answer);
   }
 
@@ -124,7 +124,7 @@ this.checks = new CacheChecks(context);
 
   void step() {
     checks.step();
-credits.step();
+    credits.step();
   }
 
   private void scan(int shard, PeerMessage.RangeAt range, ReadCredits.Read credit) {
@@ -230,12 +230,12 @@ credits.step();
     }
 
     @Override
-public boolean hasEnded() {
-return session.closed || credit.isAnswered();
-}
+    public boolean hasEnded() {
+      return session.closed || credit.isAnswered();
+    }
 
-@Override
-public void begin() {
+    @Override
+    public void begin() {
       noteMisses();
       // One object that has changed lately may be hot, so everyone shares one read of it.
       if (queries.size() == 1

@@ -11,6 +11,7 @@ import dev.keelson.server.wire.Principal;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -26,9 +27,14 @@ final class Forwarder {
 
   private final AgentContext context;
   private final CoreLink core;
+
+  /** Sends a message in the packet of the next staged writes. */
+  private final BiConsumer<Integer, PeerMessage> withBatches;
+
   private final Set<Forwarded> inFlight = new LinkedHashSet<>();
 
-  Forwarder(AgentContext context, CoreLink core) {
+  Forwarder(AgentContext context, CoreLink core, BiConsumer<Integer, PeerMessage> withBatches) {
+    this.withBatches = withBatches;
     this.context = context;
     this.core = core;
   }
@@ -117,7 +123,15 @@ final class Forwarder {
           && !isHeldBack.getAsBoolean()) {
         sentTerm = core.term();
         resendMicros = context.now() + (isBulk() ? BULK_RESEND_MICROS : RESEND_MICROS);
-        context.send(core.leader(), message);
+        // Thousands of readers a second would each cost the leader a packet.
+        if (message.request() instanceof Request.Reserve reserve
+            && reserve.holdMillis() > 0
+            && reserve.exclusive().pageCount() == 0
+            && !isBulk()) {
+          withBatches.accept(core.leader(), message);
+        } else {
+          context.send(core.leader(), message);
+        }
       }
     }
 

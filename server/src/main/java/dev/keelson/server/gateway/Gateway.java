@@ -90,7 +90,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.values = new Values(context, feed, hot, reader);
     this.sessions = new Sessions(context, feed, values);
     this.revocations = new Revocations(feed, sessions);
-    this.forwarder = new Forwarder(context, core);
+    this.forwarder = new Forwarder(context, core, this::sendWithBatches);
     this.claimListings = new ClaimListings(context, sessions, forwarder);
     this.fetches = new Fetches(context, feed, sessions, values, hot, reader);
     this.logReads = new LogReads(feed, sessions, reader);
@@ -264,6 +264,10 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
   /** The commits a second on a page that is busy and that many fetch, or 0 for any other. */
   private int sharedBusyRate(long page) {
     return values.sharedPages.has(page) ? hot.commitsPerSecondIfBusy(page) : 0;
+  }
+
+  private void sendWithBatches(int node, PeerMessage message) {
+    commits.sendWithBatches(node, message);
   }
 
   private int inFlight() {

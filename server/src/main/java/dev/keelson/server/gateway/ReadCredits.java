@@ -30,7 +30,6 @@ final class ReadCredits {
   private static final int MAX_WAITING_PER_SESSION = 256;
   private static final int LIKELY_OBJECT_BYTES = 2 << 10;
 
-
   interface Answerer {
     void answer(Session session, long call, Reply reply);
   }
@@ -127,9 +126,9 @@ final class ReadCredits {
       return Limits.isBulk(grantedBytes) ? grantedBytes * 5 / 4 : Limits.BULK_BYTES;
     }
 
-boolean isAnswered() {
-return isAnswered;
-}
+    boolean isAnswered() {
+      return isAnswered;
+    }
 
     /** Runs the work now if it is small or has its credit, and otherwise when that comes. */
     void start(long likelyBytes, Runnable work) {
@@ -169,7 +168,7 @@ return isAnswered;
 
     void answer(Reply reply) {
       isAnswered = true;
-answerer.answer(session, call, reply);
+      answerer.answer(session, call, reply);
       if (credit != null) {
         session.link.releaseWhenSent(credit);
         if (credit.isHeld() && Limits.isBulk(credit.bytes())) {
@@ -191,7 +190,7 @@ answerer.answer(session, call, reply);
           window.add(this);
         }
         windowBytes += grantedBytes;
-placeBytes += grantedBytes;
+        placeBytes += grantedBytes;
         startMicros = context.now();
       }
       work.run();

@@ -91,11 +91,11 @@ public class Attempt extends OnlineView {
   private boolean risksHotCopies;
   private boolean hasFetched;
 
-/** Whether it has moved back, to where the old copy of a pulled page is current. */
-private boolean wentBack;
+  /** Whether it has moved back, to where the old copy of a pulled page is current. */
+  private boolean wentBack;
 
-/** Whether nothing but the read set ties the body to its snapshot. */
-private boolean isFreeToMove = true;
+  /** Whether nothing but the read set ties the body to its snapshot. */
+  private boolean isFreeToMove = true;
 
   /** The hot object whose newest value comes with the read index, or 0. */
   private long wantedWithIndex;
@@ -209,8 +209,8 @@ private boolean isFreeToMove = true;
   }
 
   /**
-   * Has a read-only attempt use the copies of hot objects and pulled pages that it finds. It will probably run
-   * again, but takes one round trip instead of two. See journal/cpu-of-a-read.md.
+   * Has a read-only attempt use the copies of hot objects and pulled pages that it finds. It will
+   * probably run again, but takes one round trip instead of two. See journal/cpu-of-a-read.md.
    *
    * @param favourite the hot object whose copy the next attempt should find, or 0
    */
@@ -220,7 +220,7 @@ private boolean isFreeToMove = true;
   }
 
   final boolean hasRiskedOldCopy() {
-return wentBack || (risksHotCopies && firstHotRead != 0);
+    return wentBack || (risksHotCopies && firstHotRead != 0);
   }
 
   /** Whether it has needed more than the cache had, other than a hot object. */
@@ -293,7 +293,7 @@ return wentBack || (risksHotCopies && firstHotRead != 0);
    */
   public final void moveOnlyWhile(BooleanSupplier condition) {
     mayMove = condition;
-isFreeToMove = false;
+    isFreeToMove = false;
   }
 
   /** Ends the reading. All waits from here on share this deadline. */
@@ -347,7 +347,10 @@ isFreeToMove = false;
 
   /** Syncs, and advances to the present unless something that was read has changed. */
   final boolean catchUp() {
-    onReadIndex(wentBack ? fetcher.pullWithReadIndex(cache, reads, wantedWithIndex, afterCall, deadline()) : fetcher.readIndex(cache, wantedWithIndex, afterCall, deadline()));
+    onReadIndex(
+        wentBack
+            ? fetcher.pullWithReadIndex(cache, reads, wantedWithIndex, afterCall, deadline())
+            : fetcher.readIndex(cache, wantedWithIndex, afterCall, deadline()));
     return advance(true);
   }
 
@@ -561,7 +564,9 @@ isFreeToMove = false;
     for (int i = 0; i < reads.pageCount(); i++) {
       Page page = cache.page(reads.page(i));
       for (long rest = reads.mask(i); rest != 0; rest &= rest - 1) {
-        if (page == null || page.verified() < snapshot() || page.number(Long.numberOfTrailingZeros(rest)) > number) {
+        if (page == null
+            || page.verified() < snapshot()
+            || page.number(Long.numberOfTrailingZeros(rest)) > number) {
           return false;
         }
       }

@@ -125,7 +125,8 @@ public final class Fetcher {
   }
 
   /** The same for all pulled pages among these, once a body has run on their old copies. */
-  public long pullWithReadIndex(Cache cache, PageMasks reads, long wanted, long afterCall, Deadline deadline) {
+  public long pullWithReadIndex(
+      Cache cache, PageMasks reads, long wanted, long afterCall, Deadline deadline) {
     long through = cache.through();
     List<Ask> asks = new ArrayList<>();
     session.runInOrder(
@@ -139,7 +140,9 @@ public final class Fetcher {
     if (asks.isEmpty()) {
       return readIndex(cache, wanted, afterCall, deadline);
     }
-    Exchange pull = session.submitUnflushed(cache, request(through, asks, true), reply -> install(cache, asks, reply));
+    Exchange pull =
+        session.submitUnflushed(
+            cache, request(through, asks, true), reply -> install(cache, asks, reply));
     long present = readIndex(cache, wanted, afterCall, deadline);
     // If it is refused, the pages stay as they were, and are asked about again.
     new Caller(session, deadline).finish(pull);

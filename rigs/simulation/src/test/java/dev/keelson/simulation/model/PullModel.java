@@ -32,8 +32,8 @@ final class PullModel {
     /** A fetch of the newest page that the gateway knows is no read index. */
     ONLY_A_READ_INDEX_CONFIRMS,
     /** A snapshot moves back to an old copy only as far as all that was read is current. */
-GOING_BACK_KEEPS_THE_READS,
-/** An update asks for its read index after its body. */
+    GOING_BACK_KEEPS_THE_READS,
+    /** An update asks for its read index after its body. */
     UPDATE_ASKS_AFTER_ITS_BODY
   }
 
@@ -209,7 +209,11 @@ GOING_BACK_KEEPS_THE_READS,
     }
 
     boolean canGoBack() {
-      return !hasEnded && !(present != NONE && snapshot >= present) && busyRead == NONE && verified < snapshot && (quietRead <= verified || !keeps(Omission.GOING_BACK_KEEPS_THE_READS));
+      return !hasEnded
+          && !(present != NONE && snapshot >= present)
+          && busyRead == NONE
+          && verified < snapshot
+          && (quietRead <= verified || !keeps(Omission.GOING_BACK_KEEPS_THE_READS));
     }
 
     boolean hasCommitted() {
@@ -288,7 +292,7 @@ GOING_BACK_KEEPS_THE_READS,
     step(s, s.busyRead != NONE && s.quietRead != NONE && !s.hasEnded, State::endBody);
     step(s, !s.hasAsked && mayAsk, State::askForReadIndex);
     step(s, !isUpdate && s.canGoBack(), next -> next.snapshot = s.verified);
-step(s, s.canAdvance(), next -> next.snapshot = s.through);
+    step(s, s.canAdvance(), next -> next.snapshot = s.through);
   }
 
   private void step(State from, boolean isEnabled, Consumer<State> action) {

@@ -6,6 +6,7 @@ import dev.keelson.protocol.TxId;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import java.util.ArrayList;
@@ -91,6 +92,11 @@ public final class Commits {
       writer.release(request.reservation());
       writer.answer(call, objection);
     }
+  }
+
+  /** Sends a message when the next staged writes leave. */
+  public void sendWithBatches(int node, PeerMessage message) {
+    path.stager().sendWithBatches(node, message);
   }
 
   public void onStaged(int from, StageResult result) {
