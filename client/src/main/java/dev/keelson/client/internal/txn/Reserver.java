@@ -80,6 +80,10 @@ final class Reserver {
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean keptUnused;
+
+  /** Whether the last attempt outlasted its reservation, for whatever cause. */
+  private boolean wasLate;
+
   private boolean reservesAhead;
 
   /** Whether a long body has lost what it held in time, so a writer must have jumped the queue. */
@@ -267,6 +271,7 @@ final class Reserver {
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
+    wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
     if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
@@ -293,7 +298,9 @@ final class Reserver {
   private void reserveNeeds(Deadline deadline) {
     release();
     long hold = millis(holdNanos);
-    long longest = millis(holdNanos + (writesHotObject ? hotUsage.commitNanos(true) : 0));
+    // A deferred commit's wait for its number is no part of its hold.
+    boolean holdsWhileWaiting = writesHotObject && deferrableReads == null;
+    long longest = millis(holdNanos + (holdsWhileWaiting ? hotUsage.commitNanos(true) : 0));
     limitMillis =
         Math.clamp(SLACK * longest, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
@@ -302,7 +309,7 @@ final class Reserver {
       defers = true;
       read.addAll(deferrableReads);
     }
-    boolean slow = isSlow(bodyNanos);
+    boolean slow = isSlow(bodyNanos) || (defers && wasLate);
     await(
         new Reservation.Terms(
             read.without(written),
