@@ -1,6 +1,6 @@
 # Graces, and rounds for slow updates
 
-This continues [deferred-numbers.md](deferred-numbers.md), and builds the option called "shown to every update" there.
+This continues [deferred-numbers.md](deferred-numbers.md), and builds the option called "shown to every update" there. Graces have since been [deleted](busy-pages.md#graces-went).
 
 ## The problem
 

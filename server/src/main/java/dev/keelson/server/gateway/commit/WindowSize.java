@@ -10,10 +10,10 @@ import java.util.LongSummaryStatistics;
  *
  * <pre>floor + best rate * target time</pre>
  *
- * where the target is twice the usual time of a commit, and a quarter less while answers are held. That
- * time is the median of recent samples, since uneven delays make their least far too short. While
- * answers are held, the best rate does not fall and the usual time does not rise, since the window
- * would then measure itself.
+ * where the target is twice the usual time of a commit, and a quarter less while answers are held.
+ * That time is the median of recent samples, since uneven delays make their least far too short.
+ * While answers are held, the best rate does not fall and the usual time does not rise, since the
+ * window would then measure itself.
  *
  * <p>Commits may also have become slower for a reason that fewer of them would not cure. So the
  * window grows until it lets more through than the cluster carried without it.
