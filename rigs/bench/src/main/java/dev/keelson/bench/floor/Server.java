@@ -36,7 +36,7 @@ final class Server {
 
   private static final int HOT = -1;
 
-  // As a node paces its turns and its quorum reads.
+  // As a node paces its turns and its quorum reads. A follower of readers takes half the turns.
   private static final long PACE_NANOS = 500_000;
   private static final long ROUND_NANOS = 900_000;
 
@@ -133,7 +133,7 @@ final class Server {
 
   private void serveUntil(BooleanSupplier isOver) {
     for (long began = 0; !isOver.getAsBoolean(); ) {
-      long rest = began + PACE_NANOS - System.nanoTime();
+      long rest = began + (self == 0 || plan.allWrite() ? 1 : 2) * PACE_NANOS - System.nanoTime();
       if (rest > 0) {
         LockSupport.parkNanos(rest);
       }

@@ -96,8 +96,8 @@ final class Workstations {
     boolean readsPlan = random.nextInt(100) < 20;
     boolean writes = large || plan.allWrite();
     List<Request> requests = new ArrayList<>(3);
-    if (readsPlan) {
-      requests.add(new Request(writes ? Frame.REFRESH : Frame.SYNC, Plan.PLAN_CHANGES_BYTES, 0));
+    if (readsPlan && writes) {
+      requests.add(new Request(Frame.REFRESH, Plan.PLAN_CHANGES_BYTES, 0));
     }
     if (random.nextInt(100) < 2) {
       requests.add(new Request(Frame.FETCH, 0, 16));
@@ -111,7 +111,8 @@ final class Workstations {
       }
       requests.add(new Request(Frame.COMMIT, objects, bytes));
     } else {
-      requests.add(new Request(readsPlan ? Frame.REFRESH : Frame.SYNC, 0, 0));
+      // Every read is told of the plan's changes, so that the fifth which reads it need not ask.
+      requests.add(new Request(Frame.SYNC, Plan.PLAN_CHANGES_BYTES / 5, 0));
     }
     proceed(new Transaction(link, due, writes ? updates : reads, requests.iterator()));
   }
