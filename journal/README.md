@@ -599,6 +599,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 **Where the time goes**
 
 - [Where the server's time goes](server-cpu.md)
+- [The CPU of a warm read](cpu-of-a-read.md)
 - [Stalls](stalls.md)
 - [A chart of latencies](latency.svg)
 
