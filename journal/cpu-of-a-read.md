@@ -1,7 +1,7 @@
 # The CPU of a warm read
 
 **The problem.** `peak-a` did about 9,000 transactions for each server core, as 0.4.0 and Valkey did, at 1.8 times the floor's CPU. The goals were 1.2 times the floor,
-then twice Valkey's work, and a workstation that costs no more than a peer's. **None is met.** The servers gained about a tenth, and this page says where the rest is.
+then twice Valkey's work, and a workstation that costs no more than a peer's. **None is met.** The servers gained under a tenth, and this page says where the rest is.
 
 Unless a line says otherwise, a run is `./keelson bench --workstations 600 --rate 20000 --server-heap-mb 6144`, with 10 s of warm-up and 9 to 12 s measured, on an otherwise idle
 virtual machine of 32 vCPUs. Threads' CPU is from `/proc`, in µs for each transaction. Times are p50/p99 in ms. Every run's answers were right. Each table is from one machine.
@@ -48,7 +48,7 @@ One run each, with `-Dkeelson.threading=shared`. The host was busy in the first 
 
 **No fence after a cached read,** and no streams for each entry of the log. Each was 2 to 3% of a profile. Neither shows beside the noise.
 
-All of these together, one run each, with the default threading:
+All of these together, one run each, with the default threading. The first two rows are from before [the correction](#the-gain-cost-the-limit):
 
 | | | per server core | main and gateways, µs | workstation, µs | read | plan |
 |---|---|---|---|---|---|---|
@@ -60,7 +60,20 @@ All of these together, one run each, with the default threading:
 | `drift`, 400 at 5,200 | before | 2,855 | 245 | 1,538 | 2.7/8.6 | 6.0/16 |
 | | after | 3,094 | 223 | 1,421 | 2.9/8.9 | 6.3/18 |
 
-@@FINAL@@
+## The gain cost the limit
+
+That build also kept a leader of readers on one thread until it was 75% busy, instead of 55%. The next sent a quorum read's messages before encoding the answers, and had the leader's paced entries.
+Three alternating rounds of 8 s. The floor has the one round trip and the longer batches. Valkey 9 ran saturated for 5 s, with 300 workstations and `--server-cores 4`, and carried about 10,000 a second.
+
+| | per server core | workstation, µs | read p99 | within the limits |
+|---|---|---|---|---|
+| 0.4.0 | 8,469, 8,129, 8,907 | 629, 702, 650 | 6.6, 7.3, 6.7 | 3 of 3 |
+| that build | 9,214, 8,508, 9,008 | 610, 668, 602 | 10.9, 10.1, 9.7 | **1 of 3** |
+| the floor | 18,800, 20,300, 20,800 | | 3.7, 3.8, 3.6 | |
+| Valkey | 8,594, 8,065, 8,447 | 632, 612, 565 | 12, 12, 13 | 0 of 3 |
+
+So 5% of the CPU had cost 3 ms of the tail. Batches are now stretched only while they are light, where that gains most and left the p99 alone. The leader's threshold and the early sending
+were taken out again ([the diff](lazy-under-load.diff)). We do not know how much of the tail each had caused.
 
 ## What was not kept
 
@@ -77,7 +90,8 @@ After 38 s of warm-up the compiler takes 4 µs with the present options, and the
 ## Lost locks after a restart of all nodes
 
 We took this for a matter of TLS handshakes, and meant to keep session tickets across restarts. But in the first 30 s of nodes that 3,000 workstations connect to, the handshakes' threads took 6% of the CPU, and the two compilers 38%.
-@@HERD@@
+With nodes and clients on four cores of an overloaded machine, all 3,000 locks were lost in every run, at `cef63333` too. Raising the optimizing compiler's thresholds tenfold brought all back to work
+after 27 and 28 s instead of 35 and 30, and saved no lock. It is not fixed.
 
 ## Left to do
 

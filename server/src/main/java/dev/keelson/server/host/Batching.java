@@ -10,8 +10,9 @@ package dev.keelson.server.host;
  * wake-ups, so the log's interval is three times as long. A read crosses four or five batches, and
  * an update only one or two fsyncs, so the log's may grow much further.
  *
- * <p>A follower that serves a {@link Crowd} takes its batches up to twice as far apart. The leader
- * then answers between two of them, so a quorum read takes one batch where it took two or three.
+ * <p>A lightly loaded follower that serves a {@link Crowd} takes its batches up to twice as far
+ * apart. The leader then answers between two of them, so a quorum read takes one batch where it
+ * took two or three.
  */
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
@@ -20,6 +21,10 @@ public final class Batching {
   private static final double BUSY_SHARE = 0.4;
   private static final int INTERVALS_PER_SYNC = 3;
   private static final double MAX_STRETCH = 2;
+
+  // Stretching fades out between these. A full batch gains little by it, and reads' p99 suffers.
+  private static final double LIGHT_WORK_MICROS = 140;
+  private static final double HEAVY_WORK_MICROS = 220;
 
   // What being idle saves up: enough for a lone commit.
   private static final int SAVED_BATCHES = 16;
@@ -109,6 +114,9 @@ public final class Batching {
   /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */
   public void onWorked(long micros) {
     workMicros += (Math.min(micros / batches.stretch, 2 * MAX_BATCH_MICROS) - workMicros) / 32;
-    batches.stretch = mayStretch ? 1 + (MAX_STRETCH - 1) * crowd.size() : 1;
+    double lightness =
+        Math.clamp(
+            (HEAVY_WORK_MICROS - workMicros) / (HEAVY_WORK_MICROS - LIGHT_WORK_MICROS), 0, 1);
+    batches.stretch = mayStretch ? 1 + (MAX_STRETCH - 1) * crowd.size() * lightness : 1;
   }
 }

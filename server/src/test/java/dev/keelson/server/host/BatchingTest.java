@@ -53,14 +53,24 @@ class BatchingTest {
     assertThat(intervalWithOneCallEach(crowd::onCommit)).isEqualTo(400);
   }
 
+  @Test
+  void aFollowerWithFullBatchesDoesNot() {
+    batching.allowStretching(true);
+    assertThat(intervalWithOneCallEach(() -> batching.crowd().onCall(0), 500)).isEqualTo(550);
+  }
+
   private long intervalWithOneCallEach(Runnable call) {
+    return intervalWithOneCallEach(call, 20);
+  }
+
+  private long intervalWithOneCallEach(Runnable call, long workMicros) {
     Batching.Pace pace = batching.batches();
     for (int batch = 0; batch < 1000; batch++) {
       now = Math.max(now, pace.dueMicros());
       pace.begin(now);
       batching.crowd().advanceTo(now);
       call.run();
-      batching.onWorked(20);
+      batching.onWorked(workMicros);
     }
     return pace.dueMicros() - now;
   }

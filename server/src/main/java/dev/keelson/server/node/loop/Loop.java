@@ -106,9 +106,6 @@ final class Loop {
           ran = true;
         }
       }
-      if (pass == 0 && batching.crowd().size() == 1) {
-        sendToNodes();
-      }
     }
     runners.forEach(AgentRunner::handOver);
     // Other nodes come before clients, since many clients wait for each message to a node.
@@ -125,19 +122,6 @@ final class Loop {
     var _ = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     while (!io.isTerminated()) {
       io.runNow();
-    }
-  }
-
-  /**
-   * A quorum read's messages are ready after one pass, and each must arrive before the other node's
-   * next iteration. Commits send in later passes too, so for them this would add packets.
-   */
-  private void sendToNodes() {
-    runners.forEach(AgentRunner::handOver);
-    for (AgentRunner runner : runners) {
-      if (runner.kind == AgentRunner.Kind.PEERS) {
-        runner.flush();
-      }
     }
   }
 

@@ -28,8 +28,7 @@ import java.util.stream.IntStream;
  *
  * <p>Every transaction waits for the leader's core, which needs slack to catch up after a pause. So
  * a leader with idle cores moves its sockets away sooner, once the main thread is half busy. Its
- * sequencer stays until that thread is full, since moving it saves the core little. A {@link Crowd}
- * of readers leaves no backlog of conflicts after a pause, so it needs less slack.
+ * sequencer stays until that thread is full, since moving it saves the core little.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -51,7 +50,6 @@ public final class Scheduler {
   // The same for a leader with idle cores, whose main thread counts as busy by its CPU time.
   private static final double LEADER_SPREAD_ABOVE = 0.55;
   private static final double LEADER_GATHER_BELOW = 0.55;
-  private static final double MORE_WITH_CROWD = 0.2;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
@@ -245,15 +243,14 @@ public final class Scheduler {
     main.sample(micros);
     List<Seat> apart = seats.stream().filter(this::isApart).toList();
     apart.forEach(seat -> seat.own.sample(micros));
-    double more = MORE_WITH_CROWD * crowdSize(apart);
     Seat idlest =
         apart.stream()
-            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack, more))
+            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack))
             .min(Comparator.comparingDouble(seat -> seat.own.load))
             .orElse(null);
     boolean full =
         main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros && main.load > STARVED_BELOW;
-    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE + more && mainHasSockets();
+    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE && mainHasSockets();
     sampledBusyMicros = main.loop.busyMicros;
     fullSamples = full || lacksSlack ? fullSamples + 1 : 0;
     roomySamples = idlest != null ? roomySamples + 1 : 0;
@@ -293,9 +290,9 @@ public final class Scheduler {
         .reduce(main.loop.batching.crowd().size(), Math::max);
   }
 
-  private boolean fits(Seat seat, boolean keepsSlack, double more) {
+  private boolean fits(Seat seat, boolean keepsSlack) {
     double usual = seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
-    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW + more : usual);
+    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
   }
 
   private void spread(Seat seat) {
