@@ -124,7 +124,7 @@ public final class Crew implements AutoCloseable {
   }
 
   public Result run(Step step) throws InterruptedException {
-    var runner = new StepRunner(step, office.addedMillis(), this::newBlank, findings);
+    var runner = new StepRunner(step, office.leastMillis(), this::newBlank, findings);
     origin = runner.start - step.leadInMillis() * 1_000_000 - loadNanos;
     loadNanos = runner.end - origin;
     List<Workstation> working = weighted(step.working());

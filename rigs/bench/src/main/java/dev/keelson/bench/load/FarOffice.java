@@ -27,6 +27,13 @@ public record FarOffice(double share, double roundTripMillis, boolean siteNode, 
     return slices > 0 ? 0 : roundTripMillis;
   }
 
+  /**
+   * No commit can take less. Real links may each have another length, so little is known of them.
+   */
+  double leastMillis() {
+    return slices > 0 ? Math.min(1, roundTripMillis) : roundTripMillis;
+  }
+
   /** More lanes, as transactions last longer. Or else they would queue at the workstation. */
   int lanes(int usual) {
     return (int) Math.ceil(usual * (1 + roundTripMillis / USUAL_MILLIS));
