@@ -66,7 +66,8 @@ Writers with 64 changes in flight still lose their rate behind a holder that tak
 They did not win, so [they are deleted](graces.diff), and a discarded run again sees only states of the final order. They were not compared on one machine.
 Pools did not come back, but their adaptive time limit did. Readers' reservations travel with the staged writes, which took the simulated leader's card from 92 to 89% in one overload.
 
-In that overload a change of the plan took 19.5 of its 20 ms, and its p99 was 276, 323 and 568 ms on three seeds, against the 500 of `SixServersTest`. So the commit window's target is now a quarter shorter while it holds answers.
+In that overload a change of the plan took 19.5 of its 20 ms, and its p99 was 276, 323 and 568 ms on three seeds, against the 500 of `SixServersTest`. So the commit window now allows 18 ms for batching while it holds answers, and not 24. That gave 352 ms on the test's seed, the only one tried, so the margin is unknown.
+Shortening the whole target by a quarter gave 489 ms, and starved the gateway with the fullest card.
 Not hurrying the log for readers' grants made no difference.
 
 ## One round trip on old copies

@@ -10,10 +10,9 @@ import java.util.LongSummaryStatistics;
  *
  * <pre>floor + best rate * target time</pre>
  *
- * where the target is twice the usual time of a commit, and a quarter less while answers are held.
- * That time is the median of recent samples, since uneven delays make their least far too short.
- * While answers are held, the best rate does not fall and the usual time does not rise, since the
- * window would then measure itself.
+ * where the target is at least twice the usual time of a commit: the median of recent samples,
+ * since uneven delays make their least far too short. While answers are held, the best rate does
+ * not fall and the usual time does not rise, since the window would then measure itself.
  *
  * <p>Commits may also have become slower for a reason that fewer of them would not cure. So the
  * window grows until it lets more through than the cluster carried without it.
@@ -176,9 +175,9 @@ final class WindowSize {
       seesQueue = meanMicros + lagMicros.getAverage() > 2 * known[0];
       // A flood at the threads has raised the median by the time that answers are held.
       long usualMicros = known[known.length / (holdsAnswers && threadsQueue ? 4 : 2)];
-      targetMicros = Math.clamp(2 * usualMicros, batchingMicros, GatewayLimits.STAGING_MICROS);
       // Each change of a hot object must get through the queues that a full window allows.
-      targetMicros -= holdsAnswers ? targetMicros / 4 : 0;
+      long leastMicros = holdsAnswers ? batchingMicros * 3 / 4 : batchingMicros;
+      targetMicros = Math.clamp(2 * usualMicros, leastMicros, GatewayLimits.STAGING_MICROS);
     }
   }
 }
