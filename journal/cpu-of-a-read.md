@@ -1,7 +1,7 @@
 # The CPU of a warm read
 
 **The problem.** `peak-a` did about 9,000 transactions for each server core, as 0.4.0 and Valkey did, at 1.8 times the floor's CPU. The goals were 1.2 times the floor,
-then twice Valkey's work, and a workstation that costs no more than a peer's. **None is met.** The servers gained under a tenth, and this page says where the rest is.
+then twice Valkey's work, and a workstation that costs no more than a peer's. **None is met.** At the peak the servers cost as much as those of 0.4.0, or a little more. This page says where that goes.
 
 Unless a line says otherwise, a run is `./keelson bench --workstations 600 --rate 20000 --server-heap-mb 6144`, with 10 s of warm-up and 9 to 12 s measured, on an otherwise idle
 virtual machine of 32 vCPUs. Threads' CPU is from `/proc`, in µs for each transaction. Times are p50/p99 in ms. Every run's answers were right. Each table is from one machine.
@@ -48,7 +48,7 @@ One run each, with `-Dkeelson.threading=shared`. The host was busy in the first 
 
 **No fence after a cached read,** and no streams for each entry of the log. Each was 2 to 3% of a profile. Neither shows beside the noise.
 
-All of these together, one run each, with the default threading. The first two rows are from before [the correction](#the-gain-cost-the-limit):
+All of these together, one run each, with the default threading. All are from before [the correction](#the-gain-cost-the-limit):
 
 | | | per server core | main and gateways, µs | workstation, µs | read | plan |
 |---|---|---|---|---|---|---|
@@ -73,7 +73,16 @@ Three alternating rounds of 8 s. The floor has the one round trip and the longer
 | Valkey | 8,594, 8,065, 8,447 | 632, 612, 565 | 12, 12, 13 | 0 of 3 |
 
 So 5% of the CPU had cost 3 ms of the tail. Batches are now stretched only while they are light, where that gains most and left the p99 alone. The leader's threshold and the early sending
-were taken out again ([the diff](lazy-under-load.diff)). We do not know how much of the tail each had caused.
+were taken out again ([the diff](lazy-under-load.diff)). Three alternating rounds of the result, on another machine:
+
+| | per server core | main and gateways, µs | workstation, µs | read p99 | plan p99 |
+|---|---|---|---|---|---|
+| 0.4.0 | 8,549, 9,917, 8,845 | 82, 76, 71 | 632, 609, 612 | 7.1, 5.9, 7.6 | 19, 13, 18 |
+| corrected | 8,354, 9,301, 8,234 | 82, 69, 85 | 620, 575, 616 | 6.9, 6.5, 6.9 | 19, **54**, 15 |
+
+In the first and last run the leader's gateways had threads of their own, which 0.4.0's do not at this load. That costs 14 µs, more than all the rest saves. In the second they did not,
+and the reads' p99 was as good, so the longer batches had probably caused the tail. But that run had one bad second, which took the plan over its limit. Four of the five runs
+with the higher threshold had such seconds too, and none was traced. The lighter loads were not run again after the correction.
 
 ## What was not kept
 
@@ -95,6 +104,7 @@ after 27 and 28 s instead of 35 and 30, and saved no lock. It is not fixed.
 
 ## Left to do
 
+- Trace those bad seconds, and then keep a leader of readers on one thread. That is worth a tenth.
 - The updates are the largest part. A value is still copied a dozen times, and a checkpoint with its history costs about 3 µs for each version on each replica.
 - A workstation pays for a second wake-up in each round trip, since a reader's thread takes the answer. A caller that read for itself would have to survive interrupts, overflowing stacks and starved carriers inside TLS.
 - A follower that began each batch just after the leader's message might let the leader take long batches too, with no longer reads.
