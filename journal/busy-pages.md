@@ -52,7 +52,7 @@ A few slow workstations were enough. In the real runs of `drift` about one trans
 | A writer's limit was eight times its last waits for a number, which could be seconds | Those waits do not count. A writer that was late goes in rounds |
 | A deferred commit looked like a full link, so its client held back its next change | Such commits pass the window |
 
-With one workstation in twenty behind a link that stalls for 400 ms or more, the first three took the plan from 22 changes a second to 36. The last three came from reading the code and the counters, and were not measured.
+With one workstation in twenty behind a link that stalls for 400 ms or more, the first three and the adaptive limit below took the plan from 22 changes a second to 36. The last three came from reading the code and the counters, and were not measured.
 Writers with 64 changes in flight still lose their rate behind a holder that takes over 1.3 s.
 
 ## Graces went
