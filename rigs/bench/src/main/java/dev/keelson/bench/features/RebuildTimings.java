@@ -8,6 +8,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -15,6 +16,9 @@ import java.util.stream.LongStream;
 /** Starts a node with an empty disk, and makes one small commit after another while it refills. */
 final class RebuildTimings {
   private static final long POLL_NANOS = 50_000_000;
+
+  /** A small database comes from the log, and is not copied. */
+  private static final Set<String> ARRIVALS = Set.of("versions_copied", "versions_applied");
 
   private RebuildTimings() {}
 
@@ -69,7 +73,7 @@ final class RebuildTimings {
   private static long copied(Admin admin, String address) {
     try {
       return admin.status(address).counters().stream()
-          .filter(counter -> counter.name().equals("versions_copied"))
+          .filter(counter -> ARRIVALS.contains(counter.name()))
           .mapToLong(counter -> counter.value())
           .sum();
     } catch (UnavailableException starting) {

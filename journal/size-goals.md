@@ -1,0 +1,109 @@
+# The goals for 1.5 TB, one by one
+
+**The problem.** Ten limits stood between 19 GB a node and 1.5 TB. After the redesigns five goals were still missed with no known cause, the first had never run for its hour, and the trials on separate machines had not been rehearsed.
+
+All figures are single runs. "32 cores" is a quiet virtual machine (AMD EPYC) with all nodes on one disk, which writes 1.0 GB/s with a sync for each MiB and 1.3 to 1.4 with one for 8. "Four cores" are those of a busy machine.
+
+## An hour of the peak's writes
+
+One node, with a heap of 6 GB, got the extents of a large store without their bytes, and four old snapshots. 64 writers then made 122,000 writes of 400 bytes a second, evenly over all extents, at `cef63333`.
+
+| extents of | machine | minutes | carried | greatest lag, of 24 | worst read |
+|---|---|---|---|---|---|
+| 1.5 TB | four cores, shared with builds and tests | 60 | all, and no call failed | 7 | 1.4 s. Five slots of 360 had one over 0.3 |
+| 1.5 TB | a quiet one of four cores | the first 27 | all | 8 | 0.22 s |
+| 750 GB | the same | the first 47 | all | 12 | 0.11 s |
+
+The first failed the trial's bound of 0.3 s for a read, which the quiet ones held. Its node took one core, and merged 52 MB/s.
+The disks had room for only 15 and 20 GB, so the writes went to 6 and 8 million objects, and the history stayed short. That flatters merges: the large ones of a real 750 GB have still not been seen.
+
+With eight writers the same node took only 57,000 to 124,000 a second while builds shared its cores. That was the trial's fault: eight commits in flight need round trips under 13 ms. Merges kept up there too.
+A node with 650,000 runs served 21 s after a kill, on those crowded cores.
+
+## Rebuilding
+
+Every copied byte goes through a checkpoint, whose thread filled 1 MiB, wrote it and waited for its sync. A checkpoint that has been told to hurry now syncs every 8 MiB. Calm ones keep the small step, which spares the log.
+
+| `bench features rebuild`, 2.4 GB, 32 cores | objects, MB/s | then the history | small commits meanwhile, p99 and worst |
+|---|---|---|---|
+| A sync for each MiB | 370 | 160 | 23 and 65 ms |
+| For each 8, when hurried | 507 | 320 | 21 and 58 ms |
+
+The history's time includes waits for checkpoints, and its gain may be chance. Each of its four fetches still stops while its file is written.
+
+Tiny objects cost by the piece. Before this change, one of 24 separate machines refilled 440 million of them in 158 s, which is 2.8 million a second but only 110 MB/s.
+`status` said all the while that it was slowing writers, since its checkpoints were behind. Writers do not wait for it while the other two replicas answer.
+
+## Following commits
+
+The earlier 22,000 to 33,000 a second did not hold for `bench features follow`, whose 200 writers each change six of their 6,400 objects at random. It got 12,800.
+
+| change | commits a second, on 32 cores | nodes' CPU for a commit, on four |
+|---|---|---|
+| before | 12,800, 12,900 | |
+| Three batches under way in place of two, and a walk of a page's versions that ends early. Not timed apart | 29,900, 25,700 | 103 µs |
+| One search of the files for a whole batch, and not one for each page | not run. On four, 15,100 and 19,000 against 12,200 and 17,000 | 62 µs |
+
+Two thirds of what is left finds the values that a commit replaced: a block of a directory, a block of a file and a read of the table for each. That is the price of not reading the old value at each write. The client's one thread takes 12 µs a commit.
+
+## Importing
+
+Five million objects took 12.6 s with the JVM's start, or 400,000 a second, on 32 cores. Parsing had seemed not to scale. But its first two or three seconds finish almost no chunk, probably because all threads still run uncompiled code.
+In the next two it did 3 to 4.5 million lines. Storing on three nodes then ran at 0.9 to 1.4 million a second. The stages follow one another, since nothing is written until the whole file is checked.
+With 0.3 µs an object for the join and the layout, a long import would by calculation reach 550,000 to 700,000 a second. A million needs more nodes, or stages that overlap.
+
+| tried | parsing, s, without and with [gathered names](gathered-names.diff) |
+|---|---|
+| Defaults | 13.3 as the machine's first run, with 103 s of the kernel's CPU; 6.5 |
+| Huge pages and the parallel collector | 5.7; 6.4 |
+| Only the optimizing compiler | 6.2; 8.3 |
+| 8 cores | 6.9; 7.9 |
+
+We had guessed at the lock that each name takes on its bucket. Gathering names first gained nothing, so it was left out.
+
+## Restoring
+
+A restore writes each byte six times: to the log and a checkpoint of three replicas. So 150 MB/s is near all that one shared disk can do, however many nodes share it.
+With the data folders in memory, 2 GB went in at 120 MB/s from one file and 229 from three parts on three nodes, and at 183 and 229 on six. Those nodes were seconds old: in a profile on four cores, half of all CPU went to their compilers.
+So growth has not been shown for `restore` itself. `bench load` makes the same blind writes, and 24 separate machines took 4.5 million small objects a second.
+
+## Bytes written for a commit
+
+On six servers, in runs of one to two minutes, a commit of `peak-b` cost 8.3 to 11 KB of log, 7.1 to 8.4 of checkpoints and on average 9 of merges. That is 26, and more than the 21.5 of a small run. The first two are its 7.4 KB of values, each written once.
+So 20 leaves merges half a pass. A model of one tier under the planner's rule, with no object written twice, gives:
+
+| runs that a tier may have | 12, as now | 24 | 48 | 96 |
+|---|---|---|---|---|
+| Passes in 600 checkpoints | 2.5 | 1.5 | 1.0 | 0.9 |
+| KB a commit | 35 | 28 | 24 | 23 |
+
+None reaches 20, and each doubling doubles the runs in the heap and those that a cold miss may read. It stayed at 12. Only a store that points into the log, and so writes no checkpoint of values, could get there. That was not built.
+
+## Rehearsing the trials
+
+Seven nodes with TLS took 40 million small objects from four slices. Six took 26 million of 112 bytes, which filled 75% of their disks. Each lost a node's disk under load, and passed the audit.
+
+- `peak-a` needed a ship of its own. It now also runs on `drift`'s.
+- A failed slice began again under a new seed. It now keeps its pages in the database, and skips finished pieces.
+- By reading, 15 slices would have had 6 million objects in flight, and a small node remembers 2 to 4 million changes. A blind write that is older is refused, and sent again. The slices now share one million. **A restore or an import from many machines has no such bound.**
+- Every node pays about 0.15 µs for each id that is written anywhere, which is 9 minutes for the ship. That bounds any load near 6 million objects a second.
+- In the simulation, 256 nodes with 768 shards commit. Each greets every other once a second (`RollCall`), and the idle leader gets about 11,000 messages a second.
+
+## The table
+
+| goal | 0.4.0 | now | met |
+|---|---|---|---|
+| `peak-b`'s writes for an hour, with the extents of 750 GB and 1.5 TB | stop in 6 minutes | Carried, with the writes on a few GB | yes, with that reserve |
+| Past the disk's limit writers slow, and `status` says why | they stop | [They slow](store-manifest.md). A small heap on a very slow disk still refuses for seconds | mostly |
+| 20 KB to disk for a commit | 28 to 34 | 26, and by the model 35 in a long run | no |
+| A cold miss takes 2 reads | 13.5 | [2 for a page in one run](index-summaries.md), and 5 to 7 for one in 3.4 runs | after a load or a merge |
+| It reads no large neighbours | 400 MB | under 1 MB | yes |
+| A rebuild at 500 MB/s, within the load's limits | 170 | 507, and 320 for the history, beside one writer | for the data; not tried at the peak |
+| A planned absence rebuilds nothing | | [`maintenance`](rebuilds-and-idle-shards.md) | yes |
+| A parallel import that resumes, at a million a second | 50,000 | 400,000 | not the rate |
+| Backup and restore in parts, faster with more nodes | 140 MB/s | In parts. Backups run at 700 to 1,100 MB/s, and restores at 120 to 230 | growth is not shown |
+| One old version in under 10 reads, and catching up reads what was missed | 1,400 | [8 to 21](history-files.md) with those of the sockets, and twice what was missed | nearly |
+| Differences in the history, and `status` says how far undo reaches | | Differences within a file, which gain `peak-b` little. `status` says it | yes, but it still reaches only hours |
+| A follower at 40,000 commits a second | 400 | 26,000 to 30,000, before the last change | no |
+| 2,000 idle shards cost nothing that shows | 45% of a thread | 5 to 6%, against 4 to 5 with six. A commit costs no more | yes |
+| Commit numbers last | 318 days | [Tested past 2⁵²](commit-log-ids.md), which is 3,500 years | yes |
