@@ -41,9 +41,24 @@ The price is that a client hears of commits from two sides. A gateway's answer w
 
 \* See the first failure below. The host also held up the three small runs at 80 ms.
 
+With that fixed and graces gone, at 240 ms and with a site node. The head office's p99 was 6 to 8 ms for reads and 10 to 13 for updates, and the plan changed 48 to 51 times a second.
+
+| | far read | far update without the plan | with it | link, KB | plan |
+|---|---|---|---|---|---|
+| `peak-a` | 246/485 | 247/1,851 | 1,049/2,474 | 1.9 | 4/242 |
+| `drift` | 247/692 | 492/3,899 | 1,565/4,850 | 2.8 | 4/317 |
+| and reading ahead | 247/729 | 354/2,163 | 1,319/2,966 | 2.7 | 4/369 |
+| `swarm` | 247/1,221 | 249/1,950 | 1,040/2,408 | 5.9 | 3/348 |
+| and reading ahead | 247/733 | 251/2,023 | 987/2,671 | 7.2 | 4/243 |
+
+[Reading ahead](site-read-ahead.diff) has the site node fetch the five pages after a missed one while that pays. It won, and is left out only because it has not been through the simulation.
+
+In `crowd` with 300 of 334 workstations at 80 ms, **the link carried 11.3%** of the 10.5 KB that they received, counting both directions. Far reads took 85/98 ms.
+But nine in ten of the counters' writers were then distant, and the counters queued for up to 25 s. The head office's read p99 was 2.3 s, presumably since those updates filled its lanes. A quarter far was not run.
+
 ## Failures and wrong guesses
 
-- **Workstations beside the servers seem to have joined the site node.** Their read p99 was exactly one long round trip. Filling caches makes a client look distant, and on one machine the site node is near to all. A client now leaves once its round trip is under 9 ms.
+- **Workstations beside the servers joined the site node.** Their read p99 was exactly one long round trip. Filling caches makes a client look distant, and on one machine the site node is near to all. A client now leaves once its round trip is under 9 ms.
 - **A site node answered refreshes, and confirmed a read with any earlier round of its own.** That saved a transaction with a distant miss one round trip. But an office whose link was cut could then commit for a moment, against promise 4. Both were removed.
 - **Treating every wait as a long round trip** made clients guess so freely that they received 156 KB a transaction instead of 21, and the link carried 15 instead of 3.4. No latency improved, and the link's share looked better. That may also be why direct `drift` is so slow, which was not tried.
 - **Distant updates could starve,** with or without a site node. The torture run's first distant workstations waited out 30 s, since each clash with another slow holder sent a request back to the next round. It now keeps its place after 2 s.
