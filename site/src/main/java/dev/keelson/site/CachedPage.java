@@ -37,6 +37,9 @@ final class CachedPage {
   /** The slots that last had a value which comes only when it is asked for alone. */
   long large;
 
+  /** The slots with large values in memory that the disk lacks. */
+  long unsavedLarge;
+
   /** How many fetches and loads need it to stay in memory, and tracked. */
   int pins;
 
@@ -56,6 +59,10 @@ final class CachedPage {
 
   CachedPage(long id) {
     this.id = id;
+  }
+
+  static boolean isLarge(Version version) {
+    return version.bytes().length > Limits.SMALL_OBJECT_BYTES;
   }
 
   boolean knows(int slot) {
@@ -105,8 +112,10 @@ final class CachedPage {
     numbers[slot] = version.number();
     known |= bit;
     deleted = version.kind() == Version.Kind.DELETED ? deleted | bit : deleted & ~bit;
+    boolean isLarge = isLarge(version);
+    unsavedLarge = isLarge ? unsavedLarge | bit : unsavedLarge & ~bit;
     if (version.kind() != Version.Kind.WITHHELD) {
-      large = version.bytes().length > Limits.SMALL_OBJECT_BYTES ? large | bit : large & ~bit;
+      large = isLarge ? large | bit : large & ~bit;
     }
     verify(slot, version.number());
   }

@@ -1,15 +1,20 @@
 package dev.keelson.site;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import dev.keelson.site.PageStore.SavedPage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a site node's cache from its disk and from the cluster, and reads nothing twice at once.
@@ -19,7 +24,7 @@ final class Loads {
   private final PageStore store;
   private final Uplink uplink;
   private final Executor inOrder;
-  private final Map<CachedPage, List<Runnable>> diskReads = new HashMap<>();
+  private final Map<Long, List<Runnable>> diskReads = new HashMap<>();
 
   /** {@code inOrder} runs a task as one event of the site node. */
   Loads(SiteCache cache, PageStore store, Uplink uplink, Executor inOrder) {
@@ -31,16 +36,34 @@ final class Loads {
 
   /** Brings back what the disk has of a page, which stays pinned until the task runs. */
   void readBack(CachedPage page, Runnable then) {
-    List<Runnable> waiters = diskReads.computeIfAbsent(page, _ -> new ArrayList<>());
+    read(page.id, saved -> cache.restore(page, saved), then);
+  }
+
+  /** Whether the disk has a large value of this slot, and the memory has none. */
+  boolean hasLargeOnDisk(CachedPage page, int slot) {
+    Version head = page.head(slot);
+    return head.kind() == Version.Kind.WITHHELD && store.contains(PageStore.keyOfLarge(head.id()));
+  }
+
+  /** Like {@link #readBack}, for one large value. */
+  void readLargeBack(CachedPage page, int slot, Runnable then) {
+    read(
+        PageStore.keyOfLarge(Ids.of(page.id, slot)),
+        saved -> cache.restoreLarge(page, saved),
+        then);
+  }
+
+  private void read(long key, Consumer<@Nullable SavedPage> restore, Runnable then) {
+    List<Runnable> waiters = diskReads.computeIfAbsent(key, _ -> new ArrayList<>());
     waiters.add(then);
     if (waiters.size() == 1) {
       store.read(
-          page.id,
+          key,
           saved ->
               inOrder.execute(
                   () -> {
-                    diskReads.remove(page);
-                    cache.restore(page, saved);
+                    diskReads.remove(key);
+                    restore.accept(saved);
                     waiters.forEach(Runnable::run);
                   }));
     }

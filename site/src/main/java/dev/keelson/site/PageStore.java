@@ -19,11 +19,20 @@ public interface PageStore {
   /**
    * Some of a page's objects.
    *
+   * @param page the page's id, or the {@link #keyOfLarge} of the only version
    * @param place where the site node stood when it saved them
    * @param verified no version was replaced up to this number
    * @param versions a slot that was never used has a deletion with the number 0
    */
   record SavedPage(long page, Place place, long verified, List<Version> versions) {}
+
+  /**
+   * A large value is saved alone, under this in place of a page's id. A page may hold a gigabyte of
+   * them, and few of its readers want any.
+   */
+  static long keyOfLarge(long id) {
+    return -id;
+  }
 
   /** The latest place of the pages that it held when it was opened. */
   Place place();

@@ -163,12 +163,18 @@ final class Residency {
 
   /** A page whose values are on disk would replace them with its few. */
   private void save(CachedPage page) {
+    Place here = place.get();
+    for (; page.unsavedLarge != 0; page.unsavedLarge &= page.unsavedLarge - 1) {
+      Version head = page.head(Long.numberOfTrailingZeros(page.unsavedLarge));
+      store.write(
+          new SavedPage(PageStore.keyOfLarge(head.id()), here, head.number(), List.of(head)));
+    }
     if (page.isUnsaved && !page.isOnDisk) {
       List<Version> heads = new ArrayList<>();
       for (long rest = page.known; rest != 0; rest &= rest - 1) {
-        heads.add(page.head(Long.numberOfTrailingZeros(rest)));
+        Version head = page.head(Long.numberOfTrailingZeros(rest));
+        heads.add(CachedPage.isLarge(head) ? Version.withheld(head.id(), head.number()) : head);
       }
-      Place here = place.get();
       store.write(new SavedPage(page.id, here, page.leastUntil(page.known, here.number()), heads));
     }
     page.isUnsaved = false;

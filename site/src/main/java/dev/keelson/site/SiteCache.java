@@ -198,6 +198,17 @@ final class SiteCache {
     page.unapplied.clear();
   }
 
+  /** Takes in a large value from the disk. */
+  void restoreLarge(CachedPage page, @Nullable SavedPage saved) {
+    if (saved != null) {
+      Version version = saved.versions().getFirst();
+      put(page, version, saved.verified());
+      if (page.number(Ids.slot(version.id())) == version.number()) {
+        page.unsavedLarge &= ~Ids.bit(version.id());
+      }
+    }
+  }
+
   /** Takes in that a version was not replaced up to this number. */
   private void put(CachedPage page, Version version, long until) {
     int slot = Ids.slot(version.id());

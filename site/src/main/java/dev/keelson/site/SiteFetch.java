@@ -72,7 +72,14 @@ final class SiteFetch {
       CachedPage page = cache.pages.pin(query.page());
       page.unreadBytes = 0;
       pages.add(page);
-      if (page.isOnDisk && !session.isClosed()) {
+      if (session.isClosed()) {
+        continue;
+      }
+      int slot = Long.numberOfTrailingZeros(query.mask());
+      if (longestValue(query) > Limits.SMALL_OBJECT_BYTES && loads.hasLargeOnDisk(page, slot)) {
+        loads.readLargeBack(page, slot, await(next));
+      }
+      if (page.isOnDisk) {
         loads.readBack(page, await(next));
       }
     }

@@ -18,9 +18,15 @@ final class SiteDisk implements PageStore {
   /** By page, the record before its last, which a crash may leave in that one's place. */
   private final Map<Long, SavedPage> earlier = new TreeMap<>();
 
+  private long bytesWritten;
+
   SiteDisk(World world, Supplier<Program> reader) {
     this.world = world;
     this.reader = reader;
+  }
+
+  long bytesWritten() {
+    return bytesWritten;
   }
 
   void loseSome() {
@@ -51,6 +57,7 @@ final class SiteDisk implements PageStore {
 
   @Override
   public void write(SavedPage page) {
+    bytesWritten += page.versions().stream().mapToLong(version -> version.bytes().length).sum();
     if (!world.chance(0.02) && pages.put(page.page(), page) instanceof SavedPage replaced) {
       earlier.put(page.page(), replaced);
     }

@@ -51,6 +51,11 @@ public final class SiteMachine {
     return Objects.requireNonNull(node).report();
   }
 
+  /** The length of all the values that it has written to its disk. */
+  public long bytesWritten() {
+    return disk.bytesWritten();
+  }
+
   /** Starts the site node, unless it is running. */
   public void start() {
     if (node == null) {
