@@ -5,6 +5,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Checkout;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.OpenTransaction;
@@ -15,6 +16,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.SiteMachine;
@@ -22,11 +24,15 @@ import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An office that is 100 ms from the cluster, with a site node, on the simulation's clock. */
 final class SitesTest {
@@ -124,6 +130,19 @@ final class SitesTest {
   }
 
   @Test
+  void aReadNeverJoinsAColleaguesReadIndexThatIsOnItsWayBack() {
+    User ann = engineer("ann");
+    User bob = engineer("bob");
+    assertThat(List.of(ann.read(counter), bob.read(counter))).containsOnly(0);
+    var _ = ann.start(db -> db.read(view -> view.get(counter)));
+    world.run(ROUND_TRIP * 6 / 10);
+
+    headOffice.increment(counter);
+
+    assertThat(bob.read(counter)).isEqualTo(1);
+  }
+
+  @Test
   void anOfficeThatIsCutOffCommitsNothing() {
     User ann = engineer("ann");
     OpenTransaction open = ann.call(Database::begin);
@@ -132,6 +151,80 @@ final class SitesTest {
     cutOff(ann.workstation);
 
     assertThatThrownBy(() -> ann.call(_ -> open.commit())).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aReadDoesWithoutASiteNodeThatLags() {
+    User ann = engineer("ann");
+    assertThat(ann.read(counter)).isZero();
+    makeSiteNodeLag(ann);
+    long start = world.nowMicros();
+
+    assertThat(ann.read(counter)).isZero();
+
+    assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
+  }
+
+  @Test
+  void aSiteNodeThatLagsKeepsALockForLessThanASilentClientWould() {
+    User ann = engineer("ann");
+    ann.increment(counter);
+    makeSiteNodeLag(ann);
+
+    Supplier<Long> save =
+        ann.start(
+            db -> {
+              try (Checkout _ = db.lock(counter)) {
+                return db.write(tx -> tx.put(counter, new byte[] {7}));
+              }
+            });
+    world.run(7 * SECONDS);
+
+    assertThat(headOffice.<Optional<String>>call(db -> db.lockHolder(counter))).isEmpty();
+    assertThat(save.get()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollbackErasesTheCache(boolean restarts) {
+    world.run(2 * SECONDS);
+    List<Disk> copies =
+        cluster.machines().stream().map(node -> node.disk().afterPowerCut(world)).toList();
+    long lost = headOffice.increment(counter);
+    User ann = engineer("ann");
+    assertThat(ann.read(counter)).isEqualTo(1);
+    world.run(SECONDS);
+    ann.workstation.crash();
+    cutOff(site.host());
+    cluster.machines().forEach(Machine::crash);
+    for (Machine node : cluster.machines()) {
+      node.replaceDisk(copies.get(node.id() - 1));
+      node.start();
+    }
+    scene.await("leader", () -> cluster.leader().isPresent());
+    User other = scene.connect(scene.leader());
+    assertThat(other.<Long>call(db -> db.write(tx -> tx.put(counter, new byte[] {9}))))
+        .isEqualTo(lost);
+    if (restarts) {
+      site.crash();
+      site.start();
+    }
+    world.run(10 * SECONDS);
+    cluster.network().mendAll();
+
+    assertThat(engineer("bob").read(counter)).isEqualTo(9);
+  }
+
+  @Test
+  void thePastIsRightThoughTheSiteNodeHoldsThePresent() {
+    long changed = headOffice.increment(counter);
+    long deleted = headOffice.call(db -> db.write(tx -> tx.delete(counter)));
+    User ann = engineer("ann");
+    assertThat(ann.<byte[]>call(db -> db.read(view -> view.get(counter)))).isNull();
+
+    assertThat(asOf(ann, changed - 1)).containsExactly(0);
+    assertThat(asOf(ann, changed)).containsExactly(1);
+    assertThat(asOf(ann, deleted)).isNull();
   }
 
   @Test
@@ -232,6 +325,26 @@ final class SitesTest {
     Workstation desk = cluster.addWorkstation();
     ClientOptions options = ClientOptions.of(scene.leader().address()).withName(name);
     return desk.call(() -> AdminClient.connect(options, desk).reportOf(site.address()));
+  }
+
+  private byte @Nullable [] asOf(User user, long commit) {
+    return user.call(
+        db -> {
+          try (var past = db.history().asOf(commit)) {
+            return past.get(counter);
+          }
+        });
+  }
+
+  /** Gives the site node alone a minute of changes to download. It never falls silent. */
+  private void makeSiteNodeLag(User holder) {
+    long[] parts = createParts();
+    readAll(holder, parts);
+    cluster
+        .machines()
+        .forEach(node -> cluster.network().narrow(node.id(), site.host().site(), 20_000));
+    headOffice.call(
+        db -> db.write(tx -> LongStream.of(parts).forEach(id -> tx.put(id, randomPart()))));
   }
 
   private void cutOff(Workstation party) {

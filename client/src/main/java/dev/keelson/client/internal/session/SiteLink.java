@@ -11,9 +11,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Version;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -34,6 +36,12 @@ final class SiteLink implements Link {
 
   /** The site node may be opening a new session of its own. */
   private static final int JOINING_TICKS = 16;
+
+  /**
+   * How far the site node may be behind the cluster. Under a lock's lease, and long enough that a
+   * burst on its link does not send the whole office to the gateways.
+   */
+  private static final int LAG_TICKS = 32;
 
   /** After this many pings in a row that took longer than the gateway's, the client has moved. */
   private static final int SLOW_PINGS = 8;
@@ -61,6 +69,9 @@ final class SiteLink implements Link {
 
   /** By call, the values that a reservation wants. They must come with the changes. */
   private final Map<Long, List<Request.Held>> wanted = new HashMap<>();
+
+  /** The calls that wait for the site node to catch up, and their ticks, the oldest first. */
+  private final SequencedMap<Long, Integer> catchingUp = new LinkedHashMap<>();
 
   private volatile State state = State.AWAITING_GATEWAY;
   private boolean isListed;
@@ -109,6 +120,9 @@ final class SiteLink implements Link {
 
   void sendToSite(Call call) {
     unanswered += call.request() instanceof Request.Forget ? 0 : 1;
+    if (call.request() instanceof Request.Sync || call.request() instanceof Request.Refresh) {
+      catchingUp.put(call.id(), ticksInState);
+    }
     site.send(call);
   }
 
@@ -168,7 +182,7 @@ final class SiteLink implements Link {
     silentTicks = unanswered > 0 ? silentTicks + 1 : 0;
     if (silentTicks > SILENT_TICKS) {
       giveUp("fell silent", false);
-    } else if (state == State.JOINING && ticksInState > JOINING_TICKS) {
+    } else if (isBehind()) {
       giveUp("is behind the cluster", false);
     } else if (session.roundTrips.isClearlyNear()) {
       giveUp("is of no use so near the cluster", false); // A backlog only made it look distant.
@@ -183,6 +197,12 @@ final class SiteLink implements Link {
         session.platform.schedule(0, site::flush);
       }
     }
+  }
+
+  private boolean isBehind() {
+    return state == State.JOINING
+        ? ticksInState > JOINING_TICKS
+        : !catchingUp.isEmpty() && ticksInState - catchingUp.firstEntry().getValue() > LAG_TICKS;
   }
 
   private void onGatewayAnswer(Answer answer) {
@@ -230,6 +250,7 @@ final class SiteLink implements Link {
       return;
     } else if (answer.id() != 0) {
       unanswered--;
+      catchingUp.remove(answer.id());
       silentTicks = 0;
     }
     Answer.Changes changes = answer.changes();
