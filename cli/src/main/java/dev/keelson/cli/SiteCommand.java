@@ -77,8 +77,8 @@ final class SiteCommand {
         if (!isKnown
             && !database.revoked().contains(site)
             && cluster.knows(site)
-            && !Files.exists(cluster.path().resolve(site))) {
-          throw new CommandException(site + " has been issued before. Choose another name.");
+            && !cluster.knowsSite(site)) {
+          throw new CommandException(site + " is a workstation's name. Choose another.");
         }
         admin.addSite(new SiteAddress(site, address));
         Path made = cluster.addSite(site, bound, database.gateways());

@@ -379,6 +379,21 @@ class RestoreTest extends RestoreFixture {
   }
 
   @Test
+  void aSiteIsAddedAgainUnderItsName() throws IOException {
+    Cluster old = cluster(1);
+    List<String> add = List.of("site", "add", "busan", addresses(1).getFirst());
+    keelson(add, "--folder", old.folder().path(), old.at()).succeeds();
+    Path file = backup(old);
+    old.stop();
+    Cluster restored = successor(old, old.addresses());
+    keelson("restore", "--promote", GONE, file, restored.at()).succeeds();
+
+    keelson(add, "--folder", restored.folder().path(), restored.at()).succeeds();
+
+    assertThat(keelson("status", restored.at()).out()).contains("site-busan");
+  }
+
+  @Test
   void whatWasRevokedStaysOutAndNodeNumbersDoNotRepeat() throws IOException {
     Cluster old = cluster(1);
     String folder = "--folder=" + old.folder().path();

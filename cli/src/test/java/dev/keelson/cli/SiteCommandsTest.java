@@ -10,7 +10,9 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,8 @@ class SiteCommandsTest {
       Run.keelson("site", "add", "busan", busan.address(), at, home).succeeds();
 
       Path made = cluster.folder().path().resolve(busan.name());
+      assertNoWorkstationSharesAName(busan, at, home);
+      assertKeyMustBePrivate(made);
       ClientOptions options = cluster.clientOptions();
       awaitStatus(at, "site-busan .* unreachable");
       try (Database asSite =
@@ -75,6 +79,22 @@ class SiteCommandsTest {
       }
       Run.keelson("site", "add", "busan", busan.address(), at, home).failsWith("another name");
     }
+  }
+
+  private void assertNoWorkstationSharesAName(SiteAddress site, List<String> at, String home) {
+    List<String> issue =
+        List.of("credentials", "issue", home, "--role=writer", "--out=" + folder.resolve("issued"));
+    Run.keelson(issue, "--name", site.name()).failsWith("a site node's name");
+    Run.keelson(issue, "--name", "site-manager").succeeds();
+    Run.keelson("site", "add", "manager", site.address(), at, home)
+        .failsWith("a workstation's name");
+  }
+
+  private static void assertKeyMustBePrivate(Path site) throws IOException {
+    Path key = site.resolve("credentials/key.pem");
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+    Run.keelson("node", "--config", site.resolve("keelson.toml")).failsWith("other users");
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
   }
 
   private static void awaitStatus(List<String> at, String line) {

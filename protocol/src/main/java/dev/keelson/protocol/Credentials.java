@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
@@ -22,6 +23,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.spec.IvParameterSpec;
@@ -163,6 +165,22 @@ public final class Credentials {
   /** Makes sockets and engines. Enable only {@link #PROTOCOL} on them. */
   public SSLContext context() {
     return context;
+  }
+
+  /** A key that root has mounted can reach an ordinary user's node only through its group. */
+  public static void checkKeyIsPrivate(Path folder) throws IOException {
+    Path key = folder.resolve("key.pem");
+    if (key.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(key);
+      if (permissions.contains(PosixFilePermission.OTHERS_READ)
+          || (permissions.contains(PosixFilePermission.GROUP_READ)
+              && !Files.getOwner(key).getName().equals("root"))) {
+        throw new IOException(
+            key
+                + " can be read by other users. Run chmod 600 on it, or if root owns it, give it"
+                + " the node's group and mode 440");
+      }
+    }
   }
 
   /** Starts TLS on a connected socket, as the caller, and checks that a node is at its far end. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class SiteNode implements Session.Tenant {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
   private static final int FOLLOW_AGAIN_TICKS = 16;
+  private static final long CONNECTING_NANOS = 5_000_000_000L;
 
   private final Session session;
   private final PageStore store;
@@ -79,6 +80,13 @@ public final class SiteNode implements Session.Tenant {
     session.addTenant(this);
     session.neverUseSite();
     session.submit(null, Request.Heartbeat.PING, null);
+    timers.after(
+        CONNECTING_NANOS,
+        () -> {
+          if (!session.isOpen()) {
+            LOG.warn("Still trying to reach the cluster: {}", session.trouble());
+          }
+        });
   }
 
   /** Takes a workstation whose certificate has been checked. Any thread may call this. */

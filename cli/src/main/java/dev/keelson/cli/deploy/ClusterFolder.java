@@ -74,6 +74,7 @@ public record ClusterFolder(Path path) {
     if (Files.exists(earlier.issuedFile())) {
       PrivateFiles.write(issuedFile(), Files.readString(earlier.issuedFile()));
     }
+    PrivateFiles.append(sitesFile(), lines(earlier.sitesFile()));
     String name = "admin-" + firstNode;
     for (int suffix = 2; knows(name) || revoked().contains(name); suffix++) {
       name = "admin-" + firstNode + "-" + suffix;
@@ -128,6 +129,9 @@ public record ClusterFolder(Path path) {
   /** Certifies a workstation or a person, and notes the name. */
   public CertificateAuthority.Issued issue(
       String name, CertificateAuthority.Role role, Duration life) throws IOException {
+    if (knowsSite(name)) {
+      throw new IllegalArgumentException(name + " is a site node's name. Choose another");
+    }
     CertificateAuthority.Issued issued = authority().issue(name, role, life);
     if (Files.isWritable(issuedFile())) {
       PrivateFiles.append(issuedFile(), List.of(name));
@@ -270,9 +274,15 @@ public record ClusterFolder(Path path) {
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());
     PrivateFiles.syncFolderOf(Files.move(folder, target));
     if (Files.isWritable(issuedFile())) {
+      PrivateFiles.append(sitesFile(), List.of(name));
       PrivateFiles.append(issuedFile(), List.of(name));
     }
     return target;
+  }
+
+  /** Whether this folder, or one that its authority came through, gave the name to a site node. */
+  public boolean knowsSite(String name) throws IOException {
+    return lines(sitesFile()).contains(name);
   }
 
   /** Changes the addresses in a node's settings, and leaves its other lines as they are. */
@@ -388,6 +398,10 @@ public record ClusterFolder(Path path) {
 
   private Path databaseFile() {
     return authorityFolder().resolve("database");
+  }
+
+  private Path sitesFile() {
+    return authorityFolder().resolve("sites");
   }
 
   private Path issuedFile() {

@@ -11,16 +11,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -61,7 +58,7 @@ public final class Tls {
 
   private static Contexts contextsOf(Path folder, int node) throws IOException {
     Credentials credentials = Credentials.load(folder);
-    checkPrivate(folder.resolve("key.pem"));
+    Credentials.checkKeyIsPrivate(folder);
     Credentials.Subject subject = Credentials.subjectOf(credentials.certificate());
     Path file = folder.resolve("cert.pem");
     if (!isNode(subject, node)) {
@@ -161,20 +158,5 @@ public final class Tls {
         .protocols(Credentials.PROTOCOL)
         .endpointIdentificationAlgorithm(null) // The subject says who a node is, not its host.
         .build();
-  }
-
-  /** A key that root has mounted can reach an ordinary user's node only through its group. */
-  private static void checkPrivate(Path key) throws IOException {
-    if (key.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(key);
-      if (permissions.contains(PosixFilePermission.OTHERS_READ)
-          || (permissions.contains(PosixFilePermission.GROUP_READ)
-              && !Files.getOwner(key).getName().equals("root"))) {
-        throw new IOException(
-            key
-                + " can be read by other users. Run chmod 600 on it, or if root owns it, give it"
-                + " the node's group and mode 440");
-      }
-    }
   }
 }
