@@ -76,6 +76,32 @@ The long waits of each transaction at 240 ms, with 12 workstations at the site.
 
 An update is exposed for a whole round trip, so in `drift` at 240 ms about two attempts in five lose. No cache can change that.
 
+## An independent model review
+
+It read the site node and both sides of its link, followed the manual from the archive with TLS, and planted bugs. It found no wrong answer.
+
+| fault | how it showed | now |
+|---|---|---|
+| A page was one record on disk, with up to 64 large values. It was rewritten for each that came, read whole for any query, and above 128 MiB never saved | Of 40 drawings of 8 MB, behind a heap of 512 MB and 40 ms, each colleague fetched all again in 20 s. They took 1.4 GB of disk | Each large value is a record. A colleague takes 1.7 s, and the disk 344 MB |
+| A site node that lagged but answered pings held its workstations' commits and locks for as long as it lagged | With a minute of changes queued on its connection alone, a lock was still held after 7 s | They leave after 4 s |
+| After a restore, `site add` refused every earlier name, since the new folder inherits the issued names | The manual's own step failed | The folder notes which names are sites', and gives none of those to a workstation |
+| A site node took a key that all users could read, and logged nothing while it could not reach the cluster | By hand | It refuses the key, and warns |
+
+A miss was left out of the 4 s. Its wait is most often for its own bytes on a link that all share, and leaving would send them twice.
+A reservation whose grant waits for the site node is still renewed, so others can wait up to its time limit, where a silent client's ends after 1 s.
+
+| planted bug | of 100 seeds with an office, failed |
+|---|---|
+| A read index is answered without asking the cluster | 22 |
+| Pages stay tracked after the session ends | 51 |
+| A page from the disk counts as current | 36 |
+| The site node ignores the changes that follow a load's snapshot | 42 |
+| It omits those from its own answer | 53. A torture run of 20 s found it too |
+| A read index that waits for the next round takes the answer of one in flight | 0. The gap between rounds is a fortieth of a round trip. `SitesTest` scripts the plain case, in which a reader arrives while a colleague's round is on its way back |
+
+These held: a rollback of all disks with and without a restart, a restore under a running site node, reads of the past, files that cannot grow, renewing its certificate, and its removal.
+Not tried: two releases side by side, a disk that is really full, and overload. Cache files, editing sessions and deferral have only the seeds and the torture run.
+
 ## What is left
 
 - **Distant updates miss two round trips at p99,** and those that lose in a round can pass eight. Reserving their whole footprint at once would bound them, but would hold the head office's updates for a long round trip.
