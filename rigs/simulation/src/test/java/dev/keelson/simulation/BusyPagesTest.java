@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.View;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
@@ -10,11 +11,13 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +78,43 @@ final class BusyPagesTest {
 
     assertThat(remoteReads > 0).isEqualTo(lost);
     assertThat(scene.total("commits_unstaged")).isZero();
+  }
+
+  /** Two writers race, so some previews are of commits that lose, or whose leader does. */
+  @Test
+  void noRunSeesThePreviewOfACommitThatFailed() {
+    sweepAndRead(8, 120);
+    List<User> rivals =
+        List.of(scene.connectAnywhere(), scene.connect(scene.followers().getLast()));
+    List<Integer> sums = new ArrayList<>();
+    previews = 0;
+    for (int round = 0; round < 24; round++) {
+      Machine leader = scene.leader();
+      switch (round % 8) {
+        case 3 -> scene.loseNext(PeerMessage.Decide.class, () -> {});
+        case 5 -> scene.loseNext(PeerMessage.Stage.class, () -> {});
+        case 7 ->
+            scene.loseNext(
+                PeerMessage.Decide.class,
+                () -> {
+                  leader.crash();
+                  scene.world.after(100 * MILLIS, leader::start);
+                });
+        default -> {}
+      }
+      List<Supplier<?>> calls = new ArrayList<>();
+      rivals.forEach(rival -> calls.add(startChange(rival, someParts().toArray())));
+      for (User reader : readers) {
+        calls.add(reader.start(db -> db.read(view -> sums.add(sumIn(view)))));
+        scene.world.run(MILLIS);
+      }
+      calls.forEach(Supplier::get);
+      readEverywhere();
+      scene.world.run(250 * MILLIS);
+    }
+    assertThat(previews).isPositive();
+    assertThat(rivals).anyMatch(rival -> rival.call(db -> db.stats().retries()) > 0);
+    assertThat(sums).allMatch(sum -> sum % WRITES == 0);
   }
 
   @Test
@@ -141,7 +181,12 @@ final class BusyPagesTest {
   }
 
   private void change(long[] ids) {
-    writer.call(
+    var _ = startChange(writer, ids).get();
+  }
+
+  private Supplier<Long> startChange(User user, long[] ids) {
+    writes += ids.length;
+    return user.start(
         db ->
             db.write(
                 tx -> {
@@ -150,20 +195,16 @@ final class BusyPagesTest {
                     tx.put(id, value.putInt(0, value.getInt(0) + 1).array());
                   }
                 }));
-    writes += ids.length;
   }
 
   private void readEverywhere() {
     for (User reader : readers) {
-      int sum =
-          reader.call(
-              db ->
-                  db.read(
-                      view ->
-                          LongStream.of(parts)
-                              .mapToInt(id -> ByteBuffer.wrap(view.get(id)).getInt())
-                              .sum()));
+      int sum = reader.call(db -> db.read(this::sumIn));
       assertThat(sum).isEqualTo(writes);
     }
+  }
+
+  private int sumIn(View view) {
+    return LongStream.of(parts).mapToInt(id -> ByteBuffer.wrap(view.get(id)).getInt()).sum();
   }
 }

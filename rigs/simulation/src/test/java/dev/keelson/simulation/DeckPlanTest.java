@@ -51,6 +51,36 @@ final class DeckPlanTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {30 * MILLIS, 500 * MILLIS, 3 * SECONDS})
+  void aLongUpdateAfterShortOnesCommitsWithinAFewAttempts(long bodyMicros) {
+    Engineer engineer = near.getFirst();
+    offer(3, 0, () -> {});
+    boolean[] ended = {false};
+    int[] attempts = {0};
+    Supplier<Boolean> update =
+        engineer.user.start(
+            db -> {
+              try {
+                return db.write(
+                        tx -> {
+                          attempts[0]++;
+                          tx.create(tx.get(plan));
+                          engineer.user.workstation.sleep(bodyMicros);
+                        })
+                    > 0;
+              } finally {
+                ended[0] = true;
+              }
+            });
+    while (!ended[0]) {
+      offer(1, 0, () -> {});
+    }
+    assertThat(update.get()).isTrue();
+    assertThat(attempts[0]).isLessThanOrEqualTo(3);
+    assertSerial();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {80 * MILLIS, 240 * MILLIS})
   void distantReadersGoInRounds(long roundTrip) {
     List<Engineer> far = engineers(20, roundTrip);

@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages that change faster than a workstation reads them are pulled, and cost it nothing else. */
@@ -117,6 +118,37 @@ final class PulledPagesTest {
                 }));
     assertThat(stats().pulls()).isPositive();
     assertThat(lags).allMatch(lag -> lag <= 0).endsWith(-1);
+  }
+
+  /** The stamp is not cached, so its old version must be fetched, and may be gone. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aMissBesideAnOldPulledCopyCostsOneRerunAtMost(boolean isGone, boolean losesNode) {
+    long stamp = writer.call(db -> db.update(tx -> tx.createApart(new byte[1])));
+    warmUp();
+    workElsewhere(14);
+    writer.call(db -> db.write(tx -> tx.put(stamp, new byte[] {round})));
+    if (isGone) {
+      scene.cluster.machines().forEach(Machine::keepNoHistory);
+      scene.world.run(80 * World.SECONDS);
+    }
+    if (losesNode) {
+      scene.followers().getLast().crash();
+    }
+    workElsewhere(1);
+    List<Byte> seen = new ArrayList<>();
+    List<Integer> lags = new ArrayList<>();
+    long began = scene.world.nowMicros();
+    reader.call(
+        db ->
+            db.read(
+                view -> {
+                  seen.add(view.get(parts[0])[0]);
+                  return lags.add(view.get(stamp)[0] - seen.getLast());
+                }));
+    assertThat(seen).hasSize(2).doesNotHaveDuplicates().endsWith(round);
+    assertThat(lags).hasSize(isGone ? 1 : 2).allMatch(lag -> lag < 0).endsWith(-1);
+    assertThat(scene.world.nowMicros() - began).isLessThan(100 * World.MILLIS);
   }
 
   @Test

@@ -114,10 +114,10 @@ final class Reservation {
 
   int timesPassed;
 
-  // How often it has found a writer in its way that was granted or deferred since the last time,
-  // and the count
-  // of events at that time.
+  /** How often a writer was in its way that was granted or deferred since the last time. */
   int timesKeptOut;
+
+  /** When it was last kept out, as a count of events. */
   long keptOutAt;
 
   Reservation(long id, String owner, long arrival, Reservations.Waiter waiter) {

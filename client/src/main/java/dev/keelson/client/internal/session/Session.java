@@ -1049,7 +1049,7 @@ public final class Session {
     platform.schedule(delayNanos, tick, () -> runIfBrief(tick));
   }
 
-  /** All clients share the timer's thread, so a tick that may wait or dial goes to another. */
+  /** All clients share the timer's thread, so a tick that may take long goes to another. */
   private boolean runIfBrief(Runnable tick) {
     try (var held = lock.tryAcquire()) {
       boolean isBrief = held != null && isOpen() && sent.isEmpty() && !isRelying();
