@@ -90,3 +90,22 @@ A further miss would have to fetch old versions, so only a client whose reads se
 | The three cliffs | [Met before](three-cliffs.md) |
 | `storm`, `spiral`, `silent` and `aged` no worse | Not compared |
 | Fewer mechanisms than 0.4.0 | **Missed.** Pools, graces and successors went. Slow rounds, previews and the queue of checks came |
+
+## An independent model review
+
+It also covered [the warm read](cpu-of-a-read.md), and found no stale commit and no mixed view.
+
+| what | how | result |
+|---|---|---|
+| Previews | Racing writers, lost messages and a crashing leader, in `BusyPagesTest` | Right. A preview is used only for a numbered decision with its key, and a key names one attempt's writes. Ignoring the key fails the new test, and passed the class's others |
+| Going back to an old copy | A further miss, with the history gone and a node down, in `PulledPagesTest` | Two runs, and no wait. The library's own reads were gone through by hand: those that keep their snapshot's number need only a number at which all that they read was current |
+| Long updates of 30 ms to 3 s that read the plan, after short ones | `DeckPlanTest` | Two attempts each |
+| Graces | A diff against 0.4.0 | `DeferredCommits`, `DeferredValues`, the model and the torture run's `Serializability` are the same. The changelog still described graces |
+| Dropped changes, shared pages, doomed and late commits, the view's lock, ticks on the timer's thread | Reading | Nothing found. A doomed commit is validated again. A releasing store and the next holder's compare-and-set order all accesses, and waiters poll, so none can miss a wake-up |
+
+Seeds 1 to 250 passed. In them a read went back 121 times, a shared page was brought up 588 times, changes were dropped 725 times and 22 checks were paced. **Only 7 previews were used,** so the seeds say little about those.
+
+Suspected from reading, and not run:
+
+- `CacheChecks` is one queue. A transaction that checks 64 pages or more waits behind whole caches, and checks that wait for a dead shard may let as few as 32 a second through.
+- A display whose save is undecided reads its witness before it is tied to its snapshot, so it can go back. We found no way for it to go back past its edits, since the save has just checked that page.
