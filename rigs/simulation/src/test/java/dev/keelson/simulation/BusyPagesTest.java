@@ -108,7 +108,7 @@ final class BusyPagesTest {
         calls.add(reader.start(db -> db.read(view -> sums.add(sumIn(view)))));
         scene.world.run(MILLIS);
       }
-      calls.forEach(Supplier::get);
+      assertThat(calls).allMatch(call -> call.get() != null);
       readEverywhere();
       scene.world.run(250 * MILLIS);
     }
