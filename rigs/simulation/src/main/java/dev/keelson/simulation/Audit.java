@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a cluster must do, unaided, once nothing is broken. */
 final class Audit {
+  /** A probe with no cache reads up to 30 objects one by one, and then makes a small update. */
+  private static final int PROBE_ROUND_TRIPS = 40;
+
   /** The lease of a silent client's locks, as promised. */
   private static final long LEASE_MICROS = 10 * SECONDS;
 
@@ -97,14 +100,30 @@ final class Audit {
 
   /** Every client reads and commits within a minute of this time, at which all faults ended. */
   void checkRecovery(long healedMicros) {
+    probeAll(healedMicros, 0);
+  }
+
+  /**
+   * The same when only seconds of the minute are left. Clients are probed one after another, so the
+   * time that their calls spend on long links is not counted.
+   */
+  void checkLateRecovery(long healedMicros) {
+    probeAll(healedMicros, PROBE_ROUND_TRIPS);
+  }
+
+  private void probeAll(long healedMicros, int freeRoundTrips) {
     awaitHealth();
     resolveDoubts();
     Catalogue catalogue = workload.catalogue();
+    long travelMicros = 0;
     for (Seat seat : workload.seats()) {
+      long began = world.nowMicros();
       demand(seat, () -> seat.read(catalogue.some(30)));
       demand(seat, seat::updateAny);
+      long freeMicros = freeRoundTrips * cluster.distanceMicros(seat.workstation());
+      travelMicros += Math.min(world.nowMicros() - began, freeMicros);
     }
-    if (world.nowMicros() - healedMicros > PATIENCE_MICROS) {
+    if (world.nowMicros() - healedMicros - travelMicros > PATIENCE_MICROS) {
       throw new Violation("progress", "the recovery takes over a minute. " + cluster.describe());
     }
   }

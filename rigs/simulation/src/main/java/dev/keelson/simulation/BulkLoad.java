@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.simulation.world.World;
+import java.util.function.LongSupplier;
 
 /**
  * The progress of one thread that changes many objects and reads them back. With no cache that
@@ -13,7 +14,7 @@ final class BulkLoad {
   /** The update and the read may each run again once. */
   private static final int MOST_RUNS = 4;
 
-  /** The longest round trip of a calm network. */
+  /** The longest round trip of a calm network, to which the client's distance adds. */
   private static final long STEP_MICROS = 12 * MILLIS;
 
   /** How far it may fall behind that pace, as it does while it commits. */
@@ -22,14 +23,19 @@ final class BulkLoad {
   /** All its pauses together. It takes no step while it commits or prefetches. */
   private static final long PAUSES_MICROS = 5 * SECONDS;
 
+  /** From the last write to the first read: register, credit, commit, read index and fetch. */
+  private static final int COMMIT_ROUND_TRIPS = 5;
+
   private final World world;
+  private final LongSupplier distanceMicros;
   private long dueMicros;
   private long steppedMicros;
   private long pausedMicros;
   private int runs;
 
-  BulkLoad(World world) {
+  BulkLoad(World world, LongSupplier distanceMicros) {
     this.world = world;
+    this.distanceMicros = distanceMicros;
   }
 
   Body watch(Body body) {
@@ -43,10 +49,11 @@ final class BulkLoad {
     pausedMicros = 0;
   }
 
-  private void onStep() {
+  void onStep() {
     pausedMicros += pauseMicros();
     steppedMicros = world.nowMicros();
-    dueMicros = Math.min(dueMicros + STEP_MICROS, steppedMicros + SLACK_MICROS);
+    long stepMicros = STEP_MICROS + distanceMicros.getAsLong();
+    dueMicros = Math.min(dueMicros + stepMicros, steppedMicros + SLACK_MICROS);
   }
 
   private long pauseMicros() {
@@ -61,6 +68,6 @@ final class BulkLoad {
   boolean keepsPace() {
     return runs <= MOST_RUNS
         && pausedMicros + pauseMicros() <= PAUSES_MICROS
-        && world.nowMicros() <= dueMicros;
+        && world.nowMicros() <= dueMicros + COMMIT_ROUND_TRIPS * distanceMicros.getAsLong();
   }
 }

@@ -301,7 +301,7 @@ final class Seat {
       case GLANCE -> glance();
       case BULK -> {
         long[] ids = catalogue.takeBulk();
-        BulkLoad load = new BulkLoad(world);
+        BulkLoad load = new BulkLoad(world, () -> workload.cluster().distanceMicros(workstation));
         loads.add(load);
         write((body, tx) -> load.watch(body).load(tx, ids));
         read(ids, load::watch);

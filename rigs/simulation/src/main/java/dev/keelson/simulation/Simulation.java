@@ -195,9 +195,9 @@ public final class Simulation {
     if (workload.awaitRest(healedMicros)) {
       audit.checkRecovery(healedMicros);
     } else {
-      workload.awaitLoads(() -> audit.checkRecovery(healedMicros));
+      workload.awaitLoads(() -> audit.checkLateRecovery(healedMicros));
       // All must work after the loads too, within what was left of the minute.
-      audit.checkRecovery(world.nowMicros() - Workload.LATE_MICROS);
+      audit.checkLateRecovery(world.nowMicros() - Workload.LATE_MICROS);
     }
     audit.checkRecord();
   }

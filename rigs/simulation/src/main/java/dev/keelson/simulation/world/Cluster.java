@@ -181,6 +181,13 @@ public final class Cluster {
     }
   }
 
+  /** What distance adds to a workstation's round trip to the nodes. */
+  public long distanceMicros(Workstation workstation) {
+    return machines.stream()
+        .mapToLong(node -> 2 * network.delayMicros(workstation.site(), node.id()))
+        .reduce(0, Math::max);
+  }
+
   private final class AllTaps implements Tap {
     @Override
     public boolean passes(int from, int to, PeerMessage message) {

@@ -150,6 +150,10 @@ public final class Network {
     delays.put(route(from, to), micros);
   }
 
+  long delayMicros(int from, int to) {
+    return delays.get(route(from, to));
+  }
+
   /** Lets each lane from one node to another carry only so many bytes a second. */
   public void narrow(int from, int to, long bytesPerSecond) {
     bandwidths.put(route(from, to), bytesPerSecond);
