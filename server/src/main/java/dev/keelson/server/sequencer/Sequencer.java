@@ -99,6 +99,7 @@ final class Sequencer {
   }
 
   private void handle(int from, ToSequencer message) {
+    speculative.flushIfStale();
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
@@ -152,6 +153,7 @@ final class Sequencer {
         next.run();
       }
     }
+    speculative.flushIfStale();
     deferred.step();
     reservations.step();
     speculative.step();

@@ -36,6 +36,9 @@ final class SpeculativeState {
   /** A log that has committed nothing for this long is not slow but stopped, as by hung disks. */
   private static final long STOPPED_MICROS = 30_000_000;
 
+  /** Far longer than a round of the log, and far shorter than a commit's time may be off. */
+  private static final long STALE_BATCH_MICROS = 50_000;
+
   private static final int BATCH_IDS = 100_000;
   private static final long BATCH_BYTES = 1 << 20;
 
@@ -318,6 +321,16 @@ final class SpeculativeState {
     }
     open();
     hurry();
+  }
+
+  /**
+   * A batch has one time, from when it was opened. If the node has been paused since, nothing more
+   * may join it. Call this between requests, never amid the commands of one.
+   */
+  void flushIfStale() {
+    if (open && context.now() > clockMicros + STALE_BATCH_MICROS) {
+      flush();
+    }
   }
 
   /** Proposes what has gathered, if anything. */

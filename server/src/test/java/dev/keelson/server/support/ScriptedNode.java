@@ -66,6 +66,9 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   /** While set, the node takes no steps, and its messages wait. */
   public boolean paused;
 
+  /** How long commits gather for an entry while it leads. */
+  public long syncIntervalMicros;
+
   public boolean quarantined;
 
   private final ScriptedNetwork<L> network;
@@ -222,6 +225,11 @@ public final class ScriptedNode<L extends NodeLogic> implements Host {
   public long append(WalRecord record) {
     unsynced.add(WalRecord.CODEC.decode(WalRecord.CODEC.encode(record)));
     return ++ticket;
+  }
+
+  @Override
+  public long syncIntervalMicros() {
+    return syncIntervalMicros;
   }
 
   @Override
