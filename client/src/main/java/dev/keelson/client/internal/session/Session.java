@@ -564,6 +564,10 @@ public final class Session {
       return answered;
     }
 
+    boolean holdsCallsBack() {
+      return leaving || draining;
+    }
+
     @Override
     public void onProgress() {
       try (var held = lock()) {
@@ -683,7 +687,7 @@ public final class Session {
     } else if (next.isReady()) {
       // A move takes two round trips, for which others would wait behind a reservation.
       boolean mayPause =
-          next.motive != Motive.REFERRED || current.draining || !leases.hasReservations();
+          next.motive != Motive.REFERRED || current.holdsCallsBack() || !leases.hasReservations();
       if (liveness.isWorthLeaving()) {
         drop(current, Liveness.FELL_SILENT, false);
       } else if (next.motive != Motive.SILENCE && sent.isEmpty() && mayPause) {
@@ -964,8 +968,7 @@ public final class Session {
   }
 
   private void sendQueued() {
-    boolean leaving =
-        connection instanceof Connection current && (current.leaving || current.draining);
+    boolean leaving = connection instanceof Connection current && current.holdsCallsBack();
     while (isOpen()
         && !leaving
         && sent.size() < MAX_SENT

@@ -7,6 +7,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.ManualPlatform.ManualLink;
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
@@ -66,6 +67,36 @@ class MovingTest {
     }
     assertThat(later.sent).isTrue();
     assertThat(inFlight.lost).isFalse();
+  }
+
+  @Test
+  void aReferralWaitsForTheEndOfAReservation() {
+    session.leases.addReservation(1);
+    tell(new Reply.Redirect("b:1", false));
+    answerPing(links.getLast());
+    answerSync();
+    assertThat(sync().sent).isTrue();
+    assertThat(first.closed()).isFalse();
+
+    session.leases.removeReservation(1);
+    answerSync();
+    assertThat(first.closed()).isTrue();
+  }
+
+  @Test
+  void aWriterThatAlreadyHoldsBackItsCallsMovesAsSoonAsItIsGranted() {
+    answerSync();
+    session.leases.addReservation(1);
+    session.submit(
+        cache,
+        new Request.Reserve(1, ObjectSet.EMPTY, ObjectSet.of(64), 0, 100, List.of(), false),
+        null);
+    tell(new Reply.Redirect("b:1", false));
+    answerPing(links.getLast());
+    assertThat(sync().sent).isFalse();
+
+    first.answer(Request.Reserve.class, CHANGES, Reply.DONE);
+    assertThat(first.closed()).isTrue();
   }
 
   @Test
