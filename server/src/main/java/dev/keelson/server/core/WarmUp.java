@@ -130,8 +130,7 @@ public final class WarmUp {
         forward(new Request.Reserve(reservation, ObjectSet.EMPTY, reads, 0, 100, List.of(), false));
       }
       long call = ++lastCall;
-      context.send(
-          raft.leader(),
+      PeerMessage.Decide request =
           new PeerMessage.Decide(
               call,
               WRITER.name(),
@@ -146,7 +145,11 @@ public final class WarmUp {
               new long[0],
               "",
               List.of(),
-              null));
+              null);
+      context.send(raft.leader(), new PeerMessage.DecideOnceStaged(request));
+      var stored = List.of(new PeerMessage.PartResult(call, 0, PeerMessage.Status.OK));
+      members.forEach(
+          replica -> replica.context.send(raft.leader(), new PeerMessage.Durable(stored)));
     }
 
     private void forward(Request.Sequenced request) {
