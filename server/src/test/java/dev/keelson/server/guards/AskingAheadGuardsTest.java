@@ -1,5 +1,6 @@
 package dev.keelson.server.guards;
 
+import static dev.keelson.server.guards.Client.assertRefused;
 import static dev.keelson.server.guards.Client.put;
 import static dev.keelson.server.guards.Cluster.STRANGER;
 import static dev.keelson.server.support.ScriptedNetwork.ANY;
@@ -10,9 +11,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.DecideOnceStaged;
 import dev.keelson.server.wire.PeerMessage.Durable;
+import dev.keelson.server.wire.PeerMessage.Forward;
 import dev.keelson.server.wire.PeerMessage.PartResult;
 import dev.keelson.server.wire.PeerMessage.StageResult;
 import dev.keelson.server.wire.PeerMessage.Status;
+import dev.keelson.server.wire.PeerMessage.Unstage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +107,55 @@ class AskingAheadGuardsTest {
         .isInstanceOf(Reply.Fenced.class);
 
     answers.release();
+    assertThat(commitsSoon()).isZero();
+  }
+
+  @Test
+  void aYesFromBeforeTheReplicaLostItsDiskDecidesNothing() {
+    long key = askWithOnlyTheLeadersYes();
+    DecideOnceStaged request = cluster.sent(DecideOnceStaged.class, 2, 1).getLast();
+    cluster.hold(Decide.class, 2, 1);
+    cluster.hold(Forward.class, 2, 1);
+    cluster.node(3).wipe();
+    cluster.node(3).start();
+    cluster.awaitReady();
+
+    for (int shard = 0; shard <= 1; shard++) {
+      say(1, key, shard, Status.OK);
+      say(3, key, shard, Status.OK);
+    }
+    cluster.deliver(STRANGER, 1, request);
+
+    assertThat(commitsSoon()).isZero();
+    assertThat(cluster.commitResults().getLast().toString()).contains("moved or restarted");
+  }
+
+  @Test
+  void aRequestThatWaitsAtALostLeaderIsFencedBeforeItsWritesAreDropped() {
+    var answers = cluster.hold(Durable.class, ANY, 1);
+    var resolving = cluster.hold(Forward.class, 2, ANY);
+    var reply = ann.send(ann.transaction(put(cluster.a, "1")));
+    cluster.runUntil(() -> !answers.held().isEmpty());
+    cluster.node(1).paused = true;
+    cluster.nominate(3);
+    cluster.runUntil(() -> resolving.held().stream().anyMatch(sent -> sent.to() == 3));
+    assertThat(cluster.sent(Unstage.class, 2, ANY)).isEmpty();
+
+    resolving.release();
+    assertRefused(ann.await(reply), Reply.Reason.UNAVAILABLE);
+    cluster.node(1).paused = false;
+    answers.release();
+    assertThat(commitsSoon()).isZero();
+    assertThat(ann.readPage()).isEqualTo("0,0");
+  }
+
+  @Test
+  void aCommitThatMeetsFullDisksIsRefusedAndNotLeftInDoubt() {
+    cluster.node(2).diskFull = true;
+    cluster.node(3).diskFull = true;
+
+    assertRefused(ann.ask(ann.transaction(put(cluster.a, "1"))), Reply.Reason.OVERLOADED);
+    assertThat(cluster.sent(DecideOnceStaged.class, 2, 1)).hasSize(1);
     assertThat(commitsSoon()).isZero();
   }
 
