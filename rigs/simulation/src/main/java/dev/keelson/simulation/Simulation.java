@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.server.wire.Command;
 import dev.keelson.simulation.oracle.Oracle;
+import dev.keelson.simulation.oracle.StagingCheck;
 import dev.keelson.simulation.oracle.SyncCheck;
 import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Disk;
@@ -56,6 +57,7 @@ public final class Simulation {
     audit = new Audit(cluster, oracle, workload);
     cluster.addTap(oracle);
     cluster.addTap(syncCheck);
+    cluster.addTap(new StagingCheck(setup.replication()));
   }
 
   /** Runs a seed, and tells every event to the narrator if there is one. */

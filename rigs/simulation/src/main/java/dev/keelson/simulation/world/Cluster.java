@@ -204,6 +204,16 @@ public final class Cluster {
     }
 
     @Override
+    public void onLogged(int node, WalRecord record) {
+      taps.forEach(each -> each.onLogged(node, record));
+    }
+
+    @Override
+    public void onSynced(int node, WalRecord record) {
+      taps.forEach(each -> each.onSynced(node, record));
+    }
+
+    @Override
     public void onRequest(Connection connection, Request request) {
       taps.forEach(each -> each.onRequest(connection, request));
     }

@@ -19,6 +19,7 @@ import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import dev.keelson.server.wire.WalRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +49,7 @@ final class SimulatedHost implements Host {
   private final int mailboxCapacity;
   private long appendedTicket;
   private long durableTicket;
+  private final ArrayDeque<WalRecord> unsynced = new ArrayDeque<>();
   private boolean syncing;
   private boolean checkpointing;
 
@@ -159,7 +161,9 @@ final class SimulatedHost implements Host {
     Runnable synced =
         () -> {
           disk.sync(Math.toIntExact(ticket - durableTicket));
-          durableTicket = ticket;
+          for (; durableTicket < ticket; durableTicket++) {
+            cluster.tap().onSynced(machine.id(), unsynced.remove());
+          }
           syncing = false;
           post(() -> logic.onDurable(ticket));
         };
@@ -244,6 +248,8 @@ final class SimulatedHost implements Host {
     byte[] encoded = WalRecord.CODEC.encode(record);
     world.trace().data(machine, "logs", disk.records(), record, encoded);
     disk.append(encoded);
+    unsynced.add(record);
+    cluster.tap().onLogged(machine.id(), record);
     if (record instanceof WalRecord.Entries) {
       core.batching.syncs().force();
     }

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.WalRecord;
 
 /** Sees each message as it is sent, and may destroy it. */
 public interface Tap {
@@ -14,6 +15,12 @@ public interface Tap {
 
   /** A node takes up a message, when its monotonic clock shows this time. */
   default void onHeard(int from, int to, PeerMessage message, long nowMicros) {}
+
+  /** A node appends a record to its write-ahead log. */
+  default void onLogged(int node, WalRecord record) {}
+
+  /** The fsync that covers such a record has ended. */
+  default void onSynced(int node, WalRecord record) {}
 
   /** A client sends a request. */
   default void onRequest(Connection connection, Request request) {}
