@@ -73,12 +73,33 @@ final class CommitStamps {
       return wasDated;
     }
     Reading read = new Reading(agreed.getAsLong(), nowMicros);
-    boolean begins = !wasDated || Math.abs(last.jumpTo(read)) > STEP_MILLIS;
+    boolean begins = !fitsEpoch(read);
+    moveTo(read);
+    epochMillis = begins ? last.millis : epochMillis;
+    return begins;
+  }
+
+  /** Reads the clock again for the same batch, which keeps its time if that would end its epoch. */
+  void catchUp(long nowMicros) {
+    OptionalLong agreed = clock.millis();
+    if (agreed.isPresent()) {
+      Reading read = new Reading(agreed.getAsLong(), nowMicros);
+      if (fitsEpoch(read)) {
+        moveTo(read);
+      }
+    }
+  }
+
+  private boolean fitsEpoch(Reading read) {
+    return epochMillis != UNDATED && Math.abs(last.jumpTo(read)) <= STEP_MILLIS;
+  }
+
+  private void moveTo(Reading read) {
+    long nowMicros = read.micros;
     boolean wasBelieved = believed.equals(last);
     // Other clocks, or another leader's, may have been a little ahead.
     boolean wasSetBack = last.millis - read.millis > STEP_MILLIS;
     last = wasSetBack ? read : new Reading(Math.max(last.millis, read.millis), nowMicros);
-    epochMillis = begins ? last.millis : epochMillis;
 
     doubtedUntilMicros = wasBelieved ? nowMicros + SETTLING_MICROS : doubtedUntilMicros;
     long driftMillis = (nowMicros - believed.micros) / 1000 / DRIFT_DIVISOR;
@@ -88,6 +109,5 @@ final class CommitStamps {
       believed = last;
     }
     hasDated = true;
-    return begins;
   }
 }

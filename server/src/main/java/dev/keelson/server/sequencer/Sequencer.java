@@ -99,7 +99,6 @@ final class Sequencer {
   }
 
   private void handle(int from, ToSequencer message) {
-    speculative.flushIfStale();
     switch (message) {
       case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
           context.send(from, new PeerMessage.StageFirst(decide.call()));
@@ -153,7 +152,6 @@ final class Sequencer {
         next.run();
       }
     }
-    speculative.flushIfStale();
     deferred.step();
     reservations.step();
     speculative.step();

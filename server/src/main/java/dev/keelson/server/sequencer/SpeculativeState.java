@@ -36,9 +36,6 @@ final class SpeculativeState {
   /** A log that has committed nothing for this long is not slow but stopped, as by hung disks. */
   private static final long STOPPED_MICROS = 30_000_000;
 
-  /** Far longer than a round of the log, and far shorter than a commit's time may be off. */
-  private static final long STALE_BATCH_MICROS = 50_000;
-
   private static final int BATCH_IDS = 100_000;
   private static final long BATCH_BYTES = 1 << 20;
 
@@ -323,16 +320,6 @@ final class SpeculativeState {
     hurry();
   }
 
-  /**
-   * A batch has one time, from when it was opened. If the node has been paused since, nothing more
-   * may join it. Call this between requests, never amid the commands of one.
-   */
-  void flushIfStale() {
-    if (open && context.now() > clockMicros + STALE_BATCH_MICROS) {
-      flush();
-    }
-  }
-
   /** Proposes what has gathered, if anything. */
   void flush() {
     if (open || !answers.isEmpty()) {
@@ -364,6 +351,10 @@ final class SpeculativeState {
   private void propose() {
     check(open || commands.isEmpty(), "every command that was applied here is proposed (I2)");
     if (commands.stream().anyMatch(Command.Commit.class::isInstance)) {
+      // Some were sent after the batch was opened. But a time that a client is told must stand.
+      if (commands.stream().noneMatch(Command.Timestamp.class::isInstance)) {
+        stamps.catchUp(context.now());
+      }
       logTime();
     }
     byte[] entry =

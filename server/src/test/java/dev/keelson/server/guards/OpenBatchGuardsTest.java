@@ -11,17 +11,20 @@ import dev.keelson.server.wire.LogEntry;
 import dev.keelson.server.wire.PeerMessage.Append;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch of commits that the leader keeps open from one step to the next. */
 class OpenBatchGuardsTest {
   private final Cluster cluster = new Cluster(3, 1 << 10);
   private final Client ann = cluster.connect(2);
 
-  @Test
-  void aCommitThatIsSentDuringAPauseIsNotDatedBeforeIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1500, 5000})
+  void aCommitIsNotDatedBeforeItWasSent(int pauseMillis) {
     var _ = leaveCommitInOpenBatch();
     cluster.nodes().forEach(node -> node.paused = true);
-    cluster.run(1500);
+    cluster.run(pauseMillis);
     cluster.node(2).paused = false;
     cluster.node(3).paused = false;
     long sentMillis = cluster.node(2).wallMillis();
