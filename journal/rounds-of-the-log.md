@@ -91,3 +91,23 @@ So twelve nodes may carry 80,000, and 24 will not carry 150,000 without relays f
 - **The aim of 1.3 times the floor's CPU is far off.** The store's checkpoints and merges alone cost about half as much as the whole floor, which has none.
 - A node's two gateways do not know each other's commits in flight, and a commit that asked ahead is not checked again before it reaches the sequencer.
 - Reads of other nodes' shards keep to no beat, and are now a large part of the packets between followers.
+
+## An independent model review
+
+It read asking ahead against changes of leader, restarts and lost disks, moves, expiry, unstaging, resends, fences, deferral, full disks, bulk commits and the leader's memory. It found no way to a decision without a durable majority.
+`AskingAheadGuardsTest` now scripts a lost disk, a lost leader and full disks.
+
+| found | fix |
+|---|---|
+| A commit that joined an open batch was dated before it was sent, so `asOf` of an earlier time showed it. That was by a round (seed 70352), or by as long as the leader had been paused: 1.5 s in `OpenBatchGuardsTest` | A batch is dated when it is proposed. The first fix closed batches older than 50 ms, and missed the short case |
+| A referred writer in a hot object's queue held back its commit, and would not move either, since it had a reservation. So it sat on the object for up to 100 ms | It moves as soon as it is granted, as it used to |
+| The simulation did not notice a leader that took one replica's word for a majority: 0 of 24 seeds failed | `StagingCheck` compares each decision with the fsyncs. 13 of those seeds then failed, and 15 when replicas told the leader before their fsync |
+| The warm-up did not run `StagingQuorums` | It does. The gain was not measured |
+
+Asking ahead does not seem to lose more staged commits. `staged_conflicts` also counted those that the gateway's second check caught, and it rises with overload.
+On separate servers it was 0.11 a commit at 28,000 a second and 0.18 to 0.20 at 40,000, against 0.05 to 0.12 and 0.20 to 0.24 in two earlier runs on other machines. No node was judged slow in those later slots, so the verdicts were left alone.
+
+Eighteen power cuts of three to five nodes, with lost disks and moves, lost nothing. They ran before these fixes.
+So did a torture run of five nodes on four cores that were also compiling and running other tests. It had no wrong answer, but 21 calls timed out while the leader changed five times in 7 s. Nodes logged the same election up to 1.5 s apart, so they were probably starved.
+
+Not checked: how well the window and the refusals steer, and why `DeckPlanTest.distantReadersGoInRounds` fails on some other seeds.
