@@ -319,6 +319,52 @@ class EntryClashTest {
   }
 
   @Test
+  void aRouteKeepsItsIdsWhenItLooksUpTheLastTagForEachLeg() {
+    record Leg(int tag, int position) {}
+    List<Ref<Leg>> legs =
+        session.update(
+            "route",
+            tx -> {
+              List<Ref<Leg>> made = new ArrayList<>();
+              for (int position = 0; position < 2; position++) {
+                int tag =
+                    index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey() + 1;
+                made.add(tx.create(new Leg(tag, position)));
+                index.put(tx, tag, tx.create(new Pipe(position)));
+              }
+              return made;
+            });
+    put(20_000);
+
+    session.redo(session.clashes());
+    assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
+        .containsExactly(new Leg(20_001, 0), new Leg(20_002, 1));
+  }
+
+  @Test
+  void aCopyThatIsFilledInLaterDoesNotGetAnIdByItsFirstValue() {
+    record Copy(int position, int bore) {}
+    IntStream.of(11, 12).forEach(this::put);
+    List<Ref<Copy>> copies =
+        session.update(
+            "copy",
+            tx -> {
+              List<Ref<Copy>> made = new ArrayList<>();
+              for (int bore : boresFrom11(tx, Loop.STREAM).toList()) {
+                made.add(tx.create(new Copy(made.size(), 0)));
+                tx.modify(made.getLast(), blank -> new Copy(blank.position, bore));
+              }
+              return made;
+            });
+    bob.write(tx -> index.remove(tx, 11));
+    put(13);
+
+    session.redo(session.clashes());
+    assertThat(copies.stream().map(copy -> session.read(view -> view.find(copy))))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
   void anEntryCannotLeadToADiscardedObject() {
     Ref<Pipe> made = session.update("make", tx -> tx.create(new Pipe(5)));
     session.write("tag", tx -> index.put(tx, 17, made));

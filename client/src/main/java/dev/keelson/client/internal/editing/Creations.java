@@ -102,6 +102,8 @@ record Creations(List<Created> objects, List<Source> sources) {
     private final List<Created> objects = new ArrayList<>();
     private final Map<Object, Integer> sources = new LinkedHashMap<>();
 
+    private final Set<Long> own = new HashSet<>();
+
     /** The body's own objects, and the only entry that it took of a stream, such as a last tag. */
     private final Set<Object> noSources = new HashSet<>();
 
@@ -110,6 +112,7 @@ record Creations(List<Created> objects, List<Source> sources) {
 
     synchronized void onCreated(Created object) {
       objects.add(object);
+      own.add(object.id);
       noSources.add(new ObjectId(object.id));
     }
 
@@ -150,11 +153,12 @@ record Creations(List<Created> objects, List<Source> sources) {
                   .toList());
     }
 
-    /** A table's member stays the same thing when its key changes. */
+    /** A table's member, or the body's own object, stays the same thing when its key changes. */
     private synchronized void onEntry(@Nullable Entry entry, Set<Object> kind) {
       if (entry != null) {
         ObjectId object = new ObjectId(entry.id());
-        Object what = entry.key() instanceof TableKey ? object : entry.key();
+        Object what =
+            entry.key() instanceof TableKey || own.contains(entry.id()) ? object : entry.key();
         sources.putIfAbsent(what, objects.size());
         // Between creations, even first entries may be the turns of a loop.
         (objects.isEmpty() ? kind : looped).addAll(List.of(what, object));

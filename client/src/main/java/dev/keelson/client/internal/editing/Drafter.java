@@ -52,7 +52,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return Objects.requireNonNull(run.append(new NewIds(Creations.NONE)));
+    return Objects.requireNonNull(run.append(new NewIds()));
   }
 
   /**
@@ -75,7 +75,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    for (NewIds ids = new NewIds(former); ; ids = ids.narrowed()) {
+    for (NewIds ids = new NewIds(former, old::value); ; ids = ids.narrowed()) {
       if (run.append(ids) instanceof RecordedEdit edit) {
         return edit;
       }
@@ -114,7 +114,7 @@ final class Drafter {
         var unseen = new UnseenEntries(state.shownEntries, accepted, past);
         DraftHost host = new DraftHost(state, log, present, ids, unseen);
         try (Draft draft = host.draft) {
-          draft.run(body.andThen(unused -> host.checkTables()));
+          draft.run(body.andThen(ids::onEnded).andThen(unused -> host.checkTables()));
           Creations creations = ids.recorder.finish();
           if (!ids.isFaithful(creations)) {
             return null;

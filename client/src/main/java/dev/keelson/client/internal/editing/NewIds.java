@@ -1,8 +1,10 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.View;
 import dev.keelson.client.internal.editing.Creations.Created;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,21 +12,30 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the objects that a redone body creates the ids that they had.
  *
  * <p>The n-th object of a type gets the n-th old id, if the body {@linkplain #keepsPositions goes
  * the same way} as before. Otherwise a later edit's reference could lead to another pipe than it
- * meant, so an object then gets an old id only by its value. Only the end of a run shows which it
- * is, so a run that is not {@linkplain #isFaithful faithful} is repeated with {@link #narrowed}
- * ids. Plain bytes have no type, and always get new ids.
+ * meant, so an object then gets an old id only by its value, which must be as before both when it
+ * is created and when the body ends. Only the end of a run shows which it is, so a run that is not
+ * {@linkplain #isFaithful faithful} is repeated with {@link #narrowed} ids. Plain bytes have no
+ * type, and always get new ids.
  */
 final class NewIds {
   final Creations.Recorder recorder = new Creations.Recorder();
 
   private final Creations former;
+
+  /** What the former run left in each of its objects. */
+  private final LongFunction<byte @Nullable []> formerValues;
+
+  /** The types of which an object began with a former value, and ended with another. */
+  private final Set<String> typesNotByValue;
 
   /** The ids that are left, for each type that goes by position. */
   private final Map<String, Queue<Long>> byPosition = new HashMap<>();
@@ -34,12 +45,32 @@ final class NewIds {
 
   private final Set<String> reusedTypes = new HashSet<>();
 
-  NewIds(Creations former) {
-    this(former, former.objects().stream().map(Created::type).collect(Collectors.toSet()));
+  /** The type of each id that was given by value. */
+  private final Map<Long, String> givenByValue = new HashMap<>();
+
+  private boolean wasMisledByValue;
+
+  /** For a body's first run. */
+  NewIds() {
+    this(Creations.NONE, id -> null);
   }
 
-  private NewIds(Creations former, Set<String> typesByPosition) {
+  NewIds(Creations former, LongFunction<byte @Nullable []> formerValues) {
+    this(
+        former,
+        formerValues,
+        former.objects().stream().map(Created::type).collect(Collectors.toSet()),
+        Set.of());
+  }
+
+  private NewIds(
+      Creations former,
+      LongFunction<byte @Nullable []> formerValues,
+      Set<String> typesByPosition,
+      Set<String> typesNotByValue) {
     this.former = former;
+    this.formerValues = formerValues;
+    this.typesNotByValue = new HashSet<>(typesNotByValue);
     for (Created old : former.objects()) {
       byValue.merge(old.digest(), old.id(), (one, other) -> 0L);
       if (typesByPosition.contains(old.type())) {
@@ -57,8 +88,12 @@ final class NewIds {
     if (byPosition.get(type) instanceof Queue<Long> ids) {
       reusedTypes.add(type);
       return Objects.requireNonNullElse(ids.poll(), 0L);
+    } else if (!typesNotByValue.contains(type)
+        && byValue.remove(Evidences.digest(value)) instanceof Long id) {
+      givenByValue.put(id, type);
+      return id;
     }
-    return Objects.requireNonNullElse(byValue.remove(Evidences.digest(value)), 0L);
+    return 0;
   }
 
   void onCreated(long id, byte[] value) {
@@ -68,17 +103,30 @@ final class NewIds {
     }
   }
 
+  /** Is given the body's transaction once the body has returned. */
+  void onEnded(View written) {
+    givenByValue.forEach(
+        (id, type) -> {
+          if (!Arrays.equals(written.get(id), formerValues.apply(id))) {
+            typesNotByValue.add(type);
+            wasMisledByValue = true;
+          }
+        });
+  }
+
   boolean isFaithful(Creations now) {
-    return isInOrder(now, reusedTypes)
+    return !wasMisledByValue
+        && isInOrder(now, reusedTypes)
         && reusedTypes.stream().allMatch(type -> keepsPositions(now, type));
   }
 
-  /** For another run, in which fewer types go by position. */
+  /** For another run, in which fewer types go by position or by value. */
   NewIds narrowed() {
     Creations now = recorder.finish();
     Set<String> kept = new HashSet<>(reusedTypes);
     kept.removeIf(type -> !keepsPositions(now, type));
-    return new NewIds(former, isInOrder(now, kept) ? kept : Set.of());
+    return new NewIds(
+        former, formerValues, isInOrder(now, kept) ? kept : Set.of(), typesNotByValue);
   }
 
   /**
