@@ -8,6 +8,7 @@ import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.testkit.TestDatabase;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -78,6 +79,27 @@ class AdditionsTest {
     assertThatThrownBy(() -> bob.read(tank.weight::get)).isInstanceOf(NoSuchObjectException.class);
     bob.history().undo(deletion);
     assertThat(bob.read(this::weigh)).isEqualTo(5);
+  }
+
+  @Test
+  void aReadOfASumThatWasDeletedCanBeKept() {
+    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    bob.write(tank.weight::delete);
+    assertThat(session.clashes()).extracting(Clash::id).startsWith(tank.weight.id());
+    session.clashes().forEach(session::keepMine);
+    assertThat(session.save()).isPositive();
+  }
+
+  @Test
+  void aPartIsNoSum() {
+    for (long id : bob.raw().read(view -> StoredSums.partsIn(view.get(tank.weight.id())))) {
+      Sum part = Documents.sum(id);
+      assertThatThrownBy(() -> bob.read(part::get))
+          .hasMessageEndingWith("a part of " + tank.weight);
+      assertThatThrownBy(() -> bob.write(part::delete))
+          .hasMessageEndingWith("a part of " + tank.weight);
+    }
+    assertThat(bob.read(tank.weight::get)).isZero();
   }
 
   @Test

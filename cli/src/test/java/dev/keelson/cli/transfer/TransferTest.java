@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,6 +131,34 @@ class TransferTest {
             all.forEach(link -> set.remove(tx, link));
             assertThat(set.stream(tx)).isEmpty();
           });
+    }
+  }
+
+  @Test
+  void aSpreadSumKeepsItsTotalAndTakesMore() throws IOException {
+    Root<Sum> name = Root.ofSum("weight");
+    Sum sum = db.update(tx -> tx.root(name, tx::createSum));
+    AtomicBoolean isFirstRun = new AtomicBoolean(true);
+    try (Keelson colleague = Keelson.of(database.connect());
+        TestDatabase other = TestDatabase.start();
+        Keelson copy = Keelson.of(other.connect())) {
+      db.write(
+          tx -> {
+            sum.add(tx, 1 + sum.get(tx));
+            if (isFirstRun.getAndSet(false)) {
+              colleague.write(theirs -> sum.add(theirs, 1));
+            }
+          });
+      db.write(tx -> sum.add(tx, 10));
+      String exported = export(db, SILENT);
+      assertThat(exported).contains("Sum<Part>");
+      load(copy, exported.getBytes(UTF_8), SILENT);
+
+      Sum imported = copy.read(view -> view.root(name));
+      long mistake = copy.write(tx -> imported.add(tx, 1000));
+      copy.write(tx -> imported.add(tx, 100));
+      copy.history().undo(mistake);
+      assertThat(copy.read(imported::get)).isEqualTo(113);
     }
   }
 

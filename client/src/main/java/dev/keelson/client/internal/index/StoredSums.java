@@ -50,7 +50,7 @@ public final class StoredSums {
     }
     long total = root.value();
     for (long part : root.parts()) {
-      total = Changes.plus(id, total, load(part).value());
+      total = Changes.plus(id, total, loadAny(part).value());
     }
     return total;
   }
@@ -62,8 +62,8 @@ public final class StoredSums {
     }
     long total = Changes.plus(id, total(id), amount);
     for (long part : root.parts()) {
-      if (load(part).value() != 0) {
-        put(part, load(part).withValue(0));
+      if (loadAny(part).value() != 0) {
+        put(part, loadAny(part).withValue(0));
       }
     }
     boolean spreads = root.parts().isEmpty() && view instanceof Contention tx && tx.isContested(id);
@@ -81,7 +81,17 @@ public final class StoredSums {
     transaction().delete(id);
   }
 
+  /** The root of a sum. Other languages give bare ids, which may be those of parts. */
   public SumObject load(long id) {
+    SumObject found = loadAny(id);
+    if (found.root() != 0) {
+      throw new IllegalArgumentException(
+          "Object %d is no sum, but a part of Sum#%d".formatted(id, found.root()));
+    }
+    return found;
+  }
+
+  private SumObject loadAny(long id) {
     SumObject found = view.get(id, form);
     if (found == null) {
       throw missing(id);
@@ -97,7 +107,7 @@ public final class StoredSums {
       return false;
     }
     long id = root.parts().get(tx.choose(root.parts().size()));
-    SumObject part = load(id);
+    SumObject part = loadAny(id);
     if (!isWithin(part.value() + amount, MOST_IN_PART)) {
       return false;
     }
