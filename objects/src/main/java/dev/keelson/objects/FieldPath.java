@@ -6,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -31,6 +32,7 @@ record FieldPath(String path, Declared type, boolean isMany) {
           Instant.class,
           OffsetDateTime.class,
           LocalDateTime.class,
+          LocalDate.class,
           LocalTime.class,
           Duration.class);
 

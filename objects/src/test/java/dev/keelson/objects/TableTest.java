@@ -24,6 +24,7 @@ import dev.keelson.objects.Yard.Place;
 import dev.keelson.objects.Yard.Service;
 import dev.keelson.testkit.TestDatabase;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,30 @@ class TableTest {
       assertThatThrownBy(blind::commit).hasMessageContaining("is a member of");
     }
     assertThat(ann.<Long>read(view -> notes.all(view).count())).isEqualTo(2);
+  }
+
+  @Test
+  void theFirstAndLastOfAllTimesSortAtTheEnds() {
+    record Survey(LocalDate due, Instant until) {}
+    var byDate = KeyIndex.of(Survey.class, "due", LocalDate.class);
+    var byInstant = KeyIndex.of(Survey.class, "until", Instant.class);
+    LocalDate today = LocalDate.of(2027, 1, 8);
+    Table<Survey> surveys = ann.update(tx -> tx.createTable(Survey.class, byDate));
+    List<Ref<Survey>> all =
+        ann.update(
+            tx ->
+                List.of(
+                    surveys.create(tx, new Survey(LocalDate.MIN, Instant.MIN)),
+                    surveys.create(tx, new Survey(today, Instant.EPOCH)),
+                    surveys.create(tx, new Survey(LocalDate.MAX, Instant.MAX))));
+    try (var view = ann.snapshot()) {
+      assertThat(surveys.range(view, byDate, today, LocalDate.MAX)).containsExactly(all.get(1));
+      assertThat(surveys.range(view, byDate, null, null)).isEqualTo(all);
+    }
+    ann.addIndex(surveys, byInstant);
+    try (var view = ann.snapshot()) {
+      assertThat(surveys.range(view, byInstant, Instant.MIN, null)).isEqualTo(all);
+    }
   }
 
   @Test
@@ -321,6 +346,35 @@ class TableTest {
     ObjectEditingSession session = ann.edit();
     session.write("once", shift);
     session.write("twice", shift);
+  }
+
+  @Test
+  void anEditsQueryClashesAsSoonAsItsIndexIsNoLongerMaintained() {
+    ObjectEditingSession session = ann.edit();
+    session.write(
+        "place",
+        tx -> {
+          assertThat(parts.intersecting(tx, BOX, Box.at(5))).isEmpty();
+          parts.create(tx, yard.part("mine").at(5));
+        });
+    AtomicInteger calls = new AtomicInteger();
+    Database killed =
+        (Database)
+            java.lang.reflect.Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Database.class},
+                (proxy, method, arguments) -> {
+                  if (calls.incrementAndGet() > 1) {
+                    throw new IllegalStateException("killed");
+                  }
+                  return method.invoke(bob.raw(), arguments);
+                });
+    assertThatThrownBy(() -> Keelson.of(killed).dropIndex(parts, BOX)).hasMessage("killed");
+    bob.write(tx -> parts.create(tx, yard.part("theirs").at(5)));
+
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(Yard.faults(bob)).isEmpty();
+    assertThat(bob.dropIndex(parts, BOX)).isTrue();
   }
 
   @Test

@@ -29,7 +29,9 @@ public final class Dropper {
               Upkeep.bypass(tx);
               TableDefinition definition = TableDefinition.read(tx, table);
               Optional<StoredIndex> index =
-                  definition.index(spec).map(found -> found.in(State.DROPPING));
+                  definition
+                      .index(spec)
+                      .map(found -> found.state() == State.DROPPING ? found : withdraw(tx, found));
               index.ifPresent(found -> tx.put(table, definition.with(found).encode()));
               return index;
             });
@@ -45,6 +47,22 @@ public final class Dropper {
           });
     }
     return dropped.isPresent();
+  }
+
+  /**
+   * Moves the roots of an index to new objects. Writers stop maintaining it with this commit, so an
+   * edit that has queried it must find it deleted at once, and not check its outdated entries.
+   */
+  private static StoredIndex withdraw(Transaction tx, StoredIndex index) {
+    tx.prefetch(index.roots().stream().mapToLong(id -> id).toArray());
+    List<Long> moved = new ArrayList<>();
+    for (long root : index.roots()) {
+      if (tx.get(root) instanceof byte[] node) {
+        moved.add(moved.isEmpty() ? tx.createApart(node) : tx.create(node, moved.getLast()));
+        tx.delete(root);
+      }
+    }
+    return new StoredIndex(index.spec(), State.DROPPING, List.copyOf(moved));
   }
 
   /** Deletes a table that has no members. */

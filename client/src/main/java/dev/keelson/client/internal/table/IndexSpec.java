@@ -3,6 +3,8 @@ package dev.keelson.client.internal.table;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -37,6 +39,9 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
 
   private static final int MOST_KEYS = 100_000;
 
+  /** That of {@link Instant#MIN} and {@link Instant#MAX}, without its sign. */
+  private static final String YEAR_BEYOND_DATES = "1000000000-";
+
   /** How the fields make a key. */
   public enum Kind {
     PLAIN,
@@ -47,7 +52,7 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
   /** How a field's values are ordered. */
   public enum Order {
     VALUE,
-    /** Text that spells a time or a duration. One value has many spellings. */
+    /** Text that spells a date, a time or a duration. One value has many spellings. */
     TIME,
     /** Text that spells a UUID, in either case. */
     UUID,
@@ -82,13 +87,17 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
       }
     }
 
-    /** A time of day counts from midnight, and a date with a time from 1970. */
+    /** A time of day counts from midnight, and a date from 1970. */
     private static Duration lengthOf(String text) {
       int colon = text.indexOf(':');
       if (colon < 0) {
-        return Duration.parse(text);
+        return text.toUpperCase(Locale.ROOT).contains("P")
+            ? Duration.parse(text)
+            : Duration.ofDays(LocalDate.parse(text).toEpochDay());
       } else if (colon == "hh".length()) {
         return Duration.ofNanos(LocalTime.parse(text).toNanoOfDay());
+      } else if (text.startsWith(YEAR_BEYOND_DATES, 1)) {
+        return Duration.between(Instant.EPOCH, Instant.parse(text));
       }
       TemporalAccessor parsed = DateTimeFormatter.ISO_DATE_TIME.parse(text);
       ZoneOffset offset =
