@@ -62,6 +62,14 @@ class DataCommandsTest {
     assertThat(folder.toFile().list()).containsExactlyInAnyOrder("deck.jsonl", "export.jsonl");
   }
 
+  @Test
+  void addressesMayHaveSpacesAndTheLineEndOfAWindowsFile() {
+    String address = database.addresses().getFirst();
+    Run run = Run.keelson("roots", "--cluster=" + address + " , " + address + "\r\n");
+    run.succeeds();
+    assertThat(run.out() + run.err()).contains("no roots");
+  }
+
   private void load(String lines) throws IOException {
     run(0, "import", Files.writeString(folder.resolve("in.jsonl"), lines).toString());
   }

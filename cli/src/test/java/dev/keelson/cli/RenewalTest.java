@@ -80,6 +80,17 @@ class RenewalTest {
   }
 
   @Test
+  void aListOfRevokedNodesMayBeSavedOnWindows() throws IOException {
+    Path folder = init("cluster", LoopbackPorts.reserve()).admin();
+    List<String> nodes = List.of("node-8", "node-9");
+    for (String text : List.of(Credentials.load(folder).revokedFileFor(nodes), "node-8\nnode-9")) {
+      Files.writeString(
+          folder.resolve(Credentials.REVOKED_FILE), "\uFEFF" + text.replace("\n", "\r\n"));
+      assertThat(Credentials.load(folder).revokedNames()).isEqualTo(nodes);
+    }
+  }
+
+  @Test
   void anExpiredCertificateIsRenewedWithoutItsKeyUnlessItIsForeignOrRevoked() throws IOException {
     ClusterFolder cluster = init("cluster", "db1:7400");
     Path bob =

@@ -84,6 +84,7 @@ class RestoreResumingTest {
       assertThatThrownBy(() -> restore.into(fresh.clientOptions(), interrupting))
           .hasMessage("interrupted");
       keelson("restore", full, at(fresh)).failsWith("part of another backup");
+      keelson("open", at(fresh)).failsWith("holds a restore");
 
       AtomicInteger repeated = new AtomicInteger();
       restore.into(fresh.clientOptions(), (_, _) -> repeated.incrementAndGet());

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.platform;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
@@ -50,6 +51,13 @@ class SocketLinkTest implements Platform.Listener {
       node.shutdownOutput();
       assertThat(closed.get(PATIENCE_SECONDS, SECONDS)).contains("hung up");
     }
+  }
+
+  @Test
+  void aListWithCommasIsNoAddress() {
+    assertThatThrownBy(() -> SocketLink.parse("db1:7400,db2:7400"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("is not an address");
   }
 
   /** The JDK refuses this name without asking a name server. */
