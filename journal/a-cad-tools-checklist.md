@@ -24,3 +24,21 @@ and `./keelson bench features TABLE --nodes 1 --size 3000000` on four busy ones.
 | A warm query on 3 million objects takes one round trip | 1.00 requests and 0.4 to 0.7 ms, by tag, range, item and box | `bench features` |
 | Sessions with different keys never clash | None of 1,000 with neighbouring tags and boxes, one item and one sum | `bench features` |
 | 3,000 writers lose under one attempt in twenty | 0.6 to 4.9% on 32 cores. **About 40% on four overloaded ones, and then a timeout** | `bench features` |
+
+## An independent model review
+
+| finding | cause | now |
+|---|---|---|
+| **A phantom.** An edit found a box empty, a colleague filled it, and the edit was saved | The index was half dropped. Writers no longer maintained it, and the save checked its outdated entries | The first commit of a drop moves the roots, so the edit finds its index deleted. Checking the definition instead would need each edit to store its tables |
+| **An id passed to another pipe's copy** | The body created blank, numbered objects and then filled them in. Ids went by the blank values | The last value must be unchanged too. If it is not, the whole type gets new ids: barring one id at a time would rerun a chain once for each link |
+| A route lost its ids if it looked up the last tag for each leg | Its own entries counted as sources, by their keys | They count by their objects |
+| `LocalDate.MAX` sorted before today, and a range up to it was refused. So was a member with `Instant.MAX` | Dates were indexed as text, and that instant lies beyond all dates | Both are indexed as times |
+| A part's id passed for a sum's, so the bridge could delete a part | Both decode alike | Refused |
+| A deleted sum gives an edit 65 clashes | Only its root says which parts it had | A known issue |
+
+Validating only leaves held. `TableRaceTest` lets a colleague split, join and empty leaves between a query and its commit, and passed 4,500 rounds once.
+Eight threads with updates and sessions, beside repeated builds and drops of an index, made 1,018 commits that replayed in order, with the right sum.
+
+`SessionPropertyTest` holds less than "new objects keep their ids": a body that loses a source and changes its objects still gets new ones. That refuses later edits, and gives no wrong answer.
+A difference of two baselines lists a spread sum's parts, and not its root. No release has stored a sum or a table.
+Python's keys, the bridge's cursors and watches of sums were only read, and not tried beyond their own tests.
