@@ -88,7 +88,7 @@ class TableRaceTest {
           return new Outcome(found, add(tx, number));
         };
     try {
-      Outcome outcome = isOpen ? inOpenTransaction(body) : ann.update(body::apply);
+      Outcome outcome = isOpen ? inOpenTransaction(body) : ann.update(body);
       assertThat(outcome.found)
           .containsExactlyInAnyOrderElementsOf(
               model.keySet().stream().filter(query.matches::test).map(model::get).toList());

@@ -65,25 +65,25 @@ class TableTest {
 
   @Test
   void theFirstAndLastOfAllTimesSortAtTheEnds() {
-    record Survey(LocalDate due, Instant until) {}
-    var byDate = KeyIndex.of(Survey.class, "due", LocalDate.class);
-    var byInstant = KeyIndex.of(Survey.class, "until", Instant.class);
+    record Permit(LocalDate due, Instant until) {}
+    var byDate = KeyIndex.of(Permit.class, "due", LocalDate.class);
+    var byInstant = KeyIndex.of(Permit.class, "until", Instant.class);
     LocalDate today = LocalDate.of(2027, 1, 8);
-    Table<Survey> surveys = ann.update(tx -> tx.createTable(Survey.class, byDate));
-    List<Ref<Survey>> all =
+    Table<Permit> permits = ann.update(tx -> tx.createTable(Permit.class, byDate));
+    List<Ref<Permit>> all =
         ann.update(
             tx ->
                 List.of(
-                    surveys.create(tx, new Survey(LocalDate.MIN, Instant.MIN)),
-                    surveys.create(tx, new Survey(today, Instant.EPOCH)),
-                    surveys.create(tx, new Survey(LocalDate.MAX, Instant.MAX))));
+                    permits.create(tx, new Permit(LocalDate.MIN, Instant.MIN)),
+                    permits.create(tx, new Permit(today, Instant.EPOCH)),
+                    permits.create(tx, new Permit(LocalDate.MAX, Instant.MAX))));
     try (var view = ann.snapshot()) {
-      assertThat(surveys.range(view, byDate, today, LocalDate.MAX)).containsExactly(all.get(1));
-      assertThat(surveys.range(view, byDate, null, null)).isEqualTo(all);
+      assertThat(permits.range(view, byDate, today, LocalDate.MAX)).containsExactly(all.get(1));
+      assertThat(permits.range(view, byDate, null, null)).isEqualTo(all);
     }
-    ann.addIndex(surveys, byInstant);
+    ann.addIndex(permits, byInstant);
     try (var view = ann.snapshot()) {
-      assertThat(surveys.range(view, byInstant, Instant.MIN, null)).isEqualTo(all);
+      assertThat(permits.range(view, byInstant, Instant.MIN, null)).isEqualTo(all);
     }
   }
 
