@@ -50,7 +50,7 @@ It was 28 of 1,199 samples of a worker's Java code in `swarm`, and 49 of 971 in 
 | Wrapping the client's platform | Not the public client, and no use to a peer or a site node |
 | A SOCKS5 proxy for whole processes | Chosen. A client that stopped using `java.net.Socket` would escape it, so a far commit in under one round trip fails the run |
 
-A site node needs to dial through `LongLink.address()`, and its workstations then drop the link's JVM options. [The benchmarks' page](../docs/benchmarks.md#baselines) has the figures.
+A site node needs to dial through `LongLink.address()`, and its workstations then drop the link's JVM options. The figures are [below](#baselines).
 In `peak-a` a warm far transaction takes one round trip, but the plan's median rises from 6 ms to 50 at 80 ms, and to 142 at 240. With links to follow, far workstations fall behind:
 832 of about 3,250 a second committed in `drift` at 240 ms, and 554 of 975 in `swarm` at 80. Whether the client's limits or the benchmark's lanes fill first there was not traced.
 
@@ -66,3 +66,33 @@ it passed its audit, and its one full cache held 1,910 MiB. The catalogue of ids
 The first driver let one transaction of a workstation use its connection at a time, which bursts and distance would have punished, so requests are now pipelined. It asked again only about the newest invalidations,
 which need never end in a busy area, so each round now repeats the earlier ones' questions. It also fetched a head before its assembly, though both lie under one key.
 It speaks RESP3 itself, since freshness rests on reading invalidations and replies in their one order. It does not send differences, which would cost its one thread more.
+
+## Baselines
+
+Release 0.4.0 on a 32-vCPU AMD EPYC virtual machine: three servers on 8 cores, `--seconds 15 --server-heap-mb 6144`, and 13 transactions a second from each workstation.
+Each row is one run, and every run's answers were right. Times are p50/p99 in ms.
+
+`swarm`, with Keelworks' 200 updates a second in the busy area. No run held the limits.
+
+| workstations | committed of offered | read | update | KB shipped per transaction | per needed byte | changes per commit |
+|---|---|---|---|---|---|---|
+| 300 | all | 5.8/44 | 14/79 | 109 | 2.8 | 3,611 |
+| 300, again | all | 6.2/56 | 16/213 | 102 | 2.7 | 3,266 |
+| 300, `--typed` | 1,346 of 3,900 | seconds | seconds | 68 | 1.5 | 2,408 |
+| 300, Valkey | all | 2.5/36 | 11/80 | 52, payload only | 1.3 | |
+| 600 | 5,945 of 7,800 | seconds | seconds | 81 | 2.1 | 3,380 |
+| 1,000 | 5,546 of 13,000 | seconds | seconds | 58 | 1.4 | 2,031 |
+| 1,000, `--rewrite-share 1` | 7,573 of 13,000 | seconds | seconds | 85 | 1.9 | 2,429 |
+
+From 600 up the workstations' 24 cores were full, and the servers used under 4. At 300, Keelson committed about 1,370 for each server core-second, and Valkey 4,035.
+
+With `--far-share 0.25`. Only the first row held the limits.
+
+| workload, workstations | round trip | head office's update | deck plan | far read | far update | link, KB per far transaction |
+|---|---|---|---|---|---|---|
+| `peak-a`, 1,000 | nobody far | 4.2/11 | 6.3/23 | | | |
+| `peak-a`, 1,000 | 80 | 3.4/12 | 50/121 | 83/168 | 84/381 | 2.4 |
+| `peak-a`, 1,000 | 240 | 3.5/56 | 142/449 | 244/725 | 247/1,737 | 2.6 |
+| `drift`, 300 | 80 | 5.6/350 | 95/692 | 167/3,342 | 248/3,654 | 123 |
+| `drift`, 1,000 | 240 | 7.1/1,917 | 2,769/7,078 | starved | starved | 65 |
+| `swarm`, 300, as above | 80 | 21/22,807 | 3,457/14,680 | starved | starved | 246 |
