@@ -128,6 +128,52 @@ class BackupBaselinesTest extends RestoreFixture {
     promoteAndCheck();
   }
 
+  @Test
+  void oneThatIsDroppedJustAsItsCopyResumesIsNotRestoredInPart() throws Exception {
+    IntStream.range(0, 5).forEach(_ -> change());
+    keep("dropped", change());
+    change();
+    // After a restore, only its baseline keeps that commit.
+    Path original = backup(cluster);
+    replaceCluster();
+    keelson("restore", original, cluster.at()).succeeds();
+    promoteAndCheck();
+    Path file = scratch.resolve("resumed");
+    Meter failing =
+        (_, _) -> {
+          throw new CommandException("interrupted");
+        };
+    assertThatThrownBy(() -> Backup.take(cluster.options(), file, null, failing, _ -> {}))
+        .hasMessage("interrupted");
+
+    Backup.take(
+        cluster.options(),
+        file,
+        null,
+        (_, _) -> {},
+        _ -> List.copyOf(kept.keySet()).forEach(this::dropForGood));
+
+    assertThat(kept).isEmpty();
+    replaceCluster();
+    keelson("restore", file, cluster.at()).succeeds();
+    promoteAndCheck();
+  }
+
+  /** Waits until no pin of an earlier reader keeps its commit either. */
+  private void dropForGood(String name) {
+    long commit = db.history().commitOf(name);
+    drop(name);
+    assertThat(Waiting.poll(Clusters.PATIENCE, () -> isTooOld(commit), gone -> gone)).isTrue();
+  }
+
+  private boolean isTooOld(long commit) {
+    try (Snapshot _ = db.history().asOf(commit)) {
+      return false;
+    } catch (SnapshotTooOldException e) {
+      return true;
+    }
+  }
+
   private static Meter failingNowAndThen() {
     AtomicInteger calls = new AtomicInteger();
     return (_, _) -> {

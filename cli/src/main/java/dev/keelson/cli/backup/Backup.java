@@ -237,12 +237,15 @@ public final class Backup {
         .toArray();
   }
 
-  /** Returns null for a baseline that has been dropped since the backup began. */
+  /**
+   * Returns null for a baseline that has been dropped since the backup began, unless the file has
+   * part of it. Leaving out the rest would make that part pass for the whole.
+   */
   private @Nullable Snapshot pin(long baseline) {
     try {
       return admin.database().history().asOf(baseline);
     } catch (SnapshotTooOldException e) {
-      if (isBaseline(baseline)) {
+      if (writer.hasStage(baseline) || isBaseline(baseline)) {
         throw e;
       }
       return null;
