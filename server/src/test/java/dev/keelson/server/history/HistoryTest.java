@@ -19,6 +19,8 @@ import dev.keelson.server.wire.PeerMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -504,6 +507,108 @@ class HistoryTest {
 
     assertThat(history.fileBytes()).isLessThan(100L * length);
     LongStream.rangeClosed(0, number / 37).forEach(i -> assertReadsAsItWas(37 * i));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void batchesOfVersionsAreThoseOfTheModelThroughDifferencesAndMerges(int seed) {
+    Random random = new Random(seed);
+    for (int round = 0; round < 60; round++) {
+      for (int commits = 1 + random.nextInt(30); commits > 0; commits--) {
+        number++;
+        LongStream.generate(() -> anyId(random))
+            .limit(1 + random.nextInt(4))
+            .distinct()
+            .forEach(id -> edit(id, random));
+      }
+      assertAnyBatch(random);
+      checkpoint();
+      collect();
+      tidy();
+      if (random.nextInt(10) == 0) {
+        restart();
+      }
+      assertAnyBatch(random);
+    }
+    assertThat(disk.files).as("merged").hasSizeLessThan(40);
+  }
+
+  /** Low slots are the most likely, so that one file has several versions of them. */
+  private static long anyId(Random random) {
+    return Ids.of(2 + random.nextInt(5), random.nextInt(1 << random.nextInt(7)));
+  }
+
+  /** Mostly changes a few bytes. Otherwise it deletes the object, or gives it a new value. */
+  private void edit(long id, Random random) {
+    TreeMap<Long, Version> versions = model.computeIfAbsent(id, _ -> new TreeMap<>());
+    byte[] value = versions.isEmpty() ? new byte[0] : versions.lastEntry().getValue().bytes();
+    if (random.nextInt(10) == 0) {
+      add(id, number, -1);
+      return;
+    } else if (value.length < 3 || random.nextInt(10) == 0) {
+      value = new byte[random.nextInt(List.of(3, 400, 9000, 150_000).get(random.nextInt(4)))];
+      random.nextBytes(value);
+    } else {
+      value = Arrays.copyOfRange(value, random.nextInt(2), value.length + random.nextInt(-1, 3));
+      value[random.nextInt(value.length)] ^= (byte) random.nextInt(4);
+    }
+    history.add(id, number, false, value);
+    versions.put(number, Version.value(id, number, value));
+  }
+
+  /** Asks for random versions, once with room for all values and once with too little. */
+  private void assertAnyBatch(Random random) {
+    long from = Math.max(0, number - random.nextLong(1L << random.nextInt(12)));
+    long to = random.nextLong(from, number + 1);
+    TreeSet<Version> asked =
+        new TreeSet<>(
+            Comparator.comparingLong(Version::id).thenComparingLong(each -> -each.number()));
+    TreeSet<Version> expected = new TreeSet<>(asked.comparator());
+    for (int i = 1 << random.nextInt(10); i > 0; i--) {
+      long id = anyId(random);
+      long at = random.nextLong(from, to + 1);
+      asked.add(Version.withheld(id, at));
+      Optional.ofNullable(model.get(id))
+          .map(versions -> versions.get(floor(versions, at)))
+          .ifPresent(expected::add);
+    }
+    assertThat(gather(asked, 1 << 30).stream().map(HistoryTest::describeWithId))
+        .containsExactlyInAnyOrderElementsOf(
+            expected.stream().map(HistoryTest::describeWithId).toList());
+    List<Version> cramped = gather(asked, 20_000);
+    assertThat(cramped).hasSameSizeAs(expected).allMatch(expected::contains);
+    assertThat(cramped)
+        .filteredOn(version -> version.kind() != Version.Kind.WITHHELD)
+        .allMatch(version -> describe(version).equals(describe(expected.floor(version))));
+  }
+
+  private List<Version> gather(Collection<Version> asked, long maxBytes) {
+    long[] ids = asked.stream().mapToLong(Version::id).toArray();
+    long[] numbers = asked.stream().mapToLong(Version::number).toArray();
+    long first = Arrays.stream(numbers).min().orElseThrow();
+    long last = Arrays.stream(numbers).max().orElseThrow();
+    var query = new PeerMessage.VersionsAt(last, ids, numbers, maxBytes);
+    var inMemory =
+        history.spans.stream()
+            .filter(span -> span.generation != null)
+            .map(span -> span.files)
+            .toList();
+    var files =
+        history
+            .fileSets(0, first, last)
+            .filter(set -> !inMemory.contains(set))
+            .flatMap(set -> set.files().stream())
+            .toList();
+    History.ReadView start = history.at(0, first);
+    try {
+      return new VersionBatch(query, first, start, history.generations(), files).gather();
+    } finally {
+      start.close();
+    }
+  }
+
+  private static String describeWithId(Version version) {
+    return version.id() + " " + describe(version);
   }
 
   /** Five commits each, ten seconds apart. */
