@@ -89,6 +89,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Merges that cost what they change](store-manifest.md). A manifest lists the runs, so that a merge costs what it changes.
 - [What a miss reads](index-summaries.md). A miss reads a summary and a part of an index, and not all of it.
 - [The goals for 1.5 TB, one by one](size-goals.md). Which are met, and the measured cause of each miss.
+- [Calls that timed out in the torture run](calls-that-timed-out-in-torture.md). What each waited for, and what lack of CPU alone does.
 - [How the log reaches the disk](log-writes.md). Reused segments, written with `O_DIRECT` and then synced.
 
 ### History

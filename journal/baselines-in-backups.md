@@ -39,3 +39,10 @@ That commit must not show the restore's own mark, yet a run that is killed there
 
 - `salvage` carries no baselines. The simulation and the torture run restore none.
 - Each stage scans every shard and opens its own connections, and each baseline waits for a checkpoint. Hundreds of baselines have not been timed.
+
+## An independent model review of baselines
+
+A resumed backup checked that the baseline which it had begun still existed, and pinned it a moment later. If it was dropped in between, the rest of its stage was skipped, and a restore kept the part under its name: 88 of 249 objects in a test.
+By reading, a stage that goes back in time would also have left old values in the present. A stage that has begun is now finished, or else the backup starts again. A part fails there, and starts again on its next run.
+
+Reading the stages, stops and loading found nothing else. `RestoreMark` and the file's reader were not read.

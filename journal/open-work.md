@@ -27,10 +27,10 @@ The first trial of size loads so, from several machines. A failed load needs a n
   `SixServersTest` passes with some bounds on graces and not with others, and `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` has failed on some commits.
   `DeckPlanTest.distantReadersGoInRounds` fails on two other seeds of eight, and `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` on one of 17.
 - Three torture runs lost history after `small-disks`, before one node could no longer raise the horizon alone. Only one of their seeds was run again after that (959749; not 811).
-  Several runs on overloaded cores had calls time out after 4 s, and none was traced.
+  Several runs on overloaded cores had calls time out after 4 s. [Lack of CPU alone does that](calls-that-timed-out-in-torture.md), but not every case is traced.
 - Seed 83715 lost history to three faults at once, which is a known issue.
-- No independent review has read: baselines in backups, the bound on graces, blind writes beside tables, the last changes to the window, two changes to the simulation's `Clocks`,
-  and `SixServersTest` allowing 3 s for recovery where it allowed 1.5. `Replica.saveBeforeCounting` has no test that needs it. Stored differences, and the replay of older logs beside staged batches, were not reviewed.
+- No independent review has read: the bound on graces, blind writes beside tables, the last changes to the window, two changes to the simulation's `Clocks`,
+  and `SixServersTest` allowing 3 s for recovery where it allowed 1.5. `Replica.saveBeforeCounting` has no test that needs it. The replay of older logs beside staged batches was not reviewed.
 - [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
 - Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s, and one had lost to the other once.

@@ -107,3 +107,9 @@ Seven nodes with TLS took 40 million small objects from four slices. Six took 26
 | A follower at 40,000 commits a second | 400 | 26,000 to 30,000, before the last change | no |
 | 2,000 idle shards cost nothing that shows | 45% of a thread | 5 to 6%, against 4 to 5 with six. A commit costs no more | yes |
 | Commit numbers last | 318 days | [Tested past 2⁵²](commit-log-ids.md), which is 3,500 years | yes |
+
+## An independent model review
+
+It read the follower's three changes, the hurried syncs and the history's stored differences, and found no fault. A table is still synced whole before it is used.
+`HistoryTest` now holds batches of versions against a model, with deletions, differences, values up to 150 KB, withheld values, merges and restarts. 60 seeds passed, and three stay. They fail if a page's walk ends one commit early.
+Its store is in memory, so it covers no values that stay in a checkpoint's table. Nor does it cover the client's queue of batches.

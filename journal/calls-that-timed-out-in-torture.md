@@ -1,0 +1,32 @@
+# Calls that timed out in the torture run
+
+**The problem.** Several runs on shared cores failed with `CALLER_ERROR`, and overload was only a guess. An independent model review read what had been kept of seven.
+
+Every error in their reports is of the one desk in four whose calls give up after 4 s. No run lost a commit, or had another violation.
+
+| seed | fault | what the calls waited for |
+|---|---|---|
+| not kept | `full-disk` | Room. Their shard refused them as out of space, while one node was full for 4.8 s. Nothing stalled |
+| on five nodes | `add-node` | A leader. The killed one was replaced in 0.1 s. From 3.5 s later, three more took office in 3 s |
+| 792820, 907773 | `slow-cpu`, on the leader | A gateway. Four of five calls ended while their client had no session. The whole cluster paused for only 1.5 and 1.0 s |
+| 631683 | `pause-site` | The whole cluster, which committed nothing for 4 s. Their desk has no site node |
+| 418255 | `isolate`, on the leader | Not known. It was one call, and its client's other updates paused for under 2 s |
+| 564151 | `add-node` | Not known. They ended with a session open at the new leader, elected 4 s before they began. No election followed. The killed leader's JVM was starting, and listened 11.5 s after the kill |
+
+Only the two of `add-node` had all their nodes' logs, and none its clients' records. Keep the whole folder.
+
+## Starving it on purpose
+
+Seed 564151 ran twice with only `add-node` and `slow-cpu`, while the kernel's figures for each thread were read every second.
+
+| cores | result |
+|---|---|
+| Four, shared with tests | 10 faults, no error, and a longest pause of 1.2 s |
+| One | 16 such errors. The first came before any fault, and the leader changed five times in 7 s. Each node's loop ran for 30 to 100 ms a second, and waited 600 to 1,000 ms for the core |
+
+So lack of CPU alone gives these errors, and repeated elections with them. That does not show that it was the only cause in the runs above. Nothing was changed, in the product or the test.
+
+## Left to do
+
+- Have the run report how long each node's loop waited for a core, and which request a call was waiting on.
+- Find why elections follow one another so quickly there, although their timeout backs off.
