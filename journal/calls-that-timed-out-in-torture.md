@@ -7,11 +7,11 @@ Every error in their reports is of the one desk in four whose calls give up afte
 | seed | fault | what the calls waited for |
 |---|---|---|
 | not kept | `full-disk` | Room. Their shard refused them as out of space, while one node was full for 4.8 s. Nothing stalled |
-| on five nodes | `add-node` | A leader. The killed one was replaced in 0.1 s. From 3.5 s later, three more took office in 3 s |
+| 439743 | `add-node` | A leader. The killed one was replaced in 0.1 s. From 3.5 s later, three more took office in 3 s |
 | 792820, 907773 | `slow-cpu`, on the leader | A gateway. Four of five calls ended while their client had no session. The whole cluster paused for only 1.5 and 1.0 s |
 | 631683 | `pause-site` | The whole cluster, which committed nothing for 4 s. Their desk has no site node |
 | 418255 | `isolate`, on the leader | Not known. It was one call, and its client's other updates paused for under 2 s |
-| 564151 | `add-node` | Not known. They ended with a session open at the new leader, elected 4 s before they began. No election followed. The killed leader's JVM was starting, and listened 11.5 s after the kill |
+| 564151 | `add-node` | Not known. Their client's other updates never paused for a second, so it was no stall of the whole. They ended with a session open at the new leader, elected 4 s before they began. No election followed. The killed leader's JVM was starting, and listened 11.5 s after the kill |
 
 Only the two of `add-node` had all their nodes' logs, and none its clients' records. Keep the whole folder.
 
