@@ -11,7 +11,7 @@ Every error in their reports is of the one desk in four whose calls give up afte
 | 792820, 907773 | `slow-cpu`, on the leader | A gateway. Four of five calls ended while their client had no session. The whole cluster paused for only 1.5 and 1.0 s |
 | 631683 | `pause-site` | The whole cluster, which committed nothing for 4 s. Their desk has no site node |
 | 418255 | `isolate`, on the leader | Not known. It was one call, and its client's other updates paused for under 2 s |
-| 564151 | `add-node` | Not known. Their client's other updates never paused for a second, so it was no stall of the whole. They ended with a session open at the new leader, elected 4 s before they began. No election followed. The killed leader's JVM was starting, and listened 11.5 s after the kill |
+| 564151 | `add-node` | Probably a hot object, as below. Their client's other updates never paused for a second, so it was no stall of the whole. They ended with a session open at the new leader, elected 4 s before they began. No election followed. The killed leader's JVM was starting, and listened 11.5 s after the kill |
 
 Only the two of `add-node` had all their nodes' logs, and none its clients' records. Keep the whole folder.
 
@@ -26,7 +26,14 @@ Seed 564151 ran twice with only `add-node` and `slow-cpu`, while the kernel's fi
 
 So lack of CPU alone gives these errors, and repeated elections with them. That does not show that it was the only cause in the runs above. Nothing was changed, in the product or the test.
 
+## Calls that wait while others go on
+
+On two cores, with only `add-node`, that seed gave four errors like its first four, and the clients' records were kept. The leader was killed, and replaced in 0.2 s.
+All four calls read and wrote one of the two hot lists. Of all four desks' 34 calls that took over 3.3 s around then, 31 touched one of those two. They took up to 8.7 s, and ran their bodies only one to four times.
+So they waited, and did not lose again and again. The patient desks suffered as much, and only their longer timeout hid it. The records do not show whether a reservation, a lock or a claim held them.
+
 ## Left to do
 
 - Have the run report how long each node's loop waited for a core, and which request a call was waiting on.
+- Find what holds a hot object's writers after a fail-over. `./keelson torture --seconds 60 --seed 564151 --faults add-node` showed it on two cores, in one try of one.
 - Find why elections follow one another so quickly there, although their timeout backs off.
