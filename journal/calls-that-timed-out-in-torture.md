@@ -29,7 +29,7 @@ So lack of CPU alone gives these errors, and repeated elections with them. That 
 ## Calls that wait while others go on
 
 On two cores, with only `add-node`, that seed gave four errors like its first four, and the clients' records were kept. The leader was killed, and replaced in 0.2 s.
-All four calls read and wrote one of the two hot lists. Of all four desks' 34 calls that took over 3.3 s around then, 31 touched one of those two. They took up to 8.7 s, and ran their bodies only one to four times.
+All four calls read and wrote the same object, by its traffic a hot one. Of all four desks' 34 calls that took over 3.3 s around then, 31 touched that or one other. They took up to 8.7 s, and ran their bodies only one to four times.
 So they waited, and did not lose again and again. The patient desks suffered as much, and only their longer timeout hid it. The records do not show whether a reservation, a lock or a claim held them.
 
 ## Left to do
