@@ -108,6 +108,6 @@ Asking ahead does not seem to lose more staged commits. `staged_conflicts` also 
 On separate servers it was 0.11 a commit at 28,000 a second and 0.18 to 0.20 at 40,000, against 0.05 to 0.12 and 0.20 to 0.24 in two earlier runs on other machines. No node was judged slow in those later slots, so the verdicts were left alone.
 
 Eighteen power cuts of three to five nodes, with lost disks and moves, lost nothing. They ran before these fixes.
-So did a torture run of five nodes on four cores that were also compiling and running other tests. It had no wrong answer, but 21 calls timed out while the leader changed five times in 7 s. Nodes logged the same election up to 1.5 s apart, so they were probably starved.
+So did a torture run of five nodes on four cores that were also compiling and running other tests. It had no wrong answer, but 21 calls timed out while the leader changed five times in 7 s. Nodes logged the same election up to 1.5 s apart, so they were probably starved. The same seed had no violation after the fixes, which need not be why.
 
 Not checked: how well the window and the refusals steer, and why `DeckPlanTest.distantReadersGoInRounds` fails on some other seeds.
