@@ -4,6 +4,8 @@ import static dev.keelson.simulation.world.Cluster.PATIENCE_MICROS;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -142,9 +145,11 @@ final class Drills {
     List<Long> fillers =
         fill(
             seat,
-            () ->
+            failure ->
                 small.size() > tolerableLosses
-                    || (!areAway && small.stream().anyMatch(Machine::isOverCapacity)));
+                    || (!areAway
+                        && isForLackOfSpace(failure)
+                        && small.stream().anyMatch(Machine::isOverCapacity)));
     if (areAway) {
       small.forEach(Machine::start);
       world.run(3000 * MILLIS);
@@ -175,8 +180,13 @@ final class Drills {
     small.forEach(machine -> machine.setCapacity(Long.MAX_VALUE));
   }
 
+  private static boolean isForLackOfSpace(KeelsonException failure) {
+    return failure instanceof OverloadedException
+        && String.valueOf(failure.getMessage()).contains("out of disk space");
+  }
+
   /** Writes must go on until a disk is full. */
-  private List<Long> fill(Seat seat, BooleanSupplier mayBeRefused) {
+  private List<Long> fill(Seat seat, Predicate<KeelsonException> isExcused) {
     List<Long> ids = new ArrayList<>();
     boolean[] refused = {false};
     for (int i = 0; i < FILLERS && !refused[0]; i++) {
@@ -184,7 +194,7 @@ final class Drills {
           seat,
           () -> {
             var failure = seat.write((body, tx) -> ids.add(body.fill(tx, FILLER_BYTES)));
-            refused[0] = failure.isPresent() && mayBeRefused.getAsBoolean();
+            refused[0] = failure.filter(isExcused).isPresent();
             return refused[0] ? Optional.empty() : failure;
           });
       world.run(40 * MILLIS);

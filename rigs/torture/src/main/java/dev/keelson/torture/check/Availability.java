@@ -1,5 +1,6 @@
 package dev.keelson.torture.check;
 
+import dev.keelson.client.OverloadedException;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Fault;
 import dev.keelson.torture.history.Event.Span;
@@ -18,12 +19,20 @@ final class Availability {
   /** Shorter gaps between commits are not worth attributing. */
   private static final long NOTICEABLE_MICROS = 20_000;
 
+  /**
+   * A call ends with its last refusal, after a pause, and the leader hears of room a little late.
+   */
+  private static final long STALE_REFUSAL_MICROS = 2_000_000;
+
   private final History history;
   private final List<Fault> faults;
+  private final List<Span> noGrowth;
 
   Availability(History history) {
     this.history = history;
     this.faults = history.events(Fault.class);
+    this.noGrowth =
+        history.events(Event.NoGrowth.class).stream().map(Event.NoGrowth::span).toList();
   }
 
   void checkErrors(Findings findings) {
@@ -32,7 +41,9 @@ final class Availability {
     }
     for (History.Recorded<Event.Ended> error : history.recorded(Event.Ended.class)) {
       Span call = new Span(error.event().called(), error.event().to());
-      checkError(findings, error.client(), call, error.event().detail());
+      if (!isRefusedGrowth(error.event())) {
+        checkError(findings, error.client(), call, error.event().detail());
+      }
     }
     for (var error : history.recorded(Event.PastUnavailable.class)) {
       if (!mayBeOnANodeThatIsAway(error.event())) {
@@ -47,6 +58,24 @@ final class Availability {
       findings.add(
           Anomaly.CALLER_ERROR, () -> client + " in " + call + ": " + detail + " " + during);
     }
+  }
+
+  /**
+   * Whether a commit that deletes nothing was refused for lack of space while a disk was full. The
+   * writes of indexes and undo are not recorded, so there the cluster's word is taken for that.
+   */
+  private boolean isRefusedGrowth(Event.Ended error) {
+    Span lastTry = new Span(error.to() - STALE_REFUSAL_MICROS, error.to());
+    if (error.result() != Event.Result.FAILED
+        || !error.detail().startsWith(OverloadedException.class.getName())
+        || !error.detail().contains("out of disk space")
+        || noGrowth.stream().noneMatch(lastTry::overlaps)) {
+      return false;
+    }
+    return history.run(error.run()) instanceof Run run
+        ? run.writes.length > 0
+            && Arrays.stream(run.writes).noneMatch(write -> write.change == Event.Change.DELETE)
+        : error.detail().contains("takes only transactions that delete");
   }
 
   /** Once history has been dropped, a node that is away may have the last copy of a commit. */
@@ -108,9 +137,10 @@ final class Availability {
       List<Fault> during = during(gap);
       if (during.stream().noneMatch(fault -> fault.client().equals(client))) {
         boolean outage = during.stream().anyMatch(fault -> !fault.tolerated());
+        long micros = gap.micros() - noGrowth.stream().mapToLong(gap::microsIn).sum();
         during.stream()
             .filter(fault -> fault.tolerated() != outage)
-            .forEach(fault -> pauses.merge(fault, gap.micros(), Math::max));
+            .forEach(fault -> pauses.merge(fault, micros, Math::max));
       }
     }
   }

@@ -24,6 +24,9 @@ final class SmallDisks {
   private long peakBytes;
   private boolean wasFull;
 
+  /** The time of the last look before a disk was found full. */
+  private long roomyUntil;
+
   SmallDisks(Strike.Scene scene, List<Integer> nodes) {
     this.scene = scene;
     this.rig = scene.rig();
@@ -51,9 +54,13 @@ final class SmallDisks {
    */
   String overfill(Cargo cargo) throws InterruptedException {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
-    for (long offered = 0; offered < wanted && !cargo.findsNoRoom(); offered += Cargo.LOAD_BYTES) {
+    roomyUntil = scene.history().now();
+    for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
       look();
+      if (wasFull && cargo.findsNoRoom()) {
+        break;
+      }
     }
     for (int looks = 0; looks < LOOKS_WHEN_FULL; looks++) {
       Thread.sleep(LOOK_MILLIS);
@@ -75,7 +82,15 @@ final class SmallDisks {
     return written * Math.min(rig.replication, others) / others > Rig.SHARE_BYTES * 9 / 10;
   }
 
-  List<String> full() {
+  /** Waits until no disk is full, and records for how long one was. */
+  void awaitRoom() throws InterruptedException {
+    Rig.await("the small disks to have room", this::full);
+    if (wasFull) {
+      scene.history().add(new Event.NoGrowth(new Event.Span(roomyUntil, scene.history().now())));
+    }
+  }
+
+  private List<String> full() {
     return nodes.stream()
         .filter(node -> rig.gauge(node, "disk_full") != 0)
         .map(node -> "node " + node + " is full")
@@ -84,7 +99,9 @@ final class SmallDisks {
 
   private void look() {
     peakBytes = Math.max(peakBytes, usedBytes());
+    long now = scene.history().now();
     wasFull |= !full().isEmpty();
+    roomyUntil = wasFull ? roomyUntil : now;
   }
 
   /** On the fullest. */

@@ -314,17 +314,13 @@ final class Strike {
     notes.add("on " + small);
     SmallDisks disks = new SmallDisks(scene, small);
     disks.install();
-    long from = scene.history.now();
     Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
     notes.add(disks.overfill(cargo));
     crowdsOutHistory = !tolerated;
     Rig.await("deletions to pass", cargo::delete);
-    Rig.await("the small disks to have room", disks::full);
+    disks.awaitRoom();
     rig.awaitWhole();
     scene.awaitCommits();
-    scene.history.add(
-        new Event.Fault(
-            "no-growth", "on " + small, new Span(from, scene.history.now()), false, ""));
     int other = nodes.getLast();
     notes.add("then killing " + other);
     cluster.kill(other);

@@ -131,6 +131,10 @@ public sealed interface Event {
   @Tag(40)
   record NodeAway(Span span) implements Event {}
 
+  /** A small disk was full, so commits that delete nothing may be refused for lack of space. */
+  @Tag(42)
+  record NoGrowth(Span span) implements Event {}
+
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {
     RELEASING,
@@ -170,6 +174,10 @@ public sealed interface Event {
 
     public boolean overlaps(Span other) {
       return from <= other.to && other.from <= to;
+    }
+
+    public long microsIn(Span other) {
+      return Math.max(0, Math.min(to, other.to) - Math.max(from, other.from));
     }
 
     /** What is left when each end is uncertain by this much. It may be empty. */

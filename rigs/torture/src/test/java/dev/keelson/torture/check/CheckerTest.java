@@ -9,6 +9,7 @@ import static dev.keelson.torture.history.Event.Result.THREW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.OverloadedException;
 import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Change;
@@ -73,6 +74,11 @@ class CheckerTest {
 
     void dies() {
       add(client, new Event.Ran(id, reads, writes));
+    }
+
+    void fails(long at, String error) {
+      dies();
+      add(client, new Event.Ended(id, FAILED, at - SECOND, at - SECOND, at, 0, error));
     }
 
     void ends(Result result, long from, long to) {
@@ -431,6 +437,31 @@ class CheckerTest {
     new Tx(4).ends(FAILED, 52, 58);
     new Tx(5).by("bob").ends(FAILED, 52, 58);
     assertThat(audit(SETUP, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.CALLER_ERROR, 2L));
+  }
+
+  @Test
+  void aFullDiskExcusesOnlyTheRefusalOfACommitThatDeletesNothing() {
+    String full = OverloadedException.class.getName() + ": Shard 0 is out of disk space";
+    add("bob", new Event.Supervised());
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND)));
+    new Tx(2).appends(X, SETUP).fails(15 * SECOND, full);
+    assertThat(audit(SETUP, SETUP).violations()).isZero();
+
+    new Tx(3).appends(X, SETUP).fails(9 * SECOND, full);
+    new Tx(4).appends(X, SETUP).fails(25 * SECOND, full);
+    new Tx(5).appends(X, SETUP).fails(15 * SECOND, OverloadedException.class.getName() + ": busy");
+    new Tx(6).reads(X, SETUP).fails(15 * SECOND, full);
+    new Tx(7).reads(X, SETUP).writes(X, Change.DELETE).fails(15 * SECOND, full);
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.CALLER_ERROR, 5L));
+  }
+
+  @Test
+  void aPauseCountsFromWhenTheDisksHaveRoom() {
+    add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND)));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    new Tx(3).appends(X, 2).ends(COMMITTED, 11 * SECOND, 23 * SECOND);
+    assertThat(audit(3, SETUP).longestPauseMs()).isEqualTo(3000);
   }
 
   @Test

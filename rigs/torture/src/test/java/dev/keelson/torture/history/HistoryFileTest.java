@@ -19,7 +19,7 @@ class HistoryFileTest {
             21=(long [RELEASING, RELEASED, BREAKING, BROKEN] long), 22=(long long (long long)),
             30=(string boolean), 31=(long long), 32=(long long longs), 33=(long long),
             34=(long (long long) string), 35=((long long) long), 36=(string), 37=(long),
-            38=(long long), 39=((long long) string), 40=((long long)), 41=(long)}
+            38=(long long), 39=((long long) string), 40=((long long)), 41=(long), 42=((long long))}
             """);
   }
 }
