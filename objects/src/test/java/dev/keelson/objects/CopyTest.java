@@ -99,7 +99,7 @@ class CopyTest {
   void aCopyThatIsKilledBeforeAnyOfItsCommitsLeavesNothingOnceItIsDiscarded() {
     List<Long> before = objects();
     for (int commits = 0; ; commits++) {
-      Keelson doomed = Keelson.of(dyingAfter(commits));
+      Keelson doomed = Keelson.of(dyingAfter(db.raw(), commits));
       assertThatThrownBy(() -> doomed.copy(original, SISTER, shared)).hasMessage("killed");
       if (db.<Boolean>read(view -> view.findRoot(SISTER).isPresent())) {
         break;
@@ -123,9 +123,10 @@ class CopyTest {
       Keelson overtaken =
           Keelson.of(
               beforeEachCommit(
+                  db.raw(),
                   () -> {
                     if (left.getAndDecrement() == 0) {
-                      assertThatThrownBy(() -> Copier.discard(dyingAfter(1), "sister"))
+                      assertThatThrownBy(() -> Copier.discard(dyingAfter(db.raw(), 1), "sister"))
                           .hasMessage("killed");
                       whenDiscarded.addAll(objects());
                     }
@@ -154,9 +155,10 @@ class CopyTest {
         .isInstanceOf(DanglingReferenceException.class);
   }
 
-  private Database dyingAfter(int commits) {
+  static Database dyingAfter(Database database, int commits) {
     AtomicInteger left = new AtomicInteger(commits);
     return beforeEachCommit(
+        database,
         () -> {
           if (left.getAndDecrement() <= 0) {
             throw new AssertionError("killed");
@@ -164,17 +166,17 @@ class CopyTest {
         });
   }
 
-  private Database beforeEachCommit(Runnable step) {
+  private static Database beforeEachCommit(Database database, Runnable step) {
     return (Database)
         java.lang.reflect.Proxy.newProxyInstance(
-            getClass().getClassLoader(),
+            CopyTest.class.getClassLoader(),
             new Class<?>[] {Database.class, Copier.Loader.class},
             (proxy, method, arguments) -> {
               if (Set.of("write", "update").contains(method.getName())) {
                 step.run();
               }
               try {
-                return method.invoke(db.raw(), arguments);
+                return method.invoke(database, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getTargetException();
               }

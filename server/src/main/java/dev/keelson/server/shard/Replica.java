@@ -553,7 +553,6 @@ final class Replica {
         || credits.isLeased(first.decision.commit().stageKey())) {
       return;
     } else if (!mayRepair(first)) {
-
       releaseRoom();
       return;
     } else if (first.isRepaired()) {

@@ -99,6 +99,7 @@ public final class Copier {
               CopyJournal found = CopyJournal.find(tx, name);
               if (found != null && found.state() == State.LOADING) {
                 found.in(State.DISCARDED).write(tx);
+                Dropper.countAsDeletion(tx);
               }
               return found;
             });
