@@ -80,5 +80,20 @@ A node that had just left its reserve still declined a large commit until its ne
 | `UnequalDisksTest.deletionsPassWhileOneNodeIsFullAndAnotherIsDown` | The same, with the disk filled by another file |
 | The known issue `StarvedNodePassesItsLimit` | `UnequalDisksTest.aFullNodeStopsGrowthAndKeepsItsLimitThoughAPeerDies` |
 | The known issues `RacingOverwritesUseUpTheMargin` and `DeletionThatAddsElsewhere` | `UnequalDisksTest.deletionsThatAddToAFullNodePassThoughOverwritesRaceThere`. The second ended by a change of the promise: additions past the budget are still refused |
-| The simulation's drill of small disks: no write is refused | None is refused until a disk is full. In two drills of five the small nodes are away while the data grows, and then none is refused at all |
-| The torture's `small-disks`: callers see no error | They may from the first cargo until the disks have room (`no-growth`). Loading ends after two refusals in a row |
+| The simulation's drill of small disks: no write is refused | None is refused until a disk is full, and then only as out of disk space. In two drills of five the small nodes are away while the data grows, and then none is refused at all |
+| The torture's `small-disks`: callers see no error | While a disk is seen to be full, a commit that deletes nothing may be refused as out of disk space. Loading ends after two such refusals in a row |
+
+## An independent model review
+
+**The fault checks excused too much.** The torture recorded an outage from the first cargo until the cluster was whole. That excused any error, and relaxed the checks of leases and times. Now only the refusal above is excused, and only the time in which a disk was full is taken off a pause.
+The drill took any failure for a refusal. The other replacements are as strict as the new rule allows. One case had been lost: a failed replica that misses overwrites. `FailedReplicasTest` has it again, with restarts, changes of leader, a baseline, and the failed replica as the last one that is up and has some commits. It passed with 40 seeds, of which three are kept.
+
+**A full cluster refused `discardCopy`, `dropIndex`, and so the removal of an import with tables.** Each began with a commit that only marked the thing as going. So the copy that had filled the disks could not be removed, and nothing else leads to its objects.
+Those steps now delete an empty object of their own (`Dropper.countAsDeletion`). Deleting a real leaf instead would not do for an index of one node, which has two such steps. `FullDiskTest` in `objects` also covers deleting a member, a session's save, undoing a creation, `dropTable` and dropping a baseline, which all passed before.
+
+Read, with nothing found: `applyOnlyDeletions` and `onRange` across restarts, what a copy answers to a peer's repair, the results that replicas send straight to the leader, and `growthOf` under a new leader.
+
+Not run:
+
+- A folder of 0.4.0 that was starved when it was upgraded. Starving was never stored, so it should open as an ordinary copy.
+- The budget at full size. It counts stored bytes, waste included, and a file is rewritten only if 2% of it is waste. So deletions of table members that rewrite over 1 GiB of leaves, spread thinly over a large store, may spend it. A member cannot be deleted without such writes.
