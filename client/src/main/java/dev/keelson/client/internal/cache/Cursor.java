@@ -39,6 +39,12 @@ public final class Cursor {
     numbered = false;
   }
 
+  /** Points at an object of which neither the value nor the number is at hand. */
+  public void pointAtUnseen() {
+    pointAtUnnumbered(null);
+    length = WITHHELD;
+  }
+
   public boolean isNumbered() {
     return numbered;
   }

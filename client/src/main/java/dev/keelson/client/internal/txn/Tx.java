@@ -149,10 +149,12 @@ public sealed class Tx extends Attempt
     }
     Write write = writes.get(id);
     if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
-      if (deferred == null) {
-        super.locate(id, need);
-      } else {
+      if (deferred != null) {
         locateBeside(deferred, id, need);
+      } else if (need == Need.READ && write != null && reads.contains(id)) {
+        locateRewritten(id);
+      } else {
+        super.locate(id, need);
       }
       wantedNumbers |= need == Need.VERSION && hotReads.contains(id);
       return;
@@ -163,6 +165,16 @@ public sealed class Tx extends Attempt
     } else {
       pointAt(write);
     }
+  }
+
+  /** An object that has been read and written needs no fetch to be written again. */
+  private void locateRewritten(long id) {
+    checkOpen();
+    turnTo(id);
+    if (!isCached(id, Need.READ)) {
+      at.pointAtUnseen();
+    }
+    countHit(id);
   }
 
   /** A large value is always patched, and must be located for its length. */
