@@ -616,3 +616,4 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Staged writes in batches, and what copies cost](staged-batches.md)
 - [The floor started by the clock](floor-start.md)
 - [The peak on six servers, after the redesign](six-servers.md)
+- [Five failed seeds](five-failed-seeds.md)
