@@ -42,8 +42,11 @@ public final class Disks {
                 path ->
                     Map.entry(path, random.nextDouble() * Math.log(path.toFile().length() + 1.0)))
             .max(Map.Entry.comparingByValue())
-            .orElseThrow()
-            .getKey();
+            .map(Map.Entry::getKey)
+            .orElse(null);
+    if (victim == null) {
+      return "nothing was stored yet";
+    }
     try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
       long length = file.length();
       String name = folder.relativize(victim) + " of " + length + " bytes";
