@@ -4,6 +4,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.server.node.health.SiteStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -58,12 +59,12 @@ public final class LocalSite implements AutoCloseable {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       BooleanSupplier isReady =
           () -> {
-            SiteStatus status = SiteStatus.of(admin, address);
+            SiteStatus status = SiteSurvey.of(admin, address);
             return status.isUp() && status.report().workstations() >= workstations;
           };
       if (!Waiting.until(timeout, isReady)) {
         throw new CommandException(
-            "Not ready: " + SiteStatus.of(admin, address) + ". " + process.lastWords());
+            "Not ready: " + SiteSurvey.of(admin, address) + ". " + process.lastWords());
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Expiry;
 import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.Releases;
+import dev.keelson.server.node.health.SiteStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -46,14 +47,14 @@ final class StatusCommand extends Subcommand {
     Health health = progress().await(cluster, wait, Health::settled);
     warnOf(Expiry.ofNodes(health, Instant.now()));
     List<SiteStatus> sites =
-        SiteStatus.survey(
+        SiteSurvey.take(
             cluster,
             health.nodes().stream().filter(Health.Member::up).map(Health.Member::address).toList());
     if (json) {
-      out().println(SiteStatus.addTo(health.toJson(), sites));
+      out().println(SiteSurvey.addTo(health.toJson(), sites));
     } else {
       print(health, out());
-      SiteStatus.print(sites, out());
+      SiteSurvey.print(sites, out());
       if (health.nodes().isEmpty()
           && cluster.credentials() == null
           && connection.isClusterGiven()) {

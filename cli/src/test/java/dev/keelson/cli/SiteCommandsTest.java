@@ -2,20 +2,27 @@ package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -68,6 +75,10 @@ class SiteCommandsTest {
         site.awaitReady(1, Clusters.PATIENCE);
         assertThat(engineer.<byte[]>read(view -> view.get(part))).isEqualTo(VALUE);
         awaitStatus(at, "site-busan .* \\d+ ms +1 .*% +up");
+        admin.addSite(new SiteAddress("site-other", busan.address()));
+        awaitMatch(
+            () -> sitesOnThePage(cluster), "site-busan[^}]*\"up\"[^}]*\"workstations\":[1-9]");
+        awaitMatch(() -> sitesOnThePage(cluster), "\"unreachable\"[^}]*not that of site-other");
         assertThatThrownBy(() -> admin.reportOf(new SiteAddress("site-other", busan.address())))
             .hasMessageContaining("not that of site-other");
 
@@ -98,11 +109,25 @@ class SiteCommandsTest {
   }
 
   private static void awaitStatus(List<String> at, String line) {
-    assertThat(
-            Waiting.poll(
-                Clusters.PATIENCE,
-                () -> Run.keelson("status", at).out(),
-                Pattern.compile(line).asPredicate()))
+    awaitMatch(() -> Run.keelson("status", at).out(), line);
+  }
+
+  private static String sitesOnThePage(LocalCluster cluster) {
+    var request =
+        HttpRequest.newBuilder(URI.create("https://" + cluster.address(1) + "/sites.json")).build();
+    return assertDoesNotThrow(
+        () -> {
+          try (HttpClient http =
+              HttpClient.newBuilder()
+                  .sslContext(Credentials.load(cluster.credentials()).context())
+                  .build()) {
+            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+          }
+        });
+  }
+
+  private static void awaitMatch(Supplier<String> source, String line) {
+    assertThat(Waiting.poll(Clusters.PATIENCE, source, Pattern.compile(line).asPredicate()))
         .containsPattern(line);
   }
 }

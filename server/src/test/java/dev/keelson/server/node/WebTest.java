@@ -16,6 +16,7 @@ import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Usage;
 import java.io.File;
 import java.io.IOException;
@@ -40,16 +41,28 @@ class WebTest {
   private Puppet node;
   private String absent;
   private long seconds;
+  private volatile List<SiteAddress> sites;
+  private volatile String siteTrouble = "";
 
   @BeforeEach
   void start() {
     node = new Puppet(Puppet.config(1, folder));
     absent = Puppet.config(2, folder).listen();
+    // The puppet also plays the site node that answers.
+    sites =
+        List.of(
+            new SiteAddress("site-busan", node.config.listen()),
+            new SiteAddress("site-gone", absent));
     node.answerer =
         request ->
-            request instanceof Request.Admin.Sessions
-                ? sessions()
-                : new Reply.Status(statusAfter(++seconds));
+            switch (request) {
+              case Request.Admin.Sessions _ -> sessions();
+              case Request.Admin.Sites _ -> new Reply.Sites(sites);
+              case Request.Admin.DescribeSite _ ->
+                  new Reply.SiteReport(
+                      siteTrouble, 300, 240_000, 1 << 30, 21L << 30, 1000, 960, 5000);
+              default -> new Reply.Status(statusAfter(++seconds));
+            };
   }
 
   /** A whole yard, of which each workstation waits longer than the one before. */
@@ -85,6 +98,21 @@ class WebTest {
   }
 
   @Test
+  void onlySitesThatAnswerHaveFigures() throws IOException {
+    assertThat(get("/metrics/sites"))
+        .contains("\nkeelson_site_up{site=\"site-busan\"} 1\n")
+        .contains("\nkeelson_site_up{site=\"site-gone\"} 0\n")
+        .contains("\nkeelson_site_workstations{site=\"site-busan\"} 300\n")
+        .contains(" counter\nkeelson_site_local_fetches_total{site=\"site-busan\"} 960\n")
+        .containsOnlyOnce("site-gone");
+    siteTrouble = "no route";
+    assertThat(get("/metrics/sites"))
+        .contains("\nkeelson_site_up{site=\"site-busan\"} 0\n")
+        .contains("\nkeelson_site_fetches_total{site=\"site-busan\"} 1000\n");
+    assertThat(get("/sites.json")).contains("\"state\":\"cut off\",\"trouble\":\"no route\"");
+  }
+
+  @Test
   void theJsonKeepsTheIdentityAndNamesExact() throws IOException {
     JsonNode status = new ObjectMapper().readTree(get("/status.json?x").split("\r\n\r\n", 2)[1]);
     assertThat(status.get("identity").textValue()).isEqualTo("7fffffffffffffff");
@@ -100,6 +128,8 @@ class WebTest {
     assertThat(request("GET /metrics", "127.0.0.1.example")).startsWith("HTTP/1.1 403");
     node.answerer = _ -> new Reply.Refused(Reply.Reason.DENIED, "revoked");
     assertThat(get("/metrics")).startsWith("HTTP/1.1 403").endsWith("revoked");
+    assertThat(get("/sites.json")).startsWith("HTTP/1.1 403");
+    assertThat(get("/metrics/sites")).startsWith("HTTP/1.1 403");
   }
 
   @Test
@@ -110,6 +140,7 @@ class WebTest {
             .filter(Files::isExecutable)
             .findFirst();
     assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
+    sites = List.of(sites.getFirst(), new SiteAddress("<img src=y>", absent));
     Path page = folder.resolve("page.html");
     Process browser =
         new ProcessBuilder(
@@ -140,6 +171,9 @@ class WebTest {
         .contains("<td>&lt;img src=x&gt; \"O'Hara\" &amp; Åse</td>")
         .contains("3,000 of 3,000 sessions. Each second: 30,000 transactions", "Missing: " + absent)
         .contains("<tbody id=\"workstations\"><tr><td>ws-3000</td>", "<td>60%</td><td>30%</td>")
+        .contains("id=\"site-nodes\">", "<td>site-busan</td>")
+        .contains("<td>up</td><td>240 ms</td><td>300</td><td>21.0 GiB</td><td>96%</td>")
+        .contains("<td>&lt;img src=y&gt;</td><td>" + absent + "</td><td>unreachable: ")
         .doesNotContain("<img", "<td>ws-1</td>");
   }
 

@@ -9,6 +9,7 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Wire;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -17,13 +18,42 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Iterator;
 
-/** Asks a node about itself as a client would, with this node's credentials. It blocks. */
+/**
+ * Asks a node or site node about itself as a client would, with this node's credentials. It blocks.
+ */
 public final class StatusCall {
+  /** Starts TLS, and checks who is at the far end. */
+  private interface Handshake {
+    Socket secure(Credentials credentials, Socket socket) throws IOException;
+  }
+
   private StatusCall() {}
+
+  public static Reply.SiteReport askSite(Network.Settings from, SiteAddress site, Duration patience)
+      throws IOException {
+    return ask(
+        from,
+        site.address(),
+        (credentials, socket) -> credentials.secureToSite(socket, site.name()),
+        new Request.Admin.DescribeSite(),
+        Reply.SiteReport.class,
+        patience);
+  }
 
   public static <R extends Reply> R ask(
       Network.Settings from,
       String address,
+      Request.Admin.Local request,
+      Class<R> expected,
+      Duration patience)
+      throws IOException {
+    return ask(from, address, Credentials::secure, request, expected, patience);
+  }
+
+  private static <R extends Reply> R ask(
+      Network.Settings from,
+      String address,
+      Handshake handshake,
       Request.Admin.Local request,
       Class<R> expected,
       Duration patience)
@@ -35,7 +65,7 @@ public final class StatusCall {
         socket.connect(targets.next(), (int) patience.toMillis());
         Tls tls = from.tls();
         return ask(
-            tls == null ? socket : tls.credentials().secure(socket),
+            tls == null ? socket : handshake.secure(tls.credentials(), socket),
             from.node(),
             request,
             expected);

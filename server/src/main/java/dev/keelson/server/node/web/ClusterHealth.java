@@ -4,8 +4,10 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.SiteStatus;
 import dev.keelson.server.node.health.StatusPoll;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
@@ -13,12 +15,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the cluster's health and sessions as the commands do, starting from this node. */
+/** Finds the cluster's health, sessions and sites as the commands do, starting from this node. */
 public final class ClusterHealth {
   private final Network.Settings node;
   private @Nullable CompletableFuture<Health> latest;
+  private @Nullable CompletableFuture<List<SiteStatus>> latestSites;
 
   public ClusterHealth(Network.Settings node) {
     this.node = node;
@@ -59,6 +63,28 @@ public final class ClusterHealth {
       return ask(address, new Request.Admin.Sessions(), Reply.Sessions.class).own();
     } catch (IOException | IllegalArgumentException e) {
       return SessionList.missing(address, reasonOf(e));
+    }
+  }
+
+  /** Polls the site nodes, or joins the poll that is under way. */
+  synchronized CompletableFuture<List<SiteStatus>> pollSites(List<SiteAddress> sites) {
+    if (latestSites == null || latestSites.isDone()) {
+      latestSites =
+          CompletableFuture.supplyAsync(
+              () ->
+                  sites.stream()
+                      .gather(Gatherers.mapConcurrent(SiteAddress.MAX_SITES, this::statusOf))
+                      .toList(),
+              Thread::startVirtualThread);
+    }
+    return latestSites;
+  }
+
+  private SiteStatus statusOf(SiteAddress site) {
+    try {
+      return SiteStatus.of(site, StatusCall.askSite(node, site, SiteStatus.TIMEOUT));
+    } catch (IOException | IllegalArgumentException e) {
+      return SiteStatus.unreachable(site, reasonOf(e));
     }
   }
 

@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.node.health.SiteStatus;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -118,6 +119,10 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
       case "/metrics" ->
           answer(context, METRICS, session -> StatusFormats.prometheus(session.status()));
       case "/sessions.json" -> answer(context, JSON, this::listSessions);
+      case "/sites.json" ->
+          answer(context, JSON, session -> SiteStatus.toJson(pollSites(session)).toString());
+      case "/metrics/sites" ->
+          answer(context, METRICS, session -> SiteMetrics.prometheus(pollSites(session)));
       case "/objects.json" ->
           answer(
               context,
@@ -145,6 +150,15 @@ public final class Site extends SimpleChannelInboundHandler<HttpRequest> {
   private String listSessions(WebSession session) {
     List<String> nodes = session.call(new Request.Admin.Sessions(), Reply.Sessions.class).nodes();
     return StatusFormats.json(health.sessions(nodes));
+  }
+
+  /**
+   * Sites have paths of their own, so that a silent one never delays a node's health or metrics.
+   */
+  private List<SiteStatus> pollSites(WebSession session) {
+    return health
+        .pollSites(session.call(new Request.Admin.Sites(), Reply.Sites.class).sites())
+        .join();
   }
 
   private static ObjectQueries reader(WebSession session, QueryStringDecoder query) {

@@ -92,8 +92,7 @@ final class StatusFormats {
     text.append(name + " " + counter.value() + "\n");
   }
 
-  private static void describe(
-      StringBuilder text, String name, String type, @Nullable String help) {
+  static void describe(StringBuilder text, String name, String type, @Nullable String help) {
     if (help != null) {
       text.append("# HELP " + name + " " + help + "\n");
     }

@@ -1,4 +1,4 @@
-// Polls status.json and health.json once a second.
+// Polls status.json, health.json and sites.json once a second.
 
 import { duration, growth, latencyChart, percentile } from "./latency.js";
 import { byId, count, element, fillTable, size } from "./page.js";
@@ -108,6 +108,21 @@ function showHealth(health) {
   });
 }
 
+function showSites(sites) {
+  byId("site-nodes").hidden = sites.length === 0;
+  const figures = (s) => [
+    s.round_trip_micros ? duration(s.round_trip_micros) : "–",
+    count(s.workstations),
+    size(s.disk_bytes),
+    s.fetches ? `${Math.floor((100 * s.local_fetches) / s.fetches)}%` : "–",
+  ];
+  const state = (s) => (s.state === "up" ? [s.state, ...figures(s)] : [`${s.state}: ${s.trouble}`, "–", "–", "–", "–"]);
+  fillTable("sites", sites.map((s) => [s.name, s.address, ...state(s)]), "None");
+  sites.forEach((s, row) => {
+    byId("sites").rows[row].className = s.state === "up" ? "" : "warn";
+  });
+}
+
 function show(status) {
   const { node, shards, gauges } = status;
   document.title = `Keelson node ${node}`;
@@ -138,22 +153,27 @@ function plot(status) {
   previous = { totals, uptime };
 }
 
-async function poll(path, timeoutMillis, use) {
+function showFailure(why) {
+  previous = null;
+  showState(why, "bad", true);
+}
+
+async function poll(path, timeoutMillis, use, onFailure = showFailure) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMillis) });
     if (response.ok) {
       use(await response.json());
     } else {
-      showState(await response.text(), "bad", true);
+      onFailure(await response.text());
     }
   } catch {
-    previous = null;
-    showState("Not answering", "bad", true);
+    onFailure("Not answering");
   }
-  setTimeout(poll, POLL_MILLIS, path, timeoutMillis, use);
+  setTimeout(poll, POLL_MILLIS, path, timeoutMillis, use, onFailure);
 }
 
 poll("health.json", HEALTH_TIMEOUT_MILLIS, showHealth);
+poll("sites.json", HEALTH_TIMEOUT_MILLIS, showSites, (why) => fillTable("sites", [], why));
 poll("status.json", TIMEOUT_MILLIS, (status) => {
   show(status);
   plot(status);
