@@ -102,9 +102,24 @@ A reservation whose grant waits for the site node is still renewed, so others ca
 These held: a rollback of all disks with and without a restart, a restore under a running site node, reads of the past, files that cannot grow, renewing its certificate, and its removal.
 Not tried: two releases side by side, a disk that is really full, and overload. Cache files, editing sessions and deferral have only the seeds and the torture run.
 
+## Monitoring, Python and the clients' floor
+
+The node that serves the status page calls each site node, as `keelson status` does. That has paths of its own, since in `/health.json` or `/metrics` a silent office would add 3 s to every poll.
+Reports sent up the site node's own session would need no route from the cluster to the office, but would change the protocol. That was not tried.
+
+One trial had a node with TLS behind 80 ms, a site node and two Python workstations. Its newer release was the same code with another release number.
+
+| tried | result |
+|---|---|
+| Python: 1,000 objects, a watch, and 30 writes that the colleague read at once | All right, with 94% of fetches local |
+| `keelson sessions` | Both workstations with their figures, and the site node with zeros |
+| A floor above the site node | An up-to-date workstation's next read was denied as outdated, and one 2 s later worked. `SharedReadIndex` hands on the refusal of the site node's own sync, where it should end the workstations' sessions |
+| That floor lifted | The site node was still cut off after 75 s. An outdated session connects again only for a new call, and a site node that does not serve makes none |
+| A floor above one workstation only | Its next read passed through the site node, and one 2 s later was denied. Its colleague noticed nothing |
+
 ## What is left
 
 - **Distant updates miss two round trips at p99,** and those that lose in a round can pass eight. Reserving their whole footprint at once would bound them, but would hold the head office's updates for a long round trip.
 - A site's traffic is one TCP connection and one gateway's thread. Real delay and loss have not been tried.
 - When the site node's session ends, all its workstations open new sessions and check their caches against it.
-- A gateway's hints of popular and busy pages do not pass a site node. The status page and the metrics do not show sites.
+- A gateway's hints of popular and busy pages do not pass a site node.
