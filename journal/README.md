@@ -617,3 +617,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The floor started by the clock](floor-start.md)
 - [The peak on six servers, after the redesign](six-servers.md)
 - [Five failed seeds](five-failed-seeds.md)
+- [Real traffic on six servers](real-traffic-on-six-servers.md)
+- [The two trials of size](trials-of-size.md)
+- [Sites on separate machines](sites-on-separate-machines.md)
+- [Checks that had grown lax, and tests on a starved machine](lax-checks.md)

@@ -11,8 +11,8 @@ One node, with a heap of 6 GB, got the extents of a large store without their by
 | extents of | machine | minutes | carried | greatest lag, of 24 | worst read |
 |---|---|---|---|---|---|
 | 1.5 TB | four cores, shared with builds and tests | 60 | all, and no call failed | 7 | 1.4 s. Five slots of 360 had one over 0.3 |
-| 1.5 TB | a quiet one of four cores | the first 27 | all | 8 | 0.22 s |
-| 750 GB | the same | the first 47 | all | 12 | 0.11 s |
+| 1.5 TB | a quiet one of four cores | 27 that were seen; the machine was lost later, cause unknown | all | 8 | 0.22 s |
+| 750 GB | the same | 60 | all | 12, in the first 47 | 0.12 s |
 
 The first failed the trial's bound of 0.3 s for a read, which the quiet ones held. Its node took one core, and merged 52 MB/s.
 The disks had room for only 15 and 20 GB, so the writes went to 6 and 8 million objects, and the history stayed short. That flatters merges: the large ones of a real 750 GB have still not been seen.

@@ -118,7 +118,7 @@ public final class Crew implements AutoCloseable {
     var bytes = new LongAdder();
     Parallel.run(
         engineers.size(),
-        threads,
+        office.lanes(threads),
         i -> bytes.add(warm(engineers.get(i).client, engineers.get(i).number)));
     return bytes.sum();
   }
