@@ -35,3 +35,8 @@ All three pass if a step is allowed the client's distance too, and a late probe 
 ## Seen on the way
 
 A simulated gateway refuses `ReturnCredit` as invalid, since credit for uploads is handled in `node/net`, which the simulation replaces. So the random seeds do not cover the granting of credit.
+
+## A sixth
+
+Seed 2524 at `15c016a4` never ended a call. A client with a tiny cache had nine views of the past open to name a clash's authors, and fetched the same two pages 3,000 times.
+A view evicted all but its last page whenever all views together were over their share. Each now keeps 128 KiB.

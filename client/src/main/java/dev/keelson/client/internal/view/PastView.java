@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   private static final int PAGE_OVERHEAD_BYTES = 512;
 
+  /** A view keeps this much whatever others hold, or each step through an index would fetch. */
+  private static final long LEAST_BYTES = 128 << 10;
+
   /** About how much of large values is asked for at once. */
   private static final long BATCH_BYTES = 2 << 20;
 
@@ -236,7 +239,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
   }
 
   private void makeRoom() {
-    while (cache.budget.history.isOverdrawn() && !pages.isEmpty()) {
+    while (cache.budget.history.isOverdrawn() && bytes > LEAST_BYTES && !pages.isEmpty()) {
       charge(-weight(pages.pollFirstEntry().getValue()));
     }
   }
