@@ -594,6 +594,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The baseline](baseline.md)
 - [The figures of 0.1.0](release-figures.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-of-0.4.0-cost.md)
+- [Against 0.4.0 on one machine](against-0.4.0-on-one-machine.md)
 - [Making the peers strong](peers.md)
 - [Separate machines](separate-machines.md)
 - [Carrying the peak on six servers](carrying-the-peak.md)
