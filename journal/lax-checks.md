@@ -2,7 +2,7 @@
 
 ## Bulk loads in the simulation
 
-Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s. A wrong check may only be replaced by one as strict, and independent model reviews refused four tries.
+Seed 2550 failed with "a client's call never ends", and the check was wrong. Two bulk loads on a tiny cache made 8,000 fetches of 8 to 12 ms in its 60 s. A wrong check may only be replaced by one as strict, and independent model reviews found gaps in four tries.
 
 | replacement | what could hide in it |
 |---|---|
