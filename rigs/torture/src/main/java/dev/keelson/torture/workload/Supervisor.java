@@ -3,6 +3,7 @@ package dev.keelson.torture.workload;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.BackupReader;
 import dev.keelson.cli.backup.Meter;
+import dev.keelson.cli.backup.Section;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
@@ -104,10 +105,7 @@ public final class Supervisor implements AutoCloseable {
               try {
                 Backup.take(optionsFor("backup", addresses), file, null, silent, _ -> {});
                 try (BackupReader reader = BackupReader.open(file, silent)) {
-                  reader
-                      .batches()
-                      .flatMap(batch -> batch.items().stream())
-                      .forEach(item -> image.put(item.id(), new Value(item.value())));
+                  reader.batches().forEach(batch -> apply(batch, image));
                 }
               } catch (IOException e) {
                 throw new KeelsonException("The backup failed: " + e.getMessage(), e);
@@ -115,6 +113,14 @@ public final class Supervisor implements AutoCloseable {
               Transactions.noteImage(attempt, data, image);
             });
     Files.deleteIfExists(file);
+  }
+
+  /** A backup holds each baseline first, and then what has changed or been deleted since. */
+  private static void apply(Section.Changes batch, Map<Long, Value> image) {
+    batch.items().forEach(item -> image.put(item.id(), new Value(item.value())));
+    for (long id : batch.deleted()) {
+      image.remove(id);
+    }
   }
 
   /** Objects to fill disks with, none of which is written yet. */
