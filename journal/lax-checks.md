@@ -22,6 +22,11 @@ An independent model review accepted that: nothing changes for a near client. A 
 After commits could be undated, the simulation's `Clocks` timed a round trip by the leader's time of day, so a step of that clock excused its own size. It also excused undated commits at the start of each round.
 Both are closed, and `ClocksTest` again loses the messages that carry times. Within an hour the stricter check found a real fault: a commit that joined an open batch was dated before it was sent.
 
+## Backups in the torture run
+
+Seed 77031 reported a torn commit in a backup. A backup with baselines holds those first and then the changes since, and the check ignored the deletions among them. It now applies them.
+An independent model review found that as strict. Sixteen backups with 18,000 deletions passed, and failed in the same way once the deletions were ignored again. The first file had not been kept.
+
 ## Two failures on a starved machine
 
 The whole suite ran beside eight other jobs, at a load of 85 on 32 cores. We thought that `nice` favoured it. But Linux shares the CPU between sessions first, so its hundreds of threads together had one job's share.

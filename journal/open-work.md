@@ -7,7 +7,7 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 | The peak | [A sequencer of its own](a-leader-that-only-orders.md), two-way links, staged batches, even load, [the window](commit-window.md), [rounds](rounds-of-the-log.md), [fail-over](quick-fail-over.md) | No figure of the goal is met, [on six servers](real-traffic-on-six-servers.md) or [for CPU](cpu-of-a-read.md). Rounds gained only in the simulation. Runs of five minutes, `peak-b` on twelve and 24 servers, [simpler bulk commits](bulk-turns.md), and the locks that a herd loses |
 | Changes and hot objects | [Pulled](pulled-pages.md) and [busy pages](busy-pages.md), the gateway's table, the three cliffs. Graces were tried and deleted | On separate machines the plan starves in `swarm`, and mostly in `drift`. Bytes are 1.5 to 1.7 times the needed. There are no fewer mechanisms than before |
 | Size | The history's horizon in the ledger, [no growth](no-growth.md), backups in parts, parallel import, the hour's run, [both trials](trials-of-size.md) | The trials missed the limits. So do import, restore, a follower, bytes to disk and cold misses: see [the table](size-goals.md) |
-| Distant offices | [Site nodes](site-nodes.md), and bounded rounds for distant readers | The distant p99 is over two round trips. Distant writers of one object hold up the head office. See [the trial](sites-on-separate-machines.md) |
+| Distant offices | [Site nodes](site-nodes.md), and bounded rounds for distant readers | The distant p99 is over two round trips. In [the trial](sites-on-separate-machines.md), 3,000 distant workstations fell 40 s behind and starved the head office's plan |
 | Tools | [All of the features](a-cad-tools-checklist.md) | `tool` misses the limits, for no known cause. A raw `overwrite` reads one cached root, also without tables |
 | Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C#. The clients' floor has three faults beside site nodes |
 | Manual and code | One topic a page, the changelog, and this journal's index | The audit, one commit's figures, the rest of the rewrite, and separating the API of `objects` from its codec |
@@ -16,7 +16,8 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 
 1. Medians are [12 to 17% longer than in 0.4.0](against-0.4.0-on-one-machine.md). Time rounds of the log and a follower's longer batches apart, and delete what does not pay.
 2. Find what the busiest workstations of `drift` wait for on separate machines. Each runs four transactions at once, so it falls behind for good once they average 90 ms.
-3. Hot objects' writers once [waited 8.7 s after a fail-over](calls-that-timed-out-in-torture.md), while others went on.
+3. Find why distant workstations starve the plan, and why one full node can still stop a shard in the torture run.
+4. Hot objects' writers once [waited 8.7 s after a fail-over](calls-that-timed-out-in-torture.md), while others went on.
 
 ## Leads
 
