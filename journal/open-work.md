@@ -14,6 +14,9 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 
 ## Next
 
+**`UnequalDisksTest.replicasLeaveFullNodesForThoseWithRoom` fails now and then, and is not fixed.** It failed one of four whole runs since [no growth](no-growth.md), on an otherwise idle machine. A passing run says nothing about it.
+Perhaps the room of replicas that have left is cleared late, or several moves to one small node overshoot together. Fix the node, and leave the test's bound alone. Then:
+
 1. Medians are [12 to 17% longer than in 0.4.0](against-0.4.0-on-one-machine.md). Time rounds of the log and a follower's longer batches apart, and delete what does not pay.
 2. Find what the busiest workstations of `drift` wait for on separate machines. Each runs four transactions at once, so it falls behind for good once they average 90 ms.
 3. Find why distant workstations starve the plan, and why one full node can still stop a shard in the torture run.
