@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.FoundingTicket;
 import dev.keelson.cli.deploy.SiteConfig;
 import dev.keelson.client.ClientOptions;

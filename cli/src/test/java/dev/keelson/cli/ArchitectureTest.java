@@ -93,11 +93,24 @@ class ArchitectureTest {
         packages(prefix, "heap " + below));
   }
 
+  @ParameterizedTest(name = "{0} uses only: {1}")
+  @CsvSource({
+    "deploy, deploy",
+    "health, health",
+    "backup, deploy",
+    "transfer, deploy",
+    "console, health backup transfer",
+    "local, deploy console",
+  })
+  void commandsAreAboveTheRestOfTheCli(String part, String below) {
+    assertUsesOnly("dev.keelson.cli.*..", packages("cli.", part)[0], packages("cli.", below));
+  }
+
   @Test
   void otherModulesUseOnlyTheNodesEntryPoints() {
     String entryPoints =
         "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
-            + "|node.disk.(Disk|StoppedDisk|DurableFiles|HistoryLimits)"
+            + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
             + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
     noClasses()
         .that()

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;

@@ -10,6 +10,7 @@ import dev.keelson.cli.backup.BackupFiles;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.cli.backup.Section;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.AdminClient;

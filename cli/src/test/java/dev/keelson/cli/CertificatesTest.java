@@ -9,7 +9,9 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.CertificateAuthority.Role;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;

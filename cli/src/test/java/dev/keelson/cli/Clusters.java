@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.InDoubtException;
 import java.nio.file.Path;

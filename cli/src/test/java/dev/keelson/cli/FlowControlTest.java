@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.small;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.protocol.NodeStatus;

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Meter;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Progress;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.server.node.WallClock;

@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.keelson.cli.local.LocalCluster;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,9 @@ import static dev.keelson.cli.Clusters.small;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.commands.cluster.UnfinishedChange;
+import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;

@@ -3,7 +3,9 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.small;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.console.Progress;
 import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.server.node.health.Expiry;
 import dev.keelson.server.node.health.Health;

@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;

@@ -4,6 +4,7 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.net.LoopbackPorts;

@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import dev.keelson.cli.commands.cluster.Site;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.FileSystem;

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.client.OpenTransaction;

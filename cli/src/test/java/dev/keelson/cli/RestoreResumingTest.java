@@ -11,6 +11,8 @@ import dev.keelson.cli.backup.BackupReader;
 import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.ClientOptions;

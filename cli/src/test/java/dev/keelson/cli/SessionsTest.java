@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.Admin;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;

@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.local.NodeProcess;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.protocol.Credentials;
 import java.io.IOException;
 import java.net.URI;

@@ -1,6 +1,6 @@
 package dev.keelson.cli.deploy;
 
-import dev.keelson.server.node.disk.DurableFiles;
+import dev.keelson.server.node.disk.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;

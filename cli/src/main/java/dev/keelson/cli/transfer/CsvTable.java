@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.objects.Document;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,7 +2,7 @@ package dev.keelson.cli.transfer;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;

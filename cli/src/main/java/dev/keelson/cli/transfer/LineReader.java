@@ -22,7 +22,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Limits;
 import java.io.Closeable;

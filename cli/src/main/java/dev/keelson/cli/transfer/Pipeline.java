@@ -1,6 +1,6 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

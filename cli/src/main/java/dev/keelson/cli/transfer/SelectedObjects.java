@@ -1,6 +1,6 @@
 package dev.keelson.cli.transfer;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.table.CopyJournal;

@@ -2,7 +2,7 @@ package dev.keelson.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.objects.Document;
 import java.util.HashSet;
 import java.util.PrimitiveIterator;

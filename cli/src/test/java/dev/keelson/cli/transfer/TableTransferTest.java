@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.cli.CommandException;
+import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.internal.table.TableCheck;
 import dev.keelson.client.internal.table.Upkeep;

@@ -2,8 +2,8 @@ package dev.keelson.bench;
 
 import dev.keelson.bench.run.Slice;
 import dev.keelson.bench.store.StoreException;
-import dev.keelson.cli.CommandException;
 import dev.keelson.cli.Main;
+import dev.keelson.cli.console.CommandException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package dev.keelson.records;
 
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.deploy.FileTrees;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.objects.Keelson;
 import java.io.IOException;
 import java.nio.file.Files;

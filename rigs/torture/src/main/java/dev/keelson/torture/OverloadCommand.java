@@ -1,6 +1,6 @@
 package dev.keelson.torture;
 
-import dev.keelson.cli.LocalCluster;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.torture.workload.Surge;
 import java.io.IOException;
 import java.io.PrintWriter;

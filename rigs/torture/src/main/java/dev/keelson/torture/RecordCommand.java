@@ -1,6 +1,6 @@
 package dev.keelson.torture;
 
-import dev.keelson.cli.ConnectionOptions;
+import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.torture.history.Clock;
 import dev.keelson.torture.history.HistoryFile;

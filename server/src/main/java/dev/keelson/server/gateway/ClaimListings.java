@@ -3,6 +3,8 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.support.AgentContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

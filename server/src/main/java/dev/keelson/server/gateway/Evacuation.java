@@ -2,6 +2,8 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.gateway.commit.Affinity;
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;

@@ -5,6 +5,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;

@@ -1,6 +1,8 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Request;
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;

@@ -3,6 +3,7 @@ package dev.keelson.server.gateway;
 import dev.keelson.protocol.NodeStatus.Contended;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.gateway.values.HotObjects;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 

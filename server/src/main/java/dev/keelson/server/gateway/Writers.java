@@ -4,6 +4,8 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.gateway.commit.Writer;
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -2,6 +2,11 @@ package dev.keelson.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.gateway.session.Sessions;
+import dev.keelson.server.gateway.session.TestSessions;
+import dev.keelson.server.gateway.values.HotObjects;
+import dev.keelson.server.gateway.values.Values;
 import dev.keelson.server.host.Mailbox;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Ledger;

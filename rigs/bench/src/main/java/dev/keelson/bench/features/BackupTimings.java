@@ -1,13 +1,13 @@
 package dev.keelson.bench.features;
 
 import dev.keelson.bench.store.Parallel;
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.BackupFiles;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.deploy.FileTrees;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;

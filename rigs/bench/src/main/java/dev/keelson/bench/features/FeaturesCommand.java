@@ -1,7 +1,7 @@
 package dev.keelson.bench.features;
 
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.deploy.FileTrees;
+import dev.keelson.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package dev.keelson.bench.features;
 
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;

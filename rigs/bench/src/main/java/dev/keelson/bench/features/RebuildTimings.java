@@ -1,7 +1,7 @@
 package dev.keelson.bench.features;
 
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.deploy.FileTrees;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;

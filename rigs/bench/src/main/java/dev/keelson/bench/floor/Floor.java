@@ -2,7 +2,7 @@ package dev.keelson.bench.floor;
 
 import dev.keelson.bench.run.Json;
 import dev.keelson.bench.run.Jvm;
-import dev.keelson.cli.NodeProcess;
+import dev.keelson.cli.local.NodeProcess;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

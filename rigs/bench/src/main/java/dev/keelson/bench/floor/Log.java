@@ -1,6 +1,6 @@
 package dev.keelson.bench.floor;
 
-import dev.keelson.server.node.disk.DirectIo;
+import dev.keelson.server.node.disk.io.DirectIo;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,7 @@ import dev.keelson.bench.run.Waits;
 import dev.keelson.bench.store.NodeFault;
 import dev.keelson.bench.store.Parallel;
 import dev.keelson.bench.store.Servers;
-import dev.keelson.cli.LocalCluster;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.UnavailableException;

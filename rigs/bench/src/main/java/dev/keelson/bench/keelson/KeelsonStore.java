@@ -6,7 +6,7 @@ import dev.keelson.bench.store.Endpoint;
 import dev.keelson.bench.store.ServerSpec;
 import dev.keelson.bench.store.Servers;
 import dev.keelson.bench.store.Store;
-import dev.keelson.cli.LocalCluster;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.torture.fault.Network;

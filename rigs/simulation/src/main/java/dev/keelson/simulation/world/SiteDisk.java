@@ -1,6 +1,6 @@
 package dev.keelson.simulation.world;
 
-import dev.keelson.server.node.disk.Place;
+import dev.keelson.server.node.disk.store.Place;
 import dev.keelson.site.PageStore;
 import java.util.Comparator;
 import java.util.Map;

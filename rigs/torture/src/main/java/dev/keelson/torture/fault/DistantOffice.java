@@ -1,7 +1,7 @@
 package dev.keelson.torture.fault;
 
-import dev.keelson.cli.LocalCluster;
-import dev.keelson.cli.LocalSite;
+import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.cli.local.LocalSite;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;

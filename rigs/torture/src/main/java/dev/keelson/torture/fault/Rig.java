@@ -1,8 +1,8 @@
 package dev.keelson.torture.fault;
 
-import dev.keelson.cli.CommandException;
-import dev.keelson.cli.LocalCluster;
-import dev.keelson.cli.LocalSite;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.cli.local.LocalSite;
 import dev.keelson.client.Admin;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;

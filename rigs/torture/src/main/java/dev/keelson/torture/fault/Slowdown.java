@@ -1,7 +1,7 @@
 package dev.keelson.torture.fault;
 
-import dev.keelson.cli.LocalCluster;
-import dev.keelson.server.node.disk.Brake;
+import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.server.node.disk.wal.Brake;
 import dev.keelson.torture.fault.Network.Effect;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.keelson.torture.fault;
 
-import dev.keelson.cli.LocalCluster;
-import dev.keelson.cli.LocalSite;
 import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.local.LocalCluster;
+import dev.keelson.cli.local.LocalSite;
 import dev.keelson.torture.fault.Network.Effect;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Span;

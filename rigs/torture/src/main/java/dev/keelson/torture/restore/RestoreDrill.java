@@ -1,11 +1,11 @@
 package dev.keelson.torture.restore;
 
-import dev.keelson.cli.CommandException;
-import dev.keelson.cli.LocalCluster;
 import dev.keelson.cli.Main;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

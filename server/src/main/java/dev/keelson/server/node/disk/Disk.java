@@ -10,6 +10,17 @@ import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.HostCounter;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.DiskReserve;
+import dev.keelson.server.node.disk.io.FullDisk;
+import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
+import dev.keelson.server.node.disk.io.Worker;
+import dev.keelson.server.node.disk.store.ObjectStore;
+import dev.keelson.server.node.disk.store.Scrubber;
+import dev.keelson.server.node.disk.store.StoreLimits;
+import dev.keelson.server.node.disk.wal.LogPosition;
+import dev.keelson.server.node.disk.wal.RecoveredLog;
+import dev.keelson.server.node.disk.wal.WriteAheadLog;
 import dev.keelson.server.wire.WalRecord;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -317,14 +329,22 @@ public final class Disk implements Closeable {
   }
 
   private Space measureSpace() throws IOException {
-    return Space.measure(
-        folder,
-        store,
-        history.bytes(),
-        reserve.bytes(),
-        device,
+    long historyBytes = history.bytes();
+    long reserveFileBytes = reserve.bytes();
+    long unstoredBytes = log.totals().bytes() - storedLogBytes;
+    // The store and the history have thousands of files, so they are asked for their size.
+    long used =
+        Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history()))
+            + store.bytes()
+            + historyBytes;
+    return Space.of(
+        used,
+        device.getUsableSpace(),
+        device.getTotalSpace(),
         settings.limitBytes(),
-        log.totals().bytes() - storedLogBytes);
+        store.largestTableBytes(),
+        reserveFileBytes,
+        unstoredBytes);
   }
 
   /** Measures the folder, and judges what that means for new writes and for the history. */

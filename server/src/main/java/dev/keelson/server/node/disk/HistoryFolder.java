@@ -2,6 +2,16 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.DirectIo;
+import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.FullDisk;
+import dev.keelson.server.node.disk.io.IoRateLimiter;
+import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.store.ObjectStore;
+import dev.keelson.server.node.disk.store.StoreSnapshot;
+import dev.keelson.server.node.disk.store.Table;
+import dev.keelson.server.node.disk.store.Tables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -240,7 +250,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
               }
             }
           });
-      drain(buffer.put(new byte[-buffer.position() & (Segment.BLOCK_BYTES - 1)]), channel);
+      drain(buffer.put(new byte[-buffer.position() & (DirectIo.BLOCK_BYTES - 1)]), channel);
       channel.force(true);
     } finally {
       buffers.add(buffer.clear());

@@ -2,6 +2,10 @@ package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.Recovered;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
+import dev.keelson.server.node.disk.store.ObjectStore;
+import dev.keelson.server.node.disk.store.StoreLimits;
+import dev.keelson.server.node.disk.wal.RecoveredLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

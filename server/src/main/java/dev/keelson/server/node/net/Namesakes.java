@@ -1,7 +1,7 @@
 package dev.keelson.server.node.net;
 
 import dev.keelson.protocol.Hello;
-import dev.keelson.server.node.disk.UnusableFolderException;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,0 +1,29 @@
+package dev.keelson.cli.commands;
+
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.local.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option of the commands that use the folder which {@code init} made. */
+public final class FolderOption {
+  public static final Path DEFAULT = Path.of("keelson-cluster");
+
+  @Option(
+      names = "--folder",
+      defaultValue = "${env:KEELSON_FOLDER}",
+      description =
+          "The folder that `init` made. Default: KEELSON_FOLDER, or ./keelson-cluster, or else the"
+              + " local cluster's.")
+  private @Nullable Path folder;
+
+  public ClusterFolder get() {
+    if (folder != null) {
+      return new ClusterFolder(folder);
+    }
+    boolean local = !Files.exists(DEFAULT) && LocalCluster.exists(LocalCluster.defaultFolder());
+    return new ClusterFolder(local ? LocalCluster.defaultFolder() : DEFAULT);
+  }
+}

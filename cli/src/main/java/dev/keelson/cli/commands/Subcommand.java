@@ -1,0 +1,37 @@
+package dev.keelson.cli.commands;
+
+import dev.keelson.cli.console.Progress;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * A command, which returns its exit code. Results go to standard output, progress to standard
+ * error.
+ */
+public abstract class Subcommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  public final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  public final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  public final ParameterException misuse(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  /** Sets the exit code for when the command throws. */
+  public final void failWith(int exitCode) {
+    spec.exitCodeOnExecutionException(exitCode);
+  }
+
+  public final Progress progress() {
+    return new Progress(err());
+  }
+}

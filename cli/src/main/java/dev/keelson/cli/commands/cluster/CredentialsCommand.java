@@ -1,0 +1,206 @@
+package dev.keelson.cli.commands.cluster;
+
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.FolderOption;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.cli.deploy.PrivateFiles;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credentials",
+    description = "Issue, renew and revoke the identities of workstations and people.",
+    subcommands = {
+      CredentialsCommand.Issue.class,
+      RenewCommand.class,
+      RenewCommand.Authority.class,
+      CredentialsCommand.Revoke.class
+    })
+public final class CredentialsCommand {
+  static final int USUAL_DAYS = 1825;
+
+  private CredentialsCommand() {}
+
+  /** Revokes a name, and notes that in the given folder and in the admin's, if they take notes. */
+  static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
+    try (AdminClient admin = AdminClient.connect(cluster)) {
+      Reply.Described database = admin.describe();
+      admin.revoke(name);
+      List<String> names = Stream.concat(database.revoked().stream(), Stream.of(name)).toList();
+      if (takesNotes(folder, cluster, database)) {
+        folder.noteRevoked(names);
+      }
+      Path own = cluster.credentials();
+      if (own != null) {
+        ClusterFolder home = ClusterFolder.around(own);
+        if (home.isWritable() && takesNotes(home, cluster, database)) {
+          home.noteRevoked(names);
+        }
+      }
+    }
+  }
+
+  /** A rehearsal shares the live cluster's authority, but must leave that one's folder alone. */
+  private static boolean takesNotes(
+      ClusterFolder folder, ClientOptions cluster, Reply.Described database) throws IOException {
+    Path own = cluster.credentials();
+    return own != null
+        && folder.hasIssued(own)
+        && (!database.rehearsal() || folder.isFor(database.identity()));
+  }
+
+  @Command(name = "issue", description = "Make a folder of credentials. Needs no running cluster.")
+  static final class Issue extends Subcommand {
+    @Mixin FolderOption folder;
+
+    @Option(
+        names = "--name",
+        required = true,
+        description = "Who it is for, as others will see it.")
+    String name;
+
+    @Option(names = "--role", required = true, description = "reader, writer or admin.")
+    CertificateAuthority.Role role;
+
+    @Option(
+        names = "--out",
+        paramLabel = "FOLDER",
+        description = "The folder to make. Default: ./NAME.")
+    @Nullable Path target;
+
+    @Option(names = "--days", description = "How long they are valid. Default: ${DEFAULT-VALUE}.")
+    int days = USUAL_DAYS;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFolder cluster = folder.get();
+      if (days < 1 || days > CertificateAuthority.LIFE.toDays()) {
+        throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
+      } else if (target == null && !name.matches("\\w[\\w.@-]*")) {
+        throw misuse("This name is no good for a folder, so give --out");
+      } else if (cluster.revoked().contains(name)) {
+        throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
+      }
+      CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
+      Path made = issued.writeTo(target == null ? Path.of(name) : target);
+      listRevokedNodes(made, cluster.revoked());
+      String password = newPassword();
+      issued.writePkcs12(made.resolve("browser.p12"), password);
+      PrivateFiles.write(made.resolve("browser.password"), password + "\n");
+      out().printf("Wrote the credentials of %s to %s.%n", name, made);
+      out()
+          .println("For the status page, import browser.p12; its password is in browser.password.");
+      List<String> current = revokedAt(cluster.addresses(), made);
+      listRevokedNodes(made, Stream.concat(cluster.revoked().stream(), current.stream()).toList());
+      return 0;
+    }
+
+    static void listRevokedNodes(Path credentials, List<String> names) throws IOException {
+      List<String> nodes =
+          names.stream().filter(one -> one.startsWith("node-")).distinct().toList();
+      Path file = credentials.resolve(Credentials.REVOKED_FILE);
+      Files.deleteIfExists(file);
+      PrivateFiles.write(file, Credentials.load(credentials).revokedFileFor(nodes));
+    }
+
+    /**
+     * The names that the cluster has revoked, or none if it does not answer. The folder does not
+     * hear of a node that leaves while no command waits for it.
+     */
+    private static List<String> revokedAt(List<String> addresses, Path credentials) {
+      if (addresses.isEmpty()) {
+        return List.of();
+      }
+      ClientOptions options =
+          ClientOptions.of(addresses.toArray(String[]::new))
+              .withCredentials(credentials)
+              .withTimeout(StatusPoll.PATIENCE);
+      try (AdminClient admin = AdminClient.connect(options)) {
+        // A session would wait out its timeout for a cluster that is not running.
+        boolean runs =
+            addresses.stream()
+                .gather(Gatherers.mapConcurrent(addresses.size(), one -> answers(admin, one)))
+                .anyMatch(Boolean::booleanValue);
+        return runs ? admin.describe().revoked() : List.of();
+      } catch (KeelsonException e) {
+        return List.of();
+      }
+    }
+
+    private static boolean answers(AdminClient admin, String address) {
+      try {
+        var _ = admin.status(address);
+        return true;
+      } catch (KeelsonException e) {
+        return false;
+      }
+    }
+
+    private static String newPassword() {
+      byte[] random = new byte[15];
+      new SecureRandom().nextBytes(random);
+      return Base64.getUrlEncoder().encodeToString(random);
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Shut out every certificate with a name, at once and for ever.")
+  static final class Revoke extends Subcommand {
+    @Mixin ConnectionOptions connection;
+    @Mixin FolderOption folder;
+
+    @Parameters(paramLabel = "NAME", description = "The name that the credentials were issued to.")
+    String name;
+
+    @Option(names = "--unlisted", description = "Revoke a name that the folder has not issued.")
+    boolean unlisted;
+
+    @Override
+    public Integer call() throws IOException {
+      ClientOptions options = connection.clientOptions();
+      Path own = options.credentials();
+      if (own == null) {
+        throw new CommandException("Only a cluster with TLS knows who is who. Give --credentials.");
+      }
+      if (Credentials.subjectOf(Credentials.load(own).certificate()).name().equals(name)) {
+        throw new CommandException(
+            "That would shut you out. Issue another admin's credentials, and revoke with those.");
+      }
+      ClusterFolder issuer = folder.get();
+      boolean checked = issuer.listsNames() && issuer.hasIssued(own);
+      if (checked && !unlisted && !issuer.knows(name)) {
+        throw new CommandException(
+            "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
+                .formatted(issuer.path(), name));
+      }
+      revoke(name, options, issuer);
+      out().println("Revoked " + name + ".");
+      if (!checked) {
+        out().println("No list of the issued names was at hand, so check the spelling.");
+      }
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keelson.cli.commands.cluster;
+
+import dev.keelson.cli.commands.FolderOption;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.Printable;
+import dev.keelson.cli.deploy.CertificateAuthority;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.protocol.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "renew",
+    description = "Renew the certificates in folders of credentials, in place.",
+    footer = "%nIt needs no running cluster, and of each folder only cert.pem and ca.pem.")
+final class RenewCommand extends Subcommand {
+  @Mixin FolderOption folder;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "CREDENTIALS",
+      description = "The folder of a person, a workstation or a node.")
+  List<Path> targets;
+
+  @Option(
+      names = "--days",
+      description = "How long they are valid. Default: 5 years, and 20 for a node.")
+  @Nullable Integer days;
+
+  @Option(
+      names = "--host",
+      description = "A node's new host name or IP address, which browsers and Prometheus check.")
+  @Nullable String host;
+
+  @Override
+  public Integer call() throws IOException {
+    if (days != null && (days < 1 || days > CertificateAuthority.LIFE.toDays())) {
+      throw misuse("--days must be from 1 to " + CertificateAuthority.LIFE.toDays());
+    } else if (host != null && !IPAddress.isValid(host) && !host.matches("[\\w.-]+")) {
+      throw misuse("--host takes a name or an IP address, without a port");
+    }
+    for (Path target : targets) {
+      renew(target, folder.get());
+    }
+    return 0;
+  }
+
+  private void renew(Path target, ClusterFolder cluster) throws IOException {
+    Credentials.Subject holder =
+        Credentials.subjectOf(CertificateAuthority.readCertificate(target.resolve("cert.pem")));
+    if (cluster.revoked().contains(holder.name())) {
+      throw new CommandException(holder.name() + " was revoked, which is for ever.");
+    } else if (host != null && (!holder.isNode() || targets.size() > 1)) {
+      throw misuse("--host goes with the credentials of one node");
+    }
+    long usualDays =
+        holder.isNode() ? CertificateAuthority.LIFE.toDays() : CredentialsCommand.USUAL_DAYS;
+    Duration life = Duration.ofDays(days == null ? usualDays : days);
+    Instant end = cluster.authority().renew(target, life, host).getNotAfter().toInstant();
+    out()
+        .printf(
+            "Renewed the certificate of %s (%s) in %s until %s.%n",
+            Printable.printable(holder.name()), holder.role(), target, end);
+  }
+
+  @Command(
+      name = "renew-authority",
+      description = "Give the authority 20 more years. All credentials stay valid.")
+  static final class Authority extends Subcommand {
+    @Mixin FolderOption folder;
+
+    @Override
+    public Integer call() throws IOException {
+      Path file = folder.get().renewAuthority(CertificateAuthority.LIFE);
+      out()
+          .printf(
+              "Renewed the authority. Copy %s over every other ca.pem, or run `keelson credentials renew` on their folders.%n",
+              file);
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.cli.commands.cluster;
+
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.commands.status.StatusCommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.health.Health;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "vouch",
+    description = "Let a majority go on without the nodes that are away.",
+    footer =
+        "%nYou declare that each of these nodes runs on the disk that it last ran on: not wiped,"
+            + " replaced or rolled back. If that is untrue, acknowledged commits can be lost.")
+public final class VouchCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "NODE",
+      description = "The numbers of the nodes whose disks are intact.")
+  Set<Integer> nodes;
+
+  @Override
+  public Integer call() {
+    ClientOptions cluster = connection.clientOptions();
+    Health before = progress().await(cluster, Duration.ZERO, _ -> true);
+    if (before.nodes().isEmpty()) {
+      throw new CommandException(before.summary());
+    } else if (before.settled()) {
+      out().println("The cluster is healthy. Nothing needs vouching for.");
+      return 0;
+    }
+    List<Health.Member> vouched = nodes.stream().map(node -> running(before, node)).toList();
+    requireMajorityUp(before);
+    try (Admin admin = Admin.connect(cluster)) {
+      for (Health.Member member : vouched) {
+        admin.vouch(member.address());
+        out().println("Vouched for node " + member.node() + ".");
+      }
+    }
+    Health after =
+        progress()
+            .await(cluster, cluster.timeout(), now -> now.state() != Health.State.UNAVAILABLE);
+    StatusCommand.print(after, out());
+    if (after.state() != Health.State.UNAVAILABLE) {
+      return 0;
+    }
+    out()
+        .println(
+            "If all of a shard's replicas go on fetching or copying, they lack writes that only"
+                + " the missing disks had. Bring such a disk back, or stop the nodes and run"
+                + " `keelson salvage` on their folders, or restore a backup.");
+    return StatusCommand.exitCode(after);
+  }
+
+  private static Health.Member running(Health health, int node) {
+    return health
+        .node(node)
+        .filter(Health.Member::up)
+        .orElseThrow(
+            () ->
+                new CommandException("Node " + node + " is no running member. Nothing was done."));
+  }
+
+  private static void requireMajorityUp(Health health) {
+    List<Health.Member> voters = health.nodes().stream().filter(Health.Member::voter).toList();
+    long up = voters.stream().filter(Health.Member::up).count();
+    if (2 * up <= voters.size()) {
+      throw new CommandException(
+          "Only %d of %d voters run, which is no majority. Start more, or see `keelson salvage`."
+              .formatted(up, voters.size()));
+    }
+  }
+}

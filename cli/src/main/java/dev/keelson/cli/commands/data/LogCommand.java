@@ -1,0 +1,205 @@
+package dev.keelson.cli.commands.data;
+
+import static dev.keelson.cli.console.Printable.printable;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Moment;
+import dev.keelson.cli.commands.ObjectNames;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "log", description = "Show who committed what, and when, oldest first.")
+public final class LogCommand extends Subcommand {
+  private static final int DEFAULT_COMMITS = 20;
+  private static final int SHOWN_IDS = 3;
+
+  @Parameters(
+      paramLabel = "ID|ROOT",
+      arity = "0..1",
+      description = "Only the commits that changed this object.")
+  private @Nullable String object;
+
+  @Option(
+      names = {"-n", "--limit"},
+      paramLabel = "COUNT",
+      description = "Only the last so many. Default: 20, or all with --since.")
+  private @Nullable Long limit;
+
+  @Option(
+      names = "--since",
+      paramLabel = "WHEN",
+      converter = Moment.Converter.class,
+      description = "Only those after " + Moment.FORMS + ".")
+  private @Nullable Moment since;
+
+  @Option(names = "--follow", description = "Go on with new commits as they are made.")
+  private boolean follow;
+
+  @Option(names = "--json", description = "Print one JSON object a commit, with all its ids.")
+  private boolean json;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() {
+    if (limit != null && limit < 0) {
+      throw misuse("--limit must be 0 or more");
+    }
+    long most = limit != null ? limit : since == null ? DEFAULT_COMMITS : Long.MAX_VALUE;
+    try (Database database = connection.connect()) {
+      History history = database.history();
+      String name = object;
+      long id = name != null ? database.read(v -> ObjectNames.idOf(v, name)) : 0;
+      long after = since == null ? -1 : startOf(since, history);
+      long newest = history.newest();
+      if (after > newest) {
+        throw new CommandException(
+            "There is no commit " + after + ". The newest is " + newest + ".");
+      }
+      if (id == 0) {
+        printCommits(
+            history,
+            after < 0 ? keptFrom(history, newest - most) : Math.max(after, newest - most),
+            newest);
+      } else {
+        printVersions(history, id, after, newest, most);
+      }
+      if (follow) {
+        follow(history.follow(newest), id);
+      }
+    }
+    return 0;
+  }
+
+  /** A time before the database was made leaves nothing out, unlike one whose commits are gone. */
+  private static long startOf(Moment since, History history) {
+    try {
+      return since.commitIn(history);
+    } catch (SnapshotTooOldException e) {
+      if (history.oldest() > 0) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
+  /** Asks where the history begins only if it must, since that needs every node's answer. */
+  private static long keptFrom(History history, long wanted) {
+    if (wanted > 0) {
+      try {
+        history.commit(wanted);
+        return wanted;
+      } catch (SnapshotTooOldException ignored) {
+        // It begins later.
+      }
+    }
+    return Math.max(wanted, history.oldest());
+  }
+
+  private void printCommits(History history, long after, long newest) {
+    history
+        .commitsAfter(after)
+        .limit(newest - after)
+        .takeWhile(commit -> commit.number() % 1024 != 0 || !out().checkError())
+        .forEach(commit -> print(commit, summary(commit)));
+  }
+
+  private void printVersions(History history, long id, long after, long newest, long most) {
+    List<Runnable> lines = new ArrayList<>();
+    boolean reachedStart = false;
+    Iterator<History.Revision> versions =
+        history.versions(id).dropWhile(version -> version.number() > newest).iterator();
+    if (!versions.hasNext()) {
+      throw new CommandException("Object " + id + " does not exist, and never did.");
+    }
+    while (!reachedStart && lines.size() < most && versions.hasNext()) {
+      History.Revision version = versions.next();
+      reachedStart = version.first() || version.number() <= after;
+      String what = version.value() == null ? "deleted" : version.first() ? "created" : "changed";
+      long number = version.number();
+      Optional<Commit> commit = version.commit();
+      if (number > after) {
+        lines.add(
+            () ->
+                commit.ifPresentOrElse(
+                    known -> print(known, what),
+                    () -> err().printf("Commit %d is older than the history.%n", number)));
+      }
+    }
+    if (!reachedStart && lines.size() < most) {
+      err().println("Earlier versions, if there were any, are no longer kept.");
+    }
+    lines.reversed().forEach(Runnable::run);
+  }
+
+  /** Until the output is closed, or the process is ended. */
+  private void follow(History.Follower follower, long id) {
+    while (!out().checkError()) {
+      follower
+          .next(Duration.ofSeconds(1))
+          .filter(
+              commit -> id == 0 || commit.written().contains(id) || commit.deleted().contains(id))
+          .ifPresent(commit -> print(commit, summary(commit)));
+    }
+  }
+
+  private void print(Commit commit, String what) {
+    if (json) {
+      ObjectNode line = JsonNodeFactory.instance.objectNode();
+      line.put("commit", commit.number())
+          .put("time", commit.isDated() ? commit.time().toString() : null);
+      line.put("author", commit.author()).put("message", commit.message());
+      commit.written().forEach(line.putArray("written")::add);
+      commit.deleted().forEach(line.putArray("deleted")::add);
+      out().println(line.put("changesRoots", commit.changesRoots()));
+    } else {
+      out()
+          .printf(
+              Locale.ROOT,
+              "%d  %s  %s  %s%s%n",
+              commit.number(),
+              commit.isDated() ? Moment.print(commit.time()) : "undated",
+              printable(commit.author()),
+              what,
+              commit.message().isEmpty() ? "" : "  \"" + printable(commit.message(), " ") + '"');
+    }
+  }
+
+  private static String summary(Commit commit) {
+    List<String> parts = new ArrayList<>();
+    if (!commit.written().isEmpty()) {
+      parts.add("wrote " + some(commit.written()));
+    }
+    if (!commit.deleted().isEmpty()) {
+      parts.add("deleted " + some(commit.deleted()));
+    }
+    if (commit.changesRoots()) {
+      parts.add("changed roots");
+    }
+    return String.join("; ", parts);
+  }
+
+  private static String some(List<Long> ids) {
+    return ids.size() > SHOWN_IDS
+        ? String.format(Locale.ROOT, "%,d objects", ids.size())
+        : ids.stream().map(String::valueOf).collect(Collectors.joining(", "));
+  }
+}

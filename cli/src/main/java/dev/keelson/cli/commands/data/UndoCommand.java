@@ -1,0 +1,33 @@
+package dev.keelson.cli.commands.data;
+
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.client.Commit;
+import dev.keelson.client.Database;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "undo",
+    description = "Put back what a commit changed, in a new commit.",
+    footer = "%nIt changes nothing if any of the commit's objects has changed since.")
+public final class UndoCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+
+  @Parameters(paramLabel = "COMMIT", description = "Its number, as `keelson log` shows it.")
+  long commit;
+
+  @Override
+  public Integer call() {
+    try (Database database = connection.connect()) {
+      long undoing = database.history().undo(commit);
+      if (undoing == Commit.NONE) {
+        out().printf("Commit %d changed nothing, so there is nothing to undo.%n", commit);
+      } else {
+        out().printf("Commit %d undid commit %d.%n", undoing, commit);
+      }
+    }
+    return 0;
+  }
+}

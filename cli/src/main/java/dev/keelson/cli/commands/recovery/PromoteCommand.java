@@ -1,0 +1,119 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.FolderOption;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "promote",
+    description = "Let workstations use a restored database.",
+    footer =
+        "%nIt first retires every node of the original that it reaches: they stop, and never start"
+            + " again. This cannot be undone."
+            + " Give the original's --folder, so that the names that it has revoked stay out.")
+public final class PromoteCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
+  @Mixin PromotionOptions declared;
+
+  @Option(
+      names = "--keep-changes",
+      description = "Promote it even though it was changed as a rehearsal.")
+  boolean keepChanges;
+
+  @Override
+  public Integer call() throws IOException {
+    ClientOptions cluster = connection.clientOptions();
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind()) {
+      Reply.Described target = admin.describe();
+      if (!target.rehearsal() && !mayBeRepeated(target, cluster)) {
+        throw new CommandException(
+            "Database %016x is no rehearsal. Give the addresses of the restored cluster."
+                .formatted(target.identity()));
+      }
+    }
+    promote(cluster, folder.get(), declared, keepChanges, out());
+    return 0;
+  }
+
+  /**
+   * Whether an earlier run may have promoted this live database. Credentials from the folder of a
+   * cluster that is neither it nor one of its originals show that the operator means that cluster.
+   */
+  private static boolean mayBeRepeated(Reply.Described live, ClientOptions cluster)
+      throws IOException {
+    Path credentials = cluster.credentials();
+    long meant = 0;
+    if (credentials != null) {
+      ClusterFolder own = ClusterFolder.around(credentials);
+      meant = own.hasIssued(credentials) ? own.database() : 0;
+    }
+    return !live.source().isEmpty()
+        && (meant == 0
+            || meant == live.identity()
+            || Original.in(live.source()).stream()
+                .map(Original::database)
+                .toList()
+                .contains(meant));
+  }
+
+  /** Promotes a restored database. It may be repeated. */
+  static void promote(
+      ClientOptions cluster,
+      ClusterFolder folder,
+      PromotionOptions declared,
+      boolean keepChanges,
+      PrintWriter out)
+      throws IOException {
+    try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
+      // All that can refuse the promotion comes before the original is retired.
+      RestoredNames.share(cluster, folder, 0);
+      Reply.Described target = admin.describe();
+      if (target.restoring()) {
+        throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
+      } else if (target.rehearsal()) {
+        if (!keepChanges && admin.database().read(View::commitNumber) != target.restoredAt()) {
+          throw new CommandException(
+              "The rehearsal has changed since its restore. Restore into a new cluster, or run"
+                  + " `keelson promote --keep-changes` while nothing writes.");
+        }
+        try (Retirement retirement = new Retirement(cluster, target)) {
+          retirement.carryOut(addressesIn(folder, cluster), declared, out);
+        }
+      }
+      admin.promote(keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt());
+      out.printf(
+          "Database %016x %s serves workstations, in place of %s.%n",
+          target.identity(),
+          target.rehearsal() ? "now" : "was promoted earlier and",
+          target.source());
+    }
+  }
+
+  /** Where the given folder, and the one that holds the credentials, know of nodes. */
+  private static List<String> addressesIn(ClusterFolder folder, ClientOptions cluster)
+      throws IOException {
+    List<String> addresses = new ArrayList<>(folder.addresses());
+    addresses.addAll(folder.kinsAddresses());
+    Path own = cluster.credentials();
+    if (own != null) {
+      addresses.addAll(ClusterFolder.around(own).kinsAddresses());
+    }
+    return addresses;
+  }
+}

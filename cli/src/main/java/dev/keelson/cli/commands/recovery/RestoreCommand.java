@@ -1,0 +1,77 @@
+package dev.keelson.cli.commands.recovery;
+
+import static dev.keelson.cli.console.Printable.printable;
+
+import dev.keelson.cli.backup.BackupFiles;
+import dev.keelson.cli.backup.BackupSet;
+import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.commands.ConnectionOptions;
+import dev.keelson.cli.commands.FolderOption;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.client.ClientOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = "Load a backup into a new, empty cluster of any size.",
+    footer =
+        "%nIf it is interrupted, run it again. The result is a rehearsal until it is promoted.")
+public final class RestoreCommand extends Subcommand {
+  @Mixin ConnectionOptions connection;
+  @Mixin FolderOption folder;
+  @Mixin PromotionOptions declared;
+  @Mixin SomePartsOption someParts;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "A full backup, and then any incremental ones in order, each with its parts.")
+  List<Path> files;
+
+  @Option(names = "--promote", description = "Then do as `keelson promote` does.")
+  boolean promote;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!promote && (declared.unreachedAreGone || declared.abandonLaterCommits)) {
+      throw misuse("--unreached-are-gone and --abandon-later-commits need --promote");
+    }
+    if (promote && someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
+      throw misuse("With --some-parts, run `keelson promote` once all parts are restored");
+    }
+    ClientOptions cluster = connection.clientOptions();
+    Restore restore = Restore.of(files, someParts.scope(), progress().meter("Checked"));
+    Restore.Result result =
+        restore.into(
+            cluster,
+            folder.get(),
+            progress().meter("Restored"),
+            note -> err().println(printable(note)));
+    restore.chain().forEach(each -> out().println("Restored " + BackupCommand.describe(each)));
+    if (!result.partsToLoad().isEmpty()) {
+      out()
+          .printf(
+              "The restore is unfinished: it waits for %s.%n",
+              BackupSet.nameParts(result.partsToLoad(), restore.chain().getFirst().partCount()));
+      return 0;
+    } else if (someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
+      out().println("All parts are restored.");
+    }
+    RestoredNames.share(cluster, folder.get(), restore.highestNode());
+    if (promote) {
+      PromoteCommand.promote(cluster, folder.get(), declared, false, out());
+    } else if (result.rehearsal()) {
+      out()
+          .println(
+              "It is a rehearsal, which serves only commands with --rehearsal."
+                  + " If it replaces the original, run `keelson promote`.");
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.backup.BackupWriter;
+import dev.keelson.cli.backup.Contents;
+import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.backup.Section;
+import dev.keelson.cli.commands.Subcommand;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Ids;
+import dev.keelson.server.core.Salvage;
+import dev.keelson.server.node.disk.StoppedDisk;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "salvage",
+    description = "Make a backup from stopped nodes' data folders, when a majority is lost.",
+    footer = "%nIt exits with 3 if the backup lacks objects that are damaged, or is mixed.")
+public final class SalvageCommand extends Subcommand {
+  private static final int OBJECTS_LOST = 3;
+
+  private static final String PARTLY_RESTORED =
+      "These folders hold only part of a backup that was being restored."
+          + " Restore that backup again, into a new cluster.";
+
+  @Parameters(arity = "1..*", paramLabel = "DATA", description = "Every data folder that survives.")
+  List<Path> folders;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "The backup to make.")
+  Path file;
+
+  @Option(
+      names = "--mixed",
+      description =
+          "Take the newest version of each object, even if they are not of one commit."
+              + " This is the last resort.")
+  boolean mayBeMixed;
+
+  @Override
+  public Integer call() throws IOException {
+    List<StoppedDisk> disks = new ArrayList<>();
+    try {
+      for (Path folder : folders) {
+        StoppedDisk disk = StoppedDisk.open(folder, out()::println);
+        if (disk != null) {
+          disks.add(disk);
+        }
+      }
+      if (disks.isEmpty()) {
+        throw new CommandException("None of these folders can be read. Keep them all the same.");
+      }
+      Salvage salvage =
+          new Salvage(
+              disks.stream()
+                  .map(disk -> new Salvage.Remains(disk.recovered(), disk.history()))
+                  .toList(),
+              mayBeMixed);
+      Finds finds = new Finds();
+      report(salvage, write(salvage, finds), finds);
+      return finds.lostIds == 0 && !salvage.isMixed() ? 0 : OBJECTS_LOST;
+    } catch (Salvage.NoCommonCommit e) {
+      throw new CommandException(
+          e.getMessage()
+              + " Add any other folder that survives. If there is none, --mixed saves all that these"
+              + " have, which is not consistent.");
+    } catch (Salvage.Impossible e) {
+      throw new CommandException(String.valueOf(e.getMessage()));
+    } finally {
+      for (StoppedDisk disk : disks) {
+        disk.close();
+      }
+    }
+  }
+
+  /** The roots, and what is lost. Ranges that touch are printed as one. */
+  private final class Finds {
+    final Map<String, Long> roots = new TreeMap<>();
+    long lostIds;
+    private long firstLost;
+    private long lastLost = -1;
+
+    void onLost(long firstId, long lastId) {
+      if (firstId != lastLost + 1) {
+        flush();
+        firstLost = firstId;
+      }
+      lastLost = lastId;
+      lostIds += lastId - firstId + 1;
+    }
+
+    void flush() {
+      if (lastLost >= firstLost) {
+        boolean hasRoots =
+            Ids.page(firstLost) <= Ids.ROOT_PAGE && Ids.page(lastLost) >= Ids.ROOT_PAGE;
+        out()
+            .printf(
+                "Any objects with ids %d to %d are LOST%s: no folder has them sound as of the backup's commit.%n",
+                firstLost, lastLost, hasRoots ? ", and so are some or all roots" : "");
+      }
+      lastLost = -1;
+    }
+  }
+
+  private Contents write(Salvage salvage, Finds finds) throws IOException {
+    if (salvage.isRestoring()) {
+      throw new CommandException(PARTLY_RESTORED);
+    }
+    Section.Header header =
+        new Section.Header(
+            salvage.identity(),
+            salvage.commitNumber(),
+            System.currentTimeMillis(),
+            salvage.nextPages());
+    Section.Members members =
+        new Section.Members(
+            salvage.nodes().stream().map(Topology.Node::id).toList(),
+            salvage.nodes().stream().map(Topology.Node::address).toList(),
+            "",
+            salvage.source());
+    try (BackupWriter writer =
+        new BackupWriter(file, header, salvage.revoked(), members, progress().meter("Salvaged"))) {
+      salvage.forEach(
+          new Salvage.Visitor() {
+            @Override
+            public void visit(long id, byte[] value) {
+              if (Ids.page(id) != Ids.ROOT_PAGE) {
+                writer.add(id, value);
+                return;
+              }
+              finds.roots.putAll(Roots.DECODER.decode(value));
+              if (finds.roots.containsKey(Restore.UNFINISHED)) {
+                throw new CommandException(PARTLY_RESTORED);
+              }
+            }
+
+            @Override
+            public void onLost(long firstId, long lastId) {
+              finds.onLost(firstId, lastId);
+            }
+          });
+      finds.flush();
+      return writer.finish(finds.roots);
+    }
+  }
+
+  private void report(Salvage salvage, Contents contents, Finds finds) {
+    out().println("Wrote " + file + ": " + BackupCommand.describe(contents));
+    if (finds.lostIds > 0) {
+      out().println("It lacks the damaged objects named above. References to them lead nowhere.");
+      if (folders.size() > 1 && !mayBeMixed) {
+        out()
+            .println(
+                "A folder that stopped earlier may have an older state of them. For that, salvage without the later folders too.");
+      }
+    }
+    if (salvage.isMixed()) {
+      out()
+          .println(
+              "It is MIXED: objects of these shards may be missing or out of date, or may have been"
+                  + " deleted, so some transactions are there only in part. "
+                  + salvage.shortfall());
+    } else if (salvage.commitNumber() < salvage.newestLogged()) {
+      out()
+          .printf(
+              "Commits %d to %d are LOST. %s%n",
+              salvage.commitNumber() + 1, salvage.newestLogged(), salvage.shortfall());
+    }
+    out().println("Nodes that are missing here may have acknowledged later commits.");
+    out()
+        .println(
+            "Restore it into a new cluster, and never start the old nodes again."
+                + " Keep their folders until you have checked the restore.");
+  }
+}

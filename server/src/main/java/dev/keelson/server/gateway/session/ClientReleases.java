@@ -1,0 +1,42 @@
+package dev.keelson.server.gateway.session;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.Counter;
+
+/** Turns away the clients that are older than the operator allows. */
+public final class ClientReleases {
+  private final LedgerView feed;
+  private final Sessions sessions;
+
+  public ClientReleases(LedgerView feed, Sessions sessions) {
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  public boolean isOutdated(Session session) {
+    return session.link.release().isBefore(feed.ledger().releases().oldestClient());
+  }
+
+  /** An outdated client may still learn what became of its commits, and ask for the status. */
+  public boolean refuses(Session session, Request request) {
+    return isOutdated(session)
+        && session.open
+        && !(request instanceof Request.Resolve || request instanceof Request.Admin.Local);
+  }
+
+  public Reply.Refused refusalOf(Session session) {
+    return new Reply.Refused(
+        Reply.Reason.OUTDATED,
+        "This program has Keelson %s, and the cluster takes only %s or later. Upgrade its Keelson library"
+            .formatted(session.link.release(), feed.ledger().releases().oldestClient()));
+  }
+
+  /** Waits for their calls in flight, whose outcomes they could not ask for afterwards. */
+  public void endOutdatedSessions() {
+    sessions.closeAll(
+        session -> session.open && session.callsInFlight == 0 && isOutdated(session),
+        Counter.SESSIONS_DROPPED);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keelson.server.gateway.session;
+
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.SiteAddress;
+import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.support.AgentContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells workstations which site nodes there are, and keeps the sessions of site nodes up with the
+ * feed. Such a session is otherwise a reader's, so nothing here waits for it.
+ */
+public final class SiteFeeds {
+  /** A distant commit is acknowledged once its site node has heard of it, so this adds to each. */
+  private static final long PUSH_MICROS = 3_000;
+
+  private final AgentContext context;
+  private final LedgerView feed;
+  private final Sessions sessions;
+  private final Set<Session> followers = new LinkedHashSet<>();
+
+  // What the sessions were last told.
+  private List<SiteAddress> sites = List.of();
+  private int revokedCount;
+  private long pushedNumber;
+
+  private long nextPushMicros = Long.MIN_VALUE;
+
+  public SiteFeeds(AgentContext context, LedgerView feed, Sessions sessions) {
+    this.context = context;
+    this.feed = feed;
+    this.sessions = sessions;
+  }
+
+  /** Serves a {@link Request.Follow}. */
+  public void follow(Session session, long call) {
+    if (feed.ledger().sites().stream().noneMatch(site -> site.name().equals(session.name))) {
+      sessions.refuse(
+          session, call, Reason.DENIED, session.name + " is unknown here. Run `keelson site add`");
+      return;
+    }
+    followers.add(session);
+    session.isSite = true;
+    session.watchesAll = true;
+    tellRevoked(session);
+    sessions.answer(session, call, Reply.DONE);
+  }
+
+  /** Passes on changes to the sites and revocations, before a later commit reaches any session. */
+  public void catchUp() {
+    if (feed.ledger().revoked().size() != revokedCount) {
+      revokedCount = feed.ledger().revoked().size();
+      followers.forEach(this::tellRevoked);
+    }
+    if (!feed.ledger().sites().equals(sites)) {
+      sites = feed.ledger().sites();
+      Answer news = new Answer(0, null, new Reply.Sites(sites));
+      for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
+        session.link.send(news);
+      }
+    }
+  }
+
+  public void step() {
+    catchUp();
+    if (followers.isEmpty() || feed.ledger().commitNumber() == pushedNumber) {
+      return;
+    } else if (context.now() < nextPushMicros) {
+      context.wakeBy(nextPushMicros);
+      return;
+    }
+    pushedNumber = feed.ledger().commitNumber();
+    nextPushMicros = context.now() + PUSH_MICROS;
+    followers.removeIf(session -> session.closed);
+    followers.forEach(session -> sessions.tell(session, Reply.DONE));
+  }
+
+  private void tellRevoked(Session session) {
+    List<String> names = List.copyOf(feed.ledger().revoked());
+    session.link.send(new Answer(0, null, new Reply.RevokedNames(names)));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keelson.server.gateway.session;
+
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SessionList;
+import dev.keelson.protocol.Usage;
+import dev.keelson.server.support.AgentContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+
+/** Lists the open sessions for operators, each with the usage that its client last reported. */
+public final class Workstations {
+  /** A busy client reports every 5 to 7 s, and an idle one not at all. */
+  private static final long USAGE_LIFE_MICROS = 8_000_000;
+
+  private record Reported(Usage usage, long micros) {}
+
+  private final AgentContext context;
+  private final Sessions sessions;
+  private final Int2ObjectOpenHashMap<Reported> bySession = new Int2ObjectOpenHashMap<>();
+
+  public Workstations(AgentContext context, Sessions sessions) {
+    this.context = context;
+    this.sessions = sessions;
+  }
+
+  public void onHeartbeat(Session session, Request.Heartbeat heartbeat) {
+    if (heartbeat.usage() instanceof Usage usage) {
+      bySession.put(session.number, new Reported(usage, context.now()));
+    }
+  }
+
+  public List<SessionList.Workstation> list() {
+    long now = context.now();
+    bySession.values().removeIf(last -> now - last.micros > USAGE_LIFE_MICROS);
+    return sessions.all().stream().filter(session -> session.open).map(this::describe).toList();
+  }
+
+  private SessionList.Workstation describe(Session session) {
+    return new SessionList.Workstation(
+        session.name,
+        session.link.address(),
+        session.link.release(),
+        context.node(),
+        bySession.get(session.number) instanceof Reported last ? last.usage : Usage.IDLE);
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * What the log, the store and the history share: durable file operations, pacing and free space.
+ */
+@NullMarked
+package dev.keelson.server.node.disk.io;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,154 @@
+package dev.keelson.server.node.disk.store;
+
+import dev.keelson.server.node.disk.io.ClockCache;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that one checkpoint or merge wrote, and that never changes. It is a series of {@link
+ * Run}s, each made of sections that end in a checksum. Numbers are little-endian.
+ *
+ * <p>It is read with system calls, since a thread that waits for a mapped page holds up the
+ * collector, and so the whole node. Only {@link MappedReader} uses the mapping, for what it has
+ * found to be in the page cache.
+ *
+ * <p>Only so many tables are open at once. A read opens its table again if it has to.
+ */
+public final class Table implements Closeable {
+  static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+  static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  /** The JDK keeps, for each thread, a native buffer as large as its largest read. */
+  static final int READ_BYTES = 256 << 10;
+
+  private final long number;
+  private final Path path;
+  private final long bytes;
+  private final ClockCache.Slot<OpenTable> handle;
+  private volatile boolean closed;
+
+  public Table(Path path, long number, ClockCache openTables) throws IOException {
+    this.number = number;
+    this.path = path;
+    bytes = Files.exists(path) ? Files.size(path) : 0;
+    handle = openTables.slot(OpenTable::release);
+  }
+
+  /** A section's checksum covers its place too, so bytes that belong elsewhere do not pass. */
+  static int checksum(CRC32C contents, long table, long offset) {
+    return (int) contents.getValue() + 31 * Long.hashCode(table) + Long.hashCode(offset);
+  }
+
+  long number() {
+    return number;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** Fills the start of an array. */
+  public void read(long offset, byte[] into, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      ByteBuffer part = ByteBuffer.wrap(into, done, Math.min(READ_BYTES, length - done));
+      int read = read(part, offset + done);
+      if (read < 0) {
+        throw UnusableFolderException.damaged(path, "it is cut short");
+      }
+      done += read;
+    }
+  }
+
+  /** Reads and checks a section. The length includes its checksum. */
+  byte[] readSection(long offset, int length) throws IOException {
+    byte[] section = new byte[length];
+    read(offset, section, length);
+    verify(offset, section, 0, length);
+    return section;
+  }
+
+  /** Checks that the file reaches this far. */
+  void verifyLength(long least) throws IOException {
+    checkExists();
+    if (bytes < least) {
+      throw UnusableFolderException.damaged(path, "it is cut short");
+    }
+  }
+
+  /** Checks a section that was read from this offset. The length includes its checksum. */
+  void verify(long offset, byte[] bytes, int start, int length) throws IOException {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, start, length - CHECKSUM_BYTES);
+    int stored = ByteBuffer.wrap(bytes).order(ORDER).getInt(start + length - CHECKSUM_BYTES);
+    if (stored != checksum(crc, number, offset)) {
+      throw wrongChecksum(offset);
+    }
+  }
+
+  IOException wrongChecksum(long offset) {
+    return UnusableFolderException.damaged(path, "the checksum is wrong at byte " + offset);
+  }
+
+  /** Makes every read fail from now on, so that the file may be reused. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    handle.clear();
+  }
+
+  /** Never waits. The caller must release it. */
+  @Nullable OpenTable retainIfOpen() {
+    return handle.get() instanceof OpenTable open && open.tryRetain() ? open : null;
+  }
+
+  private int read(ByteBuffer into, long offset) throws IOException {
+    for (int position = into.position(); ; into.position(position)) {
+      OpenTable open = retainIfOpen() instanceof OpenTable kept ? kept : open();
+      try {
+        int read = open.file().read(into, offset);
+        checkNotClosed(); // Or else the bytes may be those of the file's next use.
+        return read;
+      } catch (ClosedChannelException e) {
+        if (closed || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      } finally {
+        open.release();
+      }
+    }
+  }
+
+  /** The caller must release it. */
+  private synchronized OpenTable open() throws IOException {
+    checkNotClosed();
+    if (retainIfOpen() instanceof OpenTable kept) {
+      return kept;
+    }
+    checkExists();
+    OpenTable open = new OpenTable(FileChannel.open(path), bytes);
+    var _ = open.tryRetain();
+    handle.put(open, 1);
+    return open;
+  }
+
+  private void checkNotClosed() throws ClosedChannelException {
+    if (closed) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private void checkExists() throws IOException {
+    if (!Files.exists(path)) {
+      throw UnusableFolderException.damaged(path, "it is missing");
+    }
+  }
+}

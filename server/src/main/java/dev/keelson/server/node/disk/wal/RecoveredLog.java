@@ -1,0 +1,155 @@
+package dev.keelson.server.node.disk.wal;
+
+import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
+import dev.keelson.server.wire.WalRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Consumer;
+
+/**
+ * The log as a starting node finds it, from a checkpoint's cut to its last whole batch.
+ *
+ * <p>A batch is begun only once the one before it is durable, and is confirmed only once the {@link
+ * LogMark} is past it. So a bad batch with nothing after it, not even the mark, is a write that a
+ * crash cut short, and that nobody was told of. Any other is damage.
+ */
+public final class RecoveredLog implements Iterable<WalRecord> {
+  private final List<Segment> segments = new ArrayList<>();
+  private final LogPosition cut;
+  private LogPosition end;
+
+  /** Checks all of the log, and makes it durable in case only the process had crashed. */
+  public RecoveredLog(Path folder, LogPosition cut) throws IOException {
+    this(cut);
+    checkAll(folder);
+    DurableFiles.sync(unfilled().getFirst().file());
+    DurableFiles.sync(folder);
+  }
+
+  private RecoveredLog(LogPosition cut) {
+    this.cut = cut;
+    this.end = cut;
+  }
+
+  /** The batches before the first damage, only for reading. */
+  public static RecoveredLog upToDamage(
+      Path folder, LogPosition cut, Consumer<IOException> onDamage) {
+    RecoveredLog log = new RecoveredLog(cut);
+    try {
+      log.checkAll(folder);
+    } catch (IOException e) {
+      onDamage.accept(e);
+    }
+    return log;
+  }
+
+  private void checkAll(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw UnusableFolderException.damaged(folder, "it is missing");
+    }
+    LogPosition mark = LogMark.read(folder);
+    long last = Segment.numbersIn(folder).stream().reduce(cut.segment(), Math::max);
+    for (long number = cut.segment(); number <= last; number++) {
+      check(Segment.fileOf(folder, number), number);
+    }
+    if (end.batch() < mark.batch()) {
+      throw UnusableFolderException.damaged(
+          Segment.fileOf(folder, mark.segment()),
+          "the log was durable up to its byte " + mark.offset() + ", and now ends before that");
+    }
+  }
+
+  LogPosition cut() {
+    return cut;
+  }
+
+  LogPosition end() {
+    return end;
+  }
+
+  /** The segment in which the log ends, and those made ready after it. */
+  List<Segment> unfilled() {
+    return segments.subList((int) (end.segment() - cut.segment()), segments.size());
+  }
+
+  /** Reads the records again, with one segment in memory at a time. */
+  @Override
+  public Iterator<WalRecord> iterator() {
+    return new Iterator<>() {
+      private final ArrayDeque<WalRecord> records = new ArrayDeque<>();
+      private final Iterator<Segment> unread = segments.iterator();
+      private LogPosition position = cut;
+
+      @Override
+      public boolean hasNext() {
+        while (records.isEmpty() && position.batch() < end.batch()) {
+          position = decode(unread.next(), position, records).inNextSegment();
+        }
+        return !records.isEmpty();
+      }
+
+      @Override
+      public WalRecord next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return records.remove();
+      }
+    };
+  }
+
+  private void check(Path file, long number) throws IOException {
+    if (!Files.exists(file)) {
+      throw UnusableFolderException.damaged(file, "it is missing");
+    }
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
+    Segment segment = Segment.parse(file, number, contents);
+    segments.add(segment);
+    LogPosition at =
+        number == cut.segment() ? cut : new LogPosition(number, Segment.FIRST_OFFSET, end.batch());
+    if (at.offset() > contents.limit()) {
+      throw UnusableFolderException.damaged(file, "it has been cut short");
+    }
+    for (ByteBuffer payload; (payload = segment.payloadAt(contents, at)) != null; ) {
+      if (Segment.batchNumberAt(contents, at) != at.batch()) {
+        throw UnusableFolderException.damaged(file, "batch " + at.batch() + " before it is lost");
+      }
+      at = at.afterBatchOf(payload.limit());
+      end = at;
+    }
+    if (segment.hasBatchBeyond(contents, at)) {
+      throw UnusableFolderException.damaged(file, "the batch at byte " + at.offset() + " is bad");
+    }
+  }
+
+  private LogPosition decode(Segment segment, LogPosition from, Collection<WalRecord> records) {
+    ByteBuffer contents;
+    try {
+      contents = ByteBuffer.wrap(Files.readAllBytes(segment.file()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    LogPosition at = from;
+    for (ByteBuffer payload;
+        at.batch() < end.batch() && (payload = segment.payloadAt(contents, at)) != null; ) {
+      while (payload.hasRemaining()) {
+        int length = payload.getInt();
+        int offset = payload.arrayOffset() + payload.position();
+        records.add(WalRecord.CODEC.decode(payload.array(), offset, length));
+        payload.position(payload.position() + length);
+      }
+      at = at.afterBatchOf(payload.limit());
+    }
+    return at;
+  }
+}
