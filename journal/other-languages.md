@@ -3,7 +3,7 @@
 ## The problem
 
 CAD plug-ins are C# and C++, and analysts use Python. The client has over 20,000 lines whose every rule guards against a stale commit, so a port would be a second place to get them wrong.
-The [bridge](../docs/develop/bridge.md) runs the Java library in a child process, and the [Python package](../docs/develop/python.md) speaks its protocol.
+The [bridge](../bridge/README.md) runs the Java library in a child process, and the [Python package](../python/README.md) speaks its protocol.
 
 ## Decisions
 

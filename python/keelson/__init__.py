@@ -1,4 +1,4 @@
-"""Transactions on a Keelson database. The manual is docs/develop/python.md."""
+"""Transactions on a Keelson database. The reference is python/README.md."""
 
 from ._database import Aborted, Committed, Database, Unknown, connect
 from ._errors import (

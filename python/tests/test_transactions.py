@@ -189,7 +189,13 @@ class TransactionTest(unittest.TestCase):
         self.assertEqual(self.value(), 0)
 
     def test_the_manuals_program_runs(self):
-        page = Path("../docs/develop/python.md").read_text("utf-8")
+        self.run_page("../docs/develop/languages.md")
+
+    def test_the_readmes_program_runs(self):
+        self.run_page("README.md")
+
+    def run_page(self, path):
+        page = Path(path).read_text("utf-8")
         program = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
         program, count = re.subn(r"keelson.connect\(.*\)", "connection('ada')", program)
         self.assertEqual(count, 1)

@@ -40,6 +40,10 @@
       <outputDirectory>repository/dev/keelson/keelson-testkit/${project.version}</outputDirectory>
       <destName>keelson-testkit-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../bridge/README.md</source>
+      <outputDirectory>bridge</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

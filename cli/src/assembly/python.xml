@@ -6,6 +6,7 @@
       <directory>../python</directory>
       <outputDirectory>python</outputDirectory>
       <includes>
+        <include>README.md</include>
         <include>pyproject.toml</include>
         <include>keelson/*.py</include>
         <include>keelson/py.typed</include>

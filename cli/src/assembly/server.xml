@@ -19,6 +19,15 @@
       <outputDirectory>lib</outputDirectory>
       <filtered>true</filtered>
     </file>
+    <!-- References that the manual links to. -->
+    <file>
+      <source>../bridge/README.md</source>
+      <outputDirectory>bridge</outputDirectory>
+    </file>
+    <file>
+      <source>../cli/README.md</source>
+      <outputDirectory>cli</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -1,4 +1,4 @@
-/** Serves the client library to another process, as docs/develop/bridge.md specifies. */
+/** Serves the client library to another process, as bridge/README.md specifies. */
 @NullMarked
 package dev.keelson.bridge;
 

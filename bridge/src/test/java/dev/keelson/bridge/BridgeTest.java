@@ -187,7 +187,7 @@ class BridgeTest {
 
   @Test
   void theManualsConversationTakesPlace() throws IOException {
-    String page = Files.readString(Path.of("../docs/develop/bridge.md"));
+    String page = Files.readString(Path.of("README.md"));
     List<String> lines = page.lines().filter(line -> line.matches("[<>] \\{.*")).toList();
     assertThat(lines).hasSizeGreaterThan(8);
     String object = "4160";

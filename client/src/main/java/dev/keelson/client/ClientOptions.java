@@ -60,16 +60,75 @@ public record ClientOptions(
         addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
+  /**
+   * Sets the cache's size on the heap. It covers cached objects, their decoded values, their older
+   * versions and notes on changed indexes. In a full cache, decoded values that are read often
+   * displace objects that are not being read. With a cache file they do so only once the cache has
+   * overflowed, so that what was prefetched for offline work stays.
+   *
+   * <p>The cache shrinks, down to half, to make room for:
+   *
+   * <ul>
+   *   <li>The unsaved edits of all sessions, up to a quarter of the heap. Past that, or if edits
+   *       are large and the heap is nearly full, an edit throws {@link LimitExceededException}, and
+   *       earlier edits can still be saved.
+   *   <li>Values held by listeners of watches, up to a sixteenth of the heap.
+   *   <li>What {@code asOf} views have read, up to half of the cache but at least 128 KiB each.
+   *   <li>What views have decoded of their own writes, of replaced versions and of objects that
+   *       they read often, up to an eighth of the cache.
+   * </ul>
+   *
+   * <p>In addition, an open transaction holds its own writes, and up to 4 MiB of evicted pages that
+   * it fetched, within a thirty-second of the heap. The cache file's index takes up to a sixteenth
+   * of the heap, or a quarter of the cache if that is more. Past that, the file forgets its least
+   * recently used pages.
+   */
   public ClientOptions withCacheBytes(long cacheBytes) {
     return new ClientOptions(
         addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
+  /**
+   * Keeps the cache in a file between runs. One client at a time can use it, and only its owner can
+   * read it, unless the file system sets modes itself. {@code NAME.lock} and, during compaction,
+   * {@code NAME.new} are created beside it. A run with a smaller cache does not shrink the file:
+   * delete it to free the space.
+   *
+   * <p>The file is saved every 2 s, or up to every 30 s if it has over 40,000 pages or values are
+   * still arriving. If it holds up to 32 MiB, {@code connect} waits up to 3 s for it to be
+   * validated. A larger one is loaded and validated in the background.
+   *
+   * <ul>
+   *   <li>If the file holds objects and no node answers within 3 s, the client starts offline, and
+   *       transactions wait for the cluster until their timeout. Another program or cluster at an
+   *       address counts as no answer. If that is so at every address, transactions throw {@link
+   *       AccessDeniedException}.
+   *   <li>If the file lacks Keelson's header, and is more than a crash can leave of a new one,
+   *       {@code connect} throws and leaves it alone. Delete it if it is a damaged cache.
+   *   <li>If it is damaged after its header, or is another database's, whatever cannot be trusted
+   *       is fetched again.
+   *   <li>If {@code NAME.new} is another program's file, it is left alone. The cache file then
+   *       grows, and the client logs why.
+   *   <li>If a save fails, the client logs it, counts it in {@link ClientStats#failedCacheSaves}
+   *       and tries again at the next save.
+   *   <li>If the save in {@code close} fails, that throws after doing everything else. It erases a
+   *       file that lacks one of the client's commits, which an offline view would hide. No commit
+   *       is lost.
+   *   <li>If a node of a live database says that the client's name is revoked, the client erases
+   *       the file and saves no more. A workstation that never connects again keeps its file.
+   * </ul>
+   */
   public ClientOptions withCacheFile(@Nullable Path cacheFile) {
     return new ClientOptions(
         addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);
   }
 
+  /**
+   * Sets how long a {@code read} or {@code update} waits for the cluster in total, before and after
+   * its body. Each fetch that the body causes may also wait this long, and resolving a commit in
+   * doubt may add 1 s. A client runs 64 reads and 64 updates at once, and further ones spend this
+   * time waiting.
+   */
   public ClientOptions withTimeout(Duration timeout) {
     return new ClientOptions(
         addresses, name, cacheBytes, cacheFile, timeout, credentials, rehearsal);

@@ -3,6 +3,12 @@ package dev.keelson.client;
 /**
  * What a client has done since it connected.
  *
+ * <p>If {@code requests} is close to {@code misses} although the cache has room, related objects
+ * are on different pages: create them near each other, and read them in batches. If {@code retries}
+ * is close to {@code commits}, or {@code reservationWaitNanos} grows, there is contention. Growing
+ * {@code reconnects} point to the network or a failing node, and growing {@code failedCacheSaves}
+ * to a full disk or another program holding the file. Growing {@code pulls} need no action.
+ *
  * @param commits transactions committed, read-only ones included
  * @param retries runs of a body that were thrown away
  * @param hits object reads served from the cache

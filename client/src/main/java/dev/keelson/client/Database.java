@@ -17,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * effects outside the transaction. An exception from a body aborts it and reaches the caller only
  * if that run saw every commit acknowledged before the call.
  *
- * <p>Inside a body, {@link #update}, {@link #write}, {@link #begin}, {@link #lock}, {@link #watch}
- * and {@link OpenTransaction#commit} throw {@link IllegalStateException}. A {@link #read} inside an
- * update sees committed data at the update's own snapshot, and the update commits only if that is
- * still current.
+ * <p>Inside a body, {@link #update}, {@link #write}, {@link #begin}, {@link #lock}, {@link #claim},
+ * {@link #releaseClaim}, {@link #watch}, {@link OpenTransaction#commit} and an editing session's
+ * calls throw {@link IllegalStateException}, because a rerun would repeat them. A {@link #read}
+ * inside an update sees committed data at the update's own snapshot, and the update commits only if
+ * that is still current.
+ *
+ * <p>A {@link #snapshot} opened in a body is a separate view, on which the commit does not depend.
+ *
+ * <p>A call that a body hands to another thread is a side effect, which a rerun repeats. If the
+ * body waits for such a call to write something that the body has read, every attempt conflicts,
+ * and the update throws {@link ConflictException} after three or four. Give that thread the
+ * transaction instead of the connection.
  */
 public interface Database extends AutoCloseable {
   /** Connects with default options to the cluster of these {@code host:port} nodes. */
@@ -32,15 +40,53 @@ public interface Database extends AutoCloseable {
    * Connects, or throws {@link UnavailableException} if no node answers within the timeout. A
    * client whose cache file holds objects starts {@link #offline} instead, and goes online by
    * itself.
+   *
+   * <p>The client works through a node chosen at random, and dials others while that one does not
+   * answer. If most nodes deny it access, it tries again after up to 30 s, or at its next call. A
+   * cluster with TLS does not answer a client without credentials.
    */
   static Database connect(ClientOptions options) {
     return Client.connect(options);
   }
 
-  /** Runs a read-only transaction. It never conflicts; a stale first run is repeated once. */
+  /**
+   * Runs a read-only transaction. It never conflicts; a stale first run is repeated once.
+   *
+   * <p>A run is also repeated if the servers no longer have its versions. Inside another body on
+   * the same connection and thread, this call behaves as follows.
+   *
+   * <ul>
+   *   <li>In an update, it sees only committed data, at the update's snapshot. If that run has
+   *       already conflicted, it continues at its old snapshot, and its result or exception is
+   *       discarded. Once such a run has taken 10 s, this call ends it with {@link
+   *       ConflictException}, and the update runs again.
+   *   <li>In an edit, it sees the current committed data, and the edit is saved only if that is
+   *       still current. This can be ahead of the edit's own snapshot, if the edit already clashes
+   *       or has asked for its {@code commitNumber}. If a clashing edit then throws, the caller
+   *       gets {@link ConflictException} with that exception as its cause.
+   *   <li>In a read, it is a separate transaction, which may see a later state.
+   * </ul>
+   */
   <T extends @Nullable Object> T read(Function<View, T> body);
 
-  /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
+  /**
+   * Runs a transaction, again after each conflict, until it commits or the timeout passes.
+   *
+   * <p>It reserves hot objects before it reads them, and after conflicts it reserves everything
+   * that it needs. A body that computes for over 10 s reserves nothing, and throws {@link
+   * ConflictException} after its second conflict.
+   *
+   * <p>A hot object changes fastest if each update of it writes under 128 KiB, reads the same
+   * objects when it is rerun, and asks neither for that object's {@code version} nor for {@code
+   * commitNumber}. Its changes then do not wait for updates that only read it. Give the client
+   * several addresses, so that it can move to the node where they are quickest.
+   *
+   * <p>An update that reads a hot object must commit before that object's next change. From far
+   * away, or with a long body, it therefore delays the acknowledgement of those changes, though not
+   * their rate. Such updates are grouped in rounds, which take about a third of the time. Each runs
+   * its body twice and takes two to five round trips, or about twice that if it conflicts in its
+   * round. Other updates on cached objects take one round trip, plus one for each conflict.
+   */
   <T extends @Nullable Object> T update(Function<Transaction, T> body);
 
   /**
@@ -64,6 +110,32 @@ public interface Database extends AutoCloseable {
    * Opens the editing session in a file, or starts one if there is no such file. Each edit is on
    * the disk when it returns, and is saved at most once.
    *
+   * <p>Each discard, redo and resolution is also synced before it returns. If the file cannot be
+   * written, the call throws and the session is unchanged. The file also records what was
+   * displayed, so a save still overwrites nothing unseen. One session has the file, and {@code
+   * NAME.lock} beside it, until the session or its client is closed.
+   *
+   * <ul>
+   *   <li>If the program died during a save, opening asks the database. The session is then empty
+   *       or has all its edits, and {@link EditingSession#resolve()} tells which. Offline, it
+   *       accepts no edits until it can ask.
+   *   <li>If the file was copied and one copy has been saved, the other's edits from each run of
+   *       the program that the two share clash, with {@link EditingSession.Clash#isSavedCopy}.
+   *       {@code read} and {@code save} throw {@link ConflictException} until those edits are
+   *       discarded. The rest can be saved.
+   *   <li>A file that is empty or truncated counts as damaged. Only a last write that never
+   *       returned is left out.
+   *   <li>If the file is deleted while it is open, the next change or {@code close} writes it
+   *       again. If it is replaced or overwritten, changes and saves throw until the other file is
+   *       moved away. Closing in that state writes the edits to {@code NAME.kept-1}, and throws to
+   *       say so.
+   *   <li>On a full disk the file opens, but changes and saves throw until there is room for twice
+   *       its size.
+   *   <li>If the database is another one, or was restored or rolled back past the edits, they can
+   *       only be listed and discarded. Other calls throw {@link DatabaseReplacedException}. A file
+   *       without edits works with any database.
+   * </ul>
+   *
    * @throws KeelsonException if the file is in use, damaged, or not a session's. It is left as it
    *     is.
    */
@@ -78,6 +150,17 @@ public interface Database extends AutoCloseable {
    * Opens a design alternative for writing, or starts one. Each edit is committed to the
    * alternative, and {@link EditingSession#save} merges and ends it. An earlier session that a
    * client of this name has on it can no longer write.
+   *
+   * <p>The writer holds a claim until it closes the session while online, an operator breaks the
+   * claim, or 30 days pass. An edit that threw {@link UnavailableException} may be found in the
+   * alternative until the session's next change. An edit must fit in one commit together with the
+   * values that it replaces. A merge also deletes about one object for every 100 edits, and undoing
+   * it need not bring the alternative back.
+   *
+   * <p>Alternatives are plain objects under the root {@code keelson.alternatives}, so backups
+   * include them. After a restore, an edit clashes if an object that it read has another value.
+   * Imported ones can {@linkplain Alternative#isImported only be dropped}. A database that has had
+   * alternatives of its own keeps those, and lists no imported ones.
    *
    * @throws LockedException if a client of another name has it open
    */
@@ -106,12 +189,44 @@ public interface Database extends AutoCloseable {
    */
   boolean dropAlternative(String name);
 
-  /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */
+  /**
+   * Pins a snapshot of the whole database, with every commit acknowledged so far, until closed.
+   *
+   * <p>The servers keep it across their restarts. A full disk can end it, and reads then throw
+   * {@link SnapshotTooOldException}.
+   */
   Snapshot snapshot();
 
   /**
    * A consistent, possibly old snapshot of the cache that needs no server and has no commit.
    * Reading what is not cached throws {@link UnavailableException}.
+   *
+   * <p>When newer versions arrive, the cache keeps the view's versions in up to an eighth of its
+   * space, until the view has been idle for ten minutes. Without a cache file, a page that others
+   * keep changing falls behind between reads, and a view cannot combine it with newer changes or
+   * with an edit that read them. With a cache file:
+   *
+   * <ul>
+   *   <li>Everything that the client has read, prefetched or written, large objects included, can
+   *       be read in one view until the cache overflows. Other objects on the same page may not be
+   *       cached.
+   *   <li>While online, even an idle client fetches changed values in the background, within a few
+   *       seconds. A view shows the last commit for which they have all arrived.
+   *   <li>A part of an index that was read stays readable as others split and merge its nodes,
+   *       while the added nodes fit in the cache's free space and in an eighth of the cache. Each
+   *       counts as full until it is deleted or evicted. Objects that new entries refer to are not
+   *       fetched.
+   *   <li>A view never hides the client's own commits or edits, nor anything that it has read. To
+   *       ensure that, a transaction waits up to a second for the background fetches. So does an
+   *       open snapshot or {@code begin} after each fetch and when it closes, and a watch before it
+   *       calls its listener. If the fetches take longer, the view can lack those objects. A commit
+   *       in doubt counts once it is resolved.
+   *   <li>After a crash, the view is that of the file's last successful save.
+   * </ul>
+   *
+   * <p>Keelson cannot detect other ways in which an old value reaches a write: one read before the
+   * body, on another thread or connection, from a snapshot or the history, or offline while a
+   * {@code begin} is open. If the write depends on it, read it again in the transaction.
    *
    * @throws IllegalStateException in the body of an update or edit, as do the view's reads there
    */
@@ -122,6 +237,21 @@ public interface Database extends AutoCloseable {
 
   /**
    * Checks objects out, all or none, so that no other client can change them.
+   *
+   * <p>The lock belongs to the connection, and any thread may close it. If it expires, commits that
+   * read or wrote one of its objects fail until it is closed: with {@link ConflictException} if the
+   * object has changed, and otherwise with {@link LockedException}.
+   *
+   * <p>Past these limits it throws {@link LimitExceededException} at once. The cluster counts the
+   * pages that locks touch, so objects that were created together cost least.
+   *
+   * <ul>
+   *   <li>A client may hold 100,000 objects, or 1,000 while all locks together cover over 1,000,000
+   *       pages.
+   *   <li>Clients with one name may hold 1,200,000 pages, among 65,536 clients.
+   *   <li>The cluster may hold 1,500,000 pages, among 131,072 clients. A client that has had over
+   *       32 commits in flight counts once for each 32.
+   * </ul>
    *
    * @throws LockedException if another client holds one of them
    */
@@ -134,6 +264,13 @@ public interface Database extends AutoCloseable {
    * Checks objects out to this client's name, all or none, until the claim is released, broken or
    * expired. It outlives this connection: any client with the name may change them, and no other.
    * An earlier claim with the same name is replaced, which is how to renew, widen or narrow one.
+   *
+   * <p>A claim lasts up to 90 days, and an object is in at most one. One name may have 10,000
+   * claims on 100,000 pages, and the cluster 100,000 claims on 1,000,000 pages. After a claim
+   * expires, its holder is a writer like any other. For a broken one, see {@link Admin#breakClaim}.
+   *
+   * <p>If this or {@link #releaseClaim} throws {@link InDoubtException}, call it again. It may have
+   * taken effect, and {@link #resolve} cannot tell.
    *
    * @throws LockedException if one of them is in another claim, or locked under another name
    */
@@ -162,10 +299,22 @@ public interface Database extends AutoCloseable {
   /**
    * Tells the listener of each change to these objects after this call, coalesced and in commit
    * order, also across reconnections. The listener runs on a thread of the watch.
+   *
+   * <p>The listener's calls come one at a time, and may run transactions or close the watch.
+   * Whatever it throws is logged, and the watch continues. A slow listener delays its own watch,
+   * which then reports the newest values. A change costs only the watches of that object.
+   *
+   * <p>Values held by listeners that have not returned may take a sixteenth of the heap. Past that,
+   * all watches wait. One call gets at most a quarter of that, and a commit's changes are split
+   * only if they alone exceed it.
    */
   Watch watch(long[] ids, Consumer<List<Watch.Change>> listener);
 
-  /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */
+  /**
+   * Settles a commit that ended in {@link InDoubtException}, from this process or another.
+   *
+   * <p>The caller must have the name of the client that made the commit, or be an admin.
+   */
   Outcome resolve(String transactionId);
 
   /** Who changed what, the database as it was, and undo. */
@@ -177,6 +326,9 @@ public interface Database extends AutoCloseable {
   /**
    * Releases locks and snapshots, disconnects, saves the cache file if there is one, and frees the
    * cache.
+   *
+   * <p>It waits up to a second for the locks, and as long for the snapshots. The client's views
+   * then throw {@link IllegalStateException}.
    *
    * @throws KeelsonException if the cache file could not be saved. All the rest has been done
    */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A session lives in the client's memory, in a file, or as an {@link Alternative} in the
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
  * save.
+ *
+ * <p>A session in memory holds nothing at the servers, and needs no closing. After a restore its
+ * edits can be listed and discarded, but not saved.
  */
 public interface EditingSession extends AutoCloseable {
   /** One unsaved step. */
@@ -115,6 +118,17 @@ public interface EditingSession extends AutoCloseable {
    * If it throws, the session stays as it was. While no node can be reached, it runs on what {@link
    * #offline} shows, except in an alternative.
    *
+   * <p>The first edit of an outage waits about 3 s for a node. Offline, an edit throws {@link
+   * UnavailableException} if it needs something that is not cached, including the leaf for a new
+   * key or member, or a sum that it adds to. It does the same without an id for a new object. A
+   * session file that was opened online has at least 16,000 ids, of which each start uses up to 64.
+   * A session in memory has only those that its client happens to hold.
+   *
+   * <p>Towards a transaction's limits, each index leaf that the edits change counts twice, because
+   * it may split. Each entry that an edit reads takes about 60 bytes of the {@linkplain
+   * ClientOptions#withCacheBytes heap for edits}, and more for a text key. As bytes, the objects of
+   * indexes, sets and sums appear without the unsaved changes.
+   *
    * @throws LimitExceededException if the session would outgrow one transaction
    * @throws InDoubtException if a save was in doubt, and {@link #resolve} has not returned since
    */
@@ -127,6 +141,8 @@ public interface EditingSession extends AutoCloseable {
    * Like {@link Database#read}, with the edits laid over the present database. An edit that clashes
    * is still shown.
    *
+   * <p>Roots that clash cannot be shown, and reading them throws {@link ConflictException}.
+   *
    * @throws ConflictException in place of {@link NoSuchObjectException} while there is a clash,
    *     since such an edit may refer to what a colleague has deleted.
    */
@@ -138,7 +154,25 @@ public interface EditingSession extends AutoCloseable {
   /** The unsaved edits, oldest first. */
   List<Edit> edits();
 
-  /** Asks the cluster for everything that would make a save conflict now. */
+  /**
+   * Asks the cluster for everything that would make a save conflict now.
+   *
+   * <p>An edit clashes if another commit has:
+   *
+   * <ul>
+   *   <li>changed or deleted an object that the edit read or replaced;
+   *   <li>changed an index key that it looked up, put or removed;
+   *   <li>changed the entries of a range, a set or a table query, as far as the edit consumed the
+   *       stream, or dropped the query's index;
+   *   <li>added to a sum that it read, or deleted a sum or set that it changed;
+   *   <li>changed a root that is stored with one that it read or set.
+   * </ul>
+   *
+   * <p>A session remembers about the last 200,000 entries that it displayed. Replacing or removing
+   * another entry of those indexes may then clash if it has changed since the forgotten ones were
+   * shown, or if its leaf has had over 100 commits. Far from the cluster, the search for the
+   * authors of changed keys ends after 3 s.
+   */
   List<Clash> clashes();
 
   /**
@@ -157,6 +191,24 @@ public interface EditingSession extends AutoCloseable {
    * many of its type as before, in the same order and from the same objects and entries, or else if
    * its value is unchanged and no other had it. A body may run more than once. After any exception
    * the session is as it was.
+   *
+   * <p>The rules for ids, in detail:
+   *
+   * <ul>
+   *   <li>If the body creates one object of a type, as it did before, that object keeps its id.
+   *   <li>If it creates as many as before, and reads the same objects and entries before each, the
+   *       n-th keeps the n-th id. It may read more than before, or find another last key with
+   *       {@code findFirst}. This does not apply if one now has the value that another had, or if
+   *       an element has moved in a list that the body read.
+   *   <li>Otherwise an object keeps its id only by its unchanged value. If the body goes on to give
+   *       such an object another value than before, none of its type keeps its id.
+   *   <li>Plain bytes always get new ids.
+   * </ul>
+   *
+   * <p>A later edit that refers to an object which lost its id throws {@link
+   * NoSuchObjectException}, and nothing is redone. Discard that edit, or let its body look the
+   * object up. A body that now replaces something else, which has changed since it was displayed,
+   * clashes anew.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.
@@ -203,6 +255,8 @@ public interface EditingSession extends AutoCloseable {
   /**
    * Resolves a clash over an object by value, for all the edits so far. Whatever else they computed
    * from the object stays as it is.
+   *
+   * <p>A session in memory takes the merge's base value from the history.
    *
    * @return a new edit that holds the merged value. Discarding it brings the clash back.
    * @throws ConflictException if the object has changed again since the clash was listed

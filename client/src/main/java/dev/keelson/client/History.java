@@ -84,6 +84,8 @@ public interface History {
    * If it throws {@link UnavailableException} the baseline may yet appear, so repeat it with the
    * same commit.
    *
+   * <p>The call usually takes a second or two. To move a name to another commit, drop it first.
+   *
    * @throws IllegalArgumentException if the name is blank or too long, or is another commit's
    */
   Baseline keep(String name, long commit);
@@ -110,6 +112,8 @@ public interface History {
    * consumed. {@code before} is the value at {@code from}, which may be the later of the two. Each
    * commit must be in the history or a baseline's, and those between them need not be. Roots are
    * not compared.
+   *
+   * <p>Its cost depends on how much has changed.
    */
   Stream<Change> between(long from, long to);
 
@@ -143,6 +147,8 @@ public interface History {
    * The values of a commit's objects before and after it, in order of id. If the earlier values
    * exceed a quarter of the heap, the list is not {@link java.util.RandomAccess}, and fetches them
    * in parts as it is read. It then needs the connection and the history, as a stream here does.
+   *
+   * <p>It reads ahead while it is called for one commit after another.
    */
   default List<Change> changes(long commit) {
     return changes(commit, change -> true);
@@ -162,6 +168,15 @@ public interface History {
    * Puts back what a commit changed, in an ordinary transaction, and returns that one's number, or
    * {@link Commit#NONE} if there was nothing to put back. Deleted objects return under their own
    * ids, and created ones are deleted.
+   *
+   * <p>Indexes and sets are undone by entry, so only a later change of the same key is in the way.
+   * A sum loses what the commit added, and keeps later additions, even one that was meant as a
+   * correction. If the commit changed nothing else, the sum records the undo and refuses a second
+   * one.
+   *
+   * <p>Later references to an object that the commit created are left dangling. If that or anything
+   * else would break a table's constraint, {@link UndoRefusedException#objects} names the members
+   * in the way. Undoing {@link Commit#NONE} throws {@link IllegalArgumentException}.
    *
    * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
    *     it left it

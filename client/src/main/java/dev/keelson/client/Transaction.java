@@ -26,6 +26,8 @@ public interface Transaction extends View {
    * looks at one root, and in a database that has tables at the object, without running the body
    * again.
    *
+   * <p>In a database that has tables, the writers of one object therefore take turns.
+   *
    * @throws NoSuchObjectException if it does not exist
    */
   void overwrite(long id, byte[] value);
@@ -42,7 +44,11 @@ public interface Transaction extends View {
     return true;
   }
 
-  /** Gives a name to an object, in place of whatever had that name. */
+  /**
+   * Gives a name to an object, in place of whatever had that name.
+   *
+   * <p>The name {@code keelson.unfinished-restore} is reserved.
+   */
   void setRoot(String name, long id);
 
   /** Removes a name, if it is there. The object stays. */

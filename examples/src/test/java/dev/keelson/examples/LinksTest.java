@@ -36,7 +36,11 @@ class LinksTest {
   private static List<Path> pages() throws IOException {
     try (Stream<Path> top = Files.list(Path.of(".."));
         Stream<Path> docs = Files.walk(Path.of("../docs"))) {
-      return Stream.concat(top, docs).filter(file -> file.toString().endsWith(".md")).toList();
+      Stream<Path> references =
+          Stream.of("bridge", "cli", "python").map(module -> Path.of("..", module, "README.md"));
+      return Stream.concat(Stream.concat(top, docs), references)
+          .filter(file -> file.toString().endsWith(".md"))
+          .toList();
     }
   }
 

@@ -11,6 +11,9 @@ import java.lang.annotation.Target;
  *
  * <p>It is for reading. An object that reads with a fallback cannot be changed or deleted by this
  * program, and the fallback itself is never stored, so declare one that has no other meaning.
+ *
+ * <p>A map with two keys that read as the fallback cannot be read. A stored object does not name
+ * its interface, so any object that has a fallback record's fields reads as that record.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.FIELD, ElementType.TYPE})

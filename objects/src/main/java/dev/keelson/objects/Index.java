@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
  *
+ * <p>Ever-growing keys, such as times, all share the last leaf. For a key with several parts, join
+ * them into a string. If a change to an index throws half-way, its transaction can no longer
+ * commit.
+ *
  * @param <K> {@code String} (up to 1,024 characters), a number, a {@code UUID} or a {@code
  *     java.time} value, in its natural order
  * @param <V> the type of the objects that it refers to
@@ -61,7 +65,11 @@ public final class Index<K extends Comparable<? super K>, V> implements Handle {
     }
   }
 
-  /** Adds or replaces many entries, writing each node once. This is the fast way to load. */
+  /**
+   * Adds or replaces many entries, writing each node once. This is the fast way to load.
+   *
+   * <p>Give it about 100,000 entries per transaction, in key order if possible.
+   */
   public void putAll(ObjectTransaction tx, Map<K, Ref<V>> entries) {
     NavigableMap<Object, Long> changes = new TreeMap<>();
     entries.forEach(

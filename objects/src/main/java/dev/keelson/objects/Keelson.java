@@ -57,12 +57,20 @@ public final class Keelson implements AutoCloseable {
     return new Keelson(database);
   }
 
-  /** Runs a read-only transaction. It never conflicts; a stale first run is repeated once. */
+  /**
+   * Runs a read-only transaction. It never conflicts; a stale first run is repeated once.
+   *
+   * @see Database#read
+   */
   public <T extends @Nullable Object> T read(Function<ObjectView, T> body) {
     return database.read(view -> body.apply(new ObjectView(view)));
   }
 
-  /** Runs a transaction, again after each conflict, until it commits or the timeout passes. */
+  /**
+   * Runs a transaction, again after each conflict, until it commits or the timeout passes.
+   *
+   * @see Database#update
+   */
   public <T extends @Nullable Object> T update(Function<ObjectTransaction, T> body) {
     try {
       return database.<T>update(raw -> ObjectTransaction.<T>apply(raw, body));
@@ -126,7 +134,11 @@ public final class Keelson implements AutoCloseable {
     return database.dropAlternative(name);
   }
 
-  /** Pins a snapshot of the whole database, with every commit acknowledged so far, until closed. */
+  /**
+   * Pins a snapshot of the whole database, with every commit acknowledged so far, until closed.
+   *
+   * @see Database#snapshot
+   */
   public ObjectSnapshot snapshot() {
     return new ObjectSnapshot(database.snapshot());
   }
@@ -134,6 +146,8 @@ public final class Keelson implements AutoCloseable {
   /**
    * A consistent, possibly old snapshot of the cache that needs no server and has no commit.
    * Reading what is not cached throws {@link UnavailableException}.
+   *
+   * @see Database#offline
    */
   public ObjectView offline() {
     return new ObjectView(database.offline());
@@ -148,6 +162,7 @@ public final class Keelson implements AutoCloseable {
    * Checks objects out, all or none, so that no other client can change them.
    *
    * @throws LockedException if another client holds one of them
+   * @see Database#lock
    */
   public Checkout lock(Collection<? extends Ref<?>> refs) {
     return database.lock(ObjectView.ids(refs));
@@ -164,6 +179,7 @@ public final class Keelson implements AutoCloseable {
    * An earlier claim with the same name is replaced, which is how to renew, widen or narrow one.
    *
    * @throws LockedException if one of them is in another claim, or locked under another name
+   * @see Database#claim(String, Duration, long...)
    */
   public Claim claim(String name, Duration life, Collection<? extends Ref<?>> refs) {
     return database.claim(name, life, ObjectView.ids(refs));
@@ -214,6 +230,8 @@ public final class Keelson implements AutoCloseable {
   /**
    * Tells the listener of each change to these objects after this call, coalesced and in commit
    * order, also across reconnections. The listener runs on a thread of the watch.
+   *
+   * @see Database#watch
    */
   public <T> Watch watch(Collection<Ref<T>> refs, Consumer<List<Change<T>>> listener) {
     Map<Long, Ref<T>> byId = new HashMap<>();
@@ -274,6 +292,9 @@ public final class Keelson implements AutoCloseable {
    * Copies an object and all that it leads to, as of one commit, and gives the copy a name that is
    * free. It may be of any size. Nothing leads to the copy until it is complete. If it is cut
    * short, call {@link #discardCopy}.
+   *
+   * <p>Tables, indexes, sets and sums are copied too. Ids in plain bytes, text or numbers are not
+   * changed.
    */
   public <H extends Handle> H copy(H original, Root<H> name, Shared shared) {
     return name.handle(Copier.copy(database, original.id(), name.name(), shared.stored));
@@ -289,7 +310,11 @@ public final class Keelson implements AutoCloseable {
     return Copier.discard(database, name);
   }
 
-  /** Settles a commit that ended in {@link InDoubtException}, from this process or another. */
+  /**
+   * Settles a commit that ended in {@link InDoubtException}, from this process or another.
+   *
+   * @see Database#resolve
+   */
   public Outcome resolve(String transactionId) {
     return database.resolve(transactionId);
   }
@@ -309,7 +334,11 @@ public final class Keelson implements AutoCloseable {
     return database;
   }
 
-  /** Releases locks, saves the cache file if there is one, and disconnects. */
+  /**
+   * Releases locks, saves the cache file if there is one, and disconnects.
+   *
+   * @see Database#close
+   */
   @Override
   public void close() {
     database.close();

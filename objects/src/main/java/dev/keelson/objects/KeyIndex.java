@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * An index of a {@link Table} by the values of one field or several. A collection gives an entry
  * for each element, and a member whose first field is empty has none.
  *
+ * <p>Text in a key has up to 1,024 characters. Numbers compare by their stored value, whatever
+ * their type, so {@code 0.1f} is not {@code 0.1}.
+ *
  * @param <T> the type of the members
  * @param <K> the type of a key
  */
@@ -72,6 +75,8 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
   /**
    * The same, and a commit that gives two members one key throws {@link
    * dev.keelson.client.DuplicateKeyException}.
+   *
+   * <p>A key that contains a null need not be unique.
    */
   public KeyIndex<T, K> unique() {
     return new KeyIndex<>(

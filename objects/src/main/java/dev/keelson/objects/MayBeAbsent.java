@@ -12,6 +12,9 @@ import java.lang.annotation.Target;
  *
  * <p>A field of the object itself stays absent for as long as it is written as its default. In a
  * nested record, the mark agrees to storing the default.
+ *
+ * <p>To store the default in the object itself, use {@link ObjectTransaction#forcePut}. Whatever a
+ * constructor changes, such as supplying another default, counts as an edit and is stored.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

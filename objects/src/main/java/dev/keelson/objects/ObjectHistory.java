@@ -181,6 +181,7 @@ public final class ObjectHistory {
    *
    * @throws UndoRefusedException if any of its objects, roots or entries of indexes is no longer as
    *     it left it
+   * @see History#undo
    */
   public long undo(long commit) {
     return history.undo(commit);

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads typed objects from one consistent snapshot of the database. Threads may share it. The
  * values are immutable, and may be kept and shared after the view has ended.
+ *
+ * <p>Calls from several threads run one at a time, so to read faster use {@link #getAll}, or a
+ * transaction for each thread. A call after the view has ended throws {@link
+ * IllegalStateException}.
  */
 public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   final ViewGuard guard = new ViewGuard();
@@ -29,6 +33,11 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
 
   /**
    * The object's value.
+   *
+   * <p>An immutable value is decoded once per version. A mutable one is decoded by each call, so a
+   * change to it is stored only by {@code put}. A value is mutable if it has an array or an {@code
+   * EnumSet}, or if its constructor keeps a mutable copy, such as {@code new TreeMap<>(map)} rather
+   * than {@code Map.copyOf(map)}.
    *
    * @throws NoSuchObjectException if it was deleted; {@link #find} allows for that
    * @throws WrongTypeException if it is not a {@code T}
@@ -56,7 +65,17 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     return Collections.unmodifiableList(values);
   }
 
-  /** Brings these objects into the cache in batches. They do not count as read. */
+  /**
+   * Brings these objects into the cache in batches. They do not count as read.
+   *
+   * <p>What would not stay cached is fetched as the reads reach it.
+   *
+   * <p>Even without this call, the client reads ahead along references, along neighbouring pages
+   * and where other clients miss, for as long as enough of that gets read. It also follows ids in
+   * plain bytes, if they are written as eight bytes in either order. But where the rest of a page
+   * goes unread, it learns to fetch only the objects that are read. To be sure that an object is
+   * cached, read or prefetch it.
+   */
   public final void prefetch(Collection<? extends Handle> objects) {
     view.prefetch(ids(objects));
   }

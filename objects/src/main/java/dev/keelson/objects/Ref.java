@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
  * A typed reference to an object. It is a plain value that outlives transactions; read what it
  * points at with {@link ObjectView#get}. References to the same object are equal.
  *
+ * <p>A reference leads to its own object or nowhere, even if its transaction aborted or a restore
+ * removed its object. Each database numbers its pages from a random start, so a reference from
+ * another database also leads nowhere, barring a remote chance. The target's type cannot have type
+ * parameters.
+ *
  * @param <T> a record, or a sealed interface of records
  */
 public final class Ref<T> implements Handle {

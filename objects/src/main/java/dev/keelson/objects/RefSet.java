@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
  *
+ * <p>If one commit adds a member and another removes it, the later commit wins. A commit that
+ * changes a deleted set throws {@code NoSuchObjectException}. Once an {@code update}, {@code write}
+ * or {@code begin} has read the set, its further changes conflict as an index's do.
+ *
  * @param <T> the type of its members
  */
 public final class RefSet<T> implements Handle {

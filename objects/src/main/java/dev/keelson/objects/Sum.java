@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * fails a transaction or clashes in an editing session. Reading the value does count as a read.
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
+ *
+ * <p>A contended sum spreads itself over 64 more objects, and each addition then changes one of
+ * those. Reading it reads them all, so an update that reads a busy sum is slow.
  */
 public final class Sum implements Handle {
   private final long id;
@@ -30,6 +33,10 @@ public final class Sum implements Handle {
   /**
    * Adds an amount, which may be negative. The commit throws {@link ArithmeticException}, and
    * changes nothing, if the result does not fit a {@code long}.
+   *
+   * <p>If the sum was deleted, the commit throws {@code NoSuchObjectException}. If the addition
+   * meets another commit, only the addition is repeated, and not the body. The transaction's own
+   * reads include it, but its {@code raw()} does not.
    */
   public void add(ObjectTransaction tx, long amount) {
     try (var held = tx.guard.lock()) {

@@ -24,6 +24,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is a handle, like a {@link Ref}: it outlives transactions, and can be a field or a root.
  *
+ * <p>Maintaining an index never makes a session clash or a {@code begin} fail: if it meets another
+ * commit, it is repeated. A query in an {@code update}, {@code write} or {@code begin} conflicts by
+ * leaf, as with an {@link Index}. An edit's query clashes only if its result has changed or its
+ * index was dropped.
+ *
+ * <p>An edit's constraints are checked when it is made online, and again at the save. If a
+ * colleague has taken a unique key by then, the save throws and the session keeps its edits. Change
+ * the key in another edit, and save again.
+ *
+ * <p>A member names its table in the stored field {@code "@table"}, and each commit derives the
+ * entries from the stored bytes. So every program maintains the indexes, even one whose record
+ * lacks their fields. A write of bytes is refused if it drops that field or changes a table's own
+ * objects, and so is a write to a member from a program without {@code keelson-objects}. The root
+ * {@code keelson.tables} marks a database that has tables.
+ *
  * @param <T> the type of its members
  */
 public final class Table<T> implements Handle {
@@ -113,6 +128,10 @@ public final class Table<T> implements Handle {
   /**
    * The members from one key up to, but not including, another, in the order of the keys. Null
    * leaves an end open. A member comes once for each of its keys. Enums and UUIDs sort as text.
+   *
+   * <p>An index is spread over 131 trees by its first value, so that rising keys have no hot leaf.
+   * {@link #find} and {@link #where} read one tree, but this reads them all. A short range is
+   * therefore much slower than a look-up.
    */
   public <K> Stream<Ref<T>> range(
       ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to) {

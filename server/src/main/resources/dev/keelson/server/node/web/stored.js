@@ -1,4 +1,4 @@
-// Reads objects from the node, and decodes roots and typed objects as docs/develop/bytes.md has them.
+// Reads objects from the node, and decodes roots and typed objects as Document's Javadoc has them.
 
 import { element, getJson, size } from "./page.js";
 
