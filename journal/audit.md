@@ -21,7 +21,7 @@ The old load hardly did, because its bodies ask for versions. The new bodies do 
 | The fourth audit's four runs | 86,798 | 795,927 | 48 | | | | |
 
 The checker caught all 13 doctored records. It also caught a server that skips the read index after a fetch, and one that grants a lock ahead of a deferred commit.
-It did not notice, in runs of under a minute, a server without [rule](../docs/design.md#deferred-numbers) 2, rule 3, or the guard on reads in rules 4 and 6. Reservations probably hide those, so they rest on the direct tests and the model.
+It did not notice, in runs of under a minute, a server without [rule](../server/src/main/java/dev/keelson/server/sequencer/DeferredCommits.java) 2, rule 3, or the guard on reads in rules 4 and 6. Reservations probably hide those, so they rest on the direct tests and the model.
 A server without rule 5 stalled the run. Not checked: partitions, separate machines, full disks and typed objects.
 
 **It found one bug.** A body that waits for another thread's write ran five times or more, not three or four, if it first took over 160 ms. The client expected a reservation

@@ -25,6 +25,19 @@ No run found a wrong answer or a lost commit. What they found was about waiting.
 
 ## Pauses
 
+The longest pauses in those five runs were:
+
+| one node is | longest pause of any client |
+|---|---|
+| killed | 0.66 s |
+| restarted, or killed and its disk lost | 1.03 s |
+| frozen | 1.08 s |
+| cut off from the others, or from one | 1.33 s |
+| cut off one way | 1.88 s once, with three times more runnable threads than cores; otherwise 0.96 s |
+| dropping its replies | 1.03 s |
+
+Earlier runs had longer ones:
+
 | seen | cause | change |
 |---|---|---|
 | 2.1 s with a frozen gateway | A client's patience stayed doubled for 10 s after its last move | 7fcfdc7: it returns after prompt answers, and starts at 0.75 s, not 1 s |
