@@ -99,7 +99,19 @@ import picocli.CommandLine.ScopeType;
       SalvageCommand.class,
     },
     footer =
-        "%nIn a checkout also: demo, bench, torture, simulate, build, test, format, pin, package.")
+        """
+
+        In a checkout also: demo, bench, torture, simulate, build, test, format, pin, package.
+
+        A failure prints one line on standard error and exits with 1. A misused command exits
+        with 2. As a file, - means standard input to `import` and standard output to `export`,
+        and other commands refuse it.
+
+        Environment:
+          KEELSON_JAVA_OPTS  JVM options. For a node, they override lib/RELEASE/node.options.
+          JAVA_HOME          The Java to try before PATH and the usual folders.
+          KEELSON_TRACE      Print a failed command's stack trace.
+          KEELSON_NO_BUILD   In a checkout, run the last build even if sources have changed.""")
 public final class Main {
   @Option(
       names = {"-h", "--help"},

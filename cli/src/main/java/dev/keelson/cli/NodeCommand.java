@@ -21,7 +21,24 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node or site node, until it is told to stop.")
+@Command(
+    name = "node",
+    description = "Run one node or site node, until it is told to stop.",
+    footer =
+        """
+
+        Relative paths in the settings start from their folder. The node refuses a key.pem
+        that other users can read. If root owns it, give it the node's group and mode 440.
+
+        On SIGTERM the node first hands over its work, which takes up to 4 seconds.
+
+        It exits with 78 if its data folder is damaged, retired, too new or not its own, if it
+        is a copy of a running node, or if it disagrees with the other nodes. Never restart it
+        automatically then.
+
+        It logs to standard error. While nobody reads that, it keeps 4,096 messages and drops
+        the rest, and writes why it halted to halt_pidN.log beside its settings. The JVM
+        reports a crash in hs_err_pidN.log there, or else in the working folder or /tmp.""")
 final class NodeCommand extends Subcommand {
   private static final Duration LAST_MESSAGE_PATIENCE = Duration.ofSeconds(2);
 

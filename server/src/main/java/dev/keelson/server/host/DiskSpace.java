@@ -4,6 +4,12 @@ package dev.keelson.server.host;
  * Whether a node has room for new writes. What its history and its store's waste take counts as
  * room, so a disk is never full merely because they have yet to be cleared.
  *
+ * <p>The <i>reserve</i> is 2 GiB, or a tenth of a small disk, plus the largest store file and the
+ * log since the last checkpoint. A <i>margin</i> is 1 GiB, or a twentieth of a small disk or limit.
+ * With under two margins of room, replicas begin to move to nodes that have far more. A node counts
+ * as failed three margins past full, or with under 512 MiB (a fortieth of a small disk) free, or if
+ * it is full and lacks more than a margin of writes.
+ *
  * @param headroomBytes what may be stored before writes must wait for the clearing. It is negative
  *     if they have outrun it, and at most 0 on a full disk
  * @param spareBytes how much more data would fit once all is cleared

@@ -41,21 +41,32 @@ public enum Gauge implements Metric {
   UNSETTLED_BATCHES(
       "Batches of the sequencer's decisions that this node holds and that are not yet "
           + "settled."),
-  CORE_LAG_MICROS("Microseconds that events wait for the node's main thread, as a recent median."),
+  CORE_LAG_MICROS(
+      "Microseconds that events wait for the node's main thread, as a recent median."
+          + " Above 2,000 for long, that thread is full."),
   DISK_HUNG("1 while an fsync of the log has taken over 3 seconds, and otherwise 0."),
-  AGENT_THREADS("Threads that run the node's logic now."),
+  AGENT_THREADS(
+      "Threads that run the node's logic now. More than 1 means that the main thread was busy."),
   CLIENT_CONNECTIONS("Open connections of clients."),
   CLIENT_BACKLOG_BYTES("Bytes that wait to be sent to clients."),
   CLIENT_CALL_BYTES("Bytes of memory set aside for clients' calls that are arriving or under way."),
-  CLIENT_CALLS_WAITING("Calls of clients that wait for memory before they are read."),
+  CLIENT_CALLS_WAITING(
+      "Calls of clients that wait for memory before they are read."
+          + " Above 0 for long, large commits outrun the disks."),
   PEER_BACKLOG_BYTES("Bytes that wait to be sent to other nodes."),
   STORE_BYTES("Bytes of disk that the store's tables take, but for those being written."),
   STORE_TABLES("Table files in the store."),
   STORE_OPEN_TABLES("Table files that the store has open."),
-  STORE_RUNS("Sorted runs in the store."),
-  STORE_INDEX_BYTES("Bytes of memory that cached indexes of the store take."),
-  STORE_INDEX_SUMMARY_BYTES("Bytes of memory that cached summaries of the store's indexes take."),
-  STORE_MERGE_LAG("Runs too many in the store's deepest tier, which wait to be merged."),
+  STORE_RUNS("Sorted runs in the store. Each takes 320 bytes of heap, and its summary 600."),
+  STORE_INDEX_BYTES(
+      "Bytes of memory that cached indexes of the store take."
+          + " At a sixth of the heap, more memory makes misses faster."),
+  STORE_INDEX_SUMMARY_BYTES(
+      "Bytes of memory that cached summaries of the store's indexes take."
+          + " At a twelfth of the heap, misses become much slower."),
+  STORE_MERGE_LAG(
+      "Runs too many in the store's deepest tier, which wait to be merged."
+          + " Up to 16 is normal under heavy writes."),
   STORE_MERGES_BEHIND("1 while merges lag by more runs than is normal, and otherwise 0."),
   HISTORY_DAYS("Days of history that this node is set to keep."),
   HISTORY_DISK_PERCENT("Percent of the disk that history is allowed to take."),

@@ -6,7 +6,9 @@ import dev.keelson.protocol.NodeStatus.Measure;
 public enum HostCounter implements Metric {
   CORE_THREAD_CPU_MICROS("Microseconds of CPU time that the node's main thread has used."),
   LOOP_TURNS("Iterations of the threads that run the node's logic."),
-  LOOP_SLOW_TURNS("Iterations of the logic's threads that took over 10 milliseconds."),
+  LOOP_SLOW_TURNS(
+      "Iterations of the logic's threads that took over 10 milliseconds."
+          + " They show a lack of CPU, or pauses to collect garbage."),
   GATEWAY_MOVES("Times that a gateway moved between threads."),
   BYTES_SENT("Bytes of messages sent to clients and other nodes, before TLS."),
   BYTES_RECEIVED("Bytes of messages received from clients and other nodes, without TLS."),

@@ -13,7 +13,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "add-node",
     description = "Add a node, and wait until it holds its share.",
-    footer = "%nFor an address that is a member already, it sets the zone and ends any draining.")
+    footer =
+        """
+
+        For an address that is a member already, it sets the zone and ends any draining.
+
+        A new node gets the highest history_days and history_disk_percent of the running
+        nodes.""")
 public final class AddNodeCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

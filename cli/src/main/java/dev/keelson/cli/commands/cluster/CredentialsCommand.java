@@ -70,7 +70,15 @@ public final class CredentialsCommand {
         && (!database.rehearsal() || folder.isFor(database.identity()));
   }
 
-  @Command(name = "issue", description = "Make a folder of credentials. Needs no running cluster.")
+  @Command(
+      name = "issue",
+      description = "Make a folder of credentials. Needs no running cluster.",
+      footer =
+          """
+
+          The folder's revoked-nodes file lists the nodes revoked so far. If the cluster does
+          not answer, the list comes from --folder. That lacks a node which left while no
+          `drain-node` was waiting, until you run that command again.""")
   static final class Issue extends Subcommand {
     @Mixin FolderOption folder;
 
@@ -166,7 +174,20 @@ public final class CredentialsCommand {
 
   @Command(
       name = "revoke",
-      description = "Shut out every certificate with a name, at once and for ever.")
+      description = "Shut out every certificate with a name, at once and for ever.",
+      footer =
+          """
+
+          A client's sessions end at once, and its locks within 10 seconds.
+
+          A revoked node loses its vote, and its replicas are rebuilt elsewhere. This is refused
+          if a shard or the sequencer would be left without a quorum: start the other nodes, or
+          replace this one. It is also refused while only this node has some history, if the
+          node is up, or is giving up that shard and was heard within five minutes.
+
+          A client that has heard only two nodes, which call each other revoked, refuses both
+          until it reaches a third or gets new credentials. One that first hears two revoked
+          nodes may refuse the good ones. Give it new credentials in a new folder.""")
   static final class Revoke extends Subcommand {
     @Mixin ConnectionOptions connection;
     @Mixin FolderOption folder;

@@ -11,7 +11,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "drain-node",
-    description = "Move everything off a node, alive or dead, and wait until it has left.")
+    description = "Move everything off a node, alive or dead, and wait until it has left.",
+    footer =
+        """
+
+        The node's certificate is revoked as it leaves. A silent node that may have the only
+        copy of some history leaves after five minutes. To cancel a drain, run `add-node` with
+        the node's address.""")
 public final class DrainNodeCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

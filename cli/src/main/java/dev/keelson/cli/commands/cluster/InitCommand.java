@@ -17,7 +17,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "init", description = "Make a new cluster's certificates and settings.")
+@Command(
+    name = "init",
+    description = "Make a new cluster's certificates and settings.",
+    footer =
+        """
+
+        A host is a name, an IPv4 address, or an IPv6 address in brackets. Every address of a
+        name is tried. Secret files are made private to their owner.
+
+        Node 1 creates the database at its first start, and deletes its found-once.json. That
+        file expires after a day, and works at no other address. Nothing else creates a
+        database, so a cluster whose disks are all wiped waits and says so.
+
+        With --authority-from, node numbers continue from the earlier folder's, and that
+        folder records the new ones as long as it stays at its path. If it is outdated,
+        `restore` names the --first-node to give.""")
 public final class InitCommand extends Subcommand {
   private static final int MAX_FIRST_NODE = 1_000_000;
 

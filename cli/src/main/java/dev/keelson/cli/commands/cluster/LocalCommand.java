@@ -15,8 +15,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "local",
     description = "Run a lasting cluster on this machine's loopback.",
-    footer = "%nIts files are in the folder that KEELSON_LOCAL names.",
-    subcommands = {LocalCommand.Start.class, LocalCommand.Status.class, LocalCommand.Stop.class})
+    subcommands = {LocalCommand.Start.class, LocalCommand.Status.class, LocalCommand.Stop.class},
+    footer =
+        """
+
+        Its files are in the folder that KEELSON_LOCAL names. By default that is
+        .keelson/local in a checkout, and ~/.keelson/local otherwise. With --tls, commands use
+        the credentials in its admin folder, and a program needs its own.""")
 public final class LocalCommand {
   private LocalCommand() {}
 

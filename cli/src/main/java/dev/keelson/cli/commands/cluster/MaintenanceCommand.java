@@ -18,7 +18,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "maintenance",
     description = "Let a node be away for a while without rebuilding its replicas elsewhere.",
-    footer = "%nIt ends by itself when the time is up.")
+    footer =
+        """
+
+        It ends by itself when the time is up. A node that is still away then, or is drained
+        or replaced, is rebuilt elsewhere. Run the command again to change the time. For a
+        running node, it is refused if a quorum needs that node.
+
+        A node that returns fetches only what has changed, even if its replicas were rebuilt
+        elsewhere. It drops the old copies that it is not given back within five minutes, or
+        when it restarts or needs the space.""")
 public final class MaintenanceCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 

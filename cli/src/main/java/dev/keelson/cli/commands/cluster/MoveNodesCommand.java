@@ -36,7 +36,19 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "move-nodes",
     description = "Tell the cluster that some or all of its nodes have new addresses.",
-    footer = "%nFirst change `listen` and `advertise` in their settings, and start them.")
+    footer =
+        """
+
+        First change `listen` and `advertise` in their settings, and start them. After a full
+        stop, all voters must be up, or a majority vouched for. For a node that was down, run
+        the command again with all addresses.
+
+        It changes nothing if one of the nodes still answers at its old address. It cannot see
+        one that is stopped or out of reach, so if you copied the data folders, wipe the
+        originals.
+
+        In a cluster of one node, change only `listen` first, and keep `advertise` at the old
+        address until this command has run.""")
 public final class MoveNodesCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

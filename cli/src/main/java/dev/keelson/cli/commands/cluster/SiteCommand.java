@@ -22,7 +22,31 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "site",
     description = "Add and remove site nodes, which cache the database for distant offices.",
-    subcommands = {SiteCommand.Add.class, SiteCommand.Remove.class})
+    subcommands = {SiteCommand.Add.class, SiteCommand.Remove.class},
+    footer =
+        """
+
+        A cluster may have 64 site nodes, and each serves up to 4,096 workstations. A
+        workstation uses the first that answers within 18 ms and half its round trip to the
+        cluster. It leaves if the cluster comes within 9 ms, or if a commit waits for a site
+        node that is 4 seconds behind. It looks again at least every 16 seconds.
+
+        Settings in a site node's keelson.toml:
+          site              Its name.
+          listen            The address that it binds.
+          cluster           Any few nodes. Keep one of them current as nodes are replaced.
+          data              Its cache, which you may delete while it is stopped.
+          credentials       Its certificate folder, which is renewed like a workstation's.
+          disk_limit_bytes  The cache's size. Default: 100 GiB.
+
+        It caches pages in a quarter of the machine's memory. Its disk survives restarts, and
+        is erased when the database is restored or rolled back. It has one TCP connection to
+        the cluster, so set net.ipv4.tcp_rmem and tcp_wmem at both ends to hold the link's
+        bandwidth times its round trip.
+
+        In `status`, LOCAL is the share of fetches that did not wait for the cluster. A site
+        node is "cut off" if it has no session with the cluster, and "unreachable" if the
+        command, or the node that serves the status page, cannot call it.""")
 public final class SiteCommand {
   private SiteCommand() {}
 

@@ -11,7 +11,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "upgrade",
     description = "Finish an upgrade of the nodes, or shut out old clients.",
-    subcommands = {UpgradeCommand.Finish.class, UpgradeCommand.OldestClient.class})
+    subcommands = {UpgradeCommand.Finish.class, UpgradeCommand.OldestClient.class},
+    footer =
+        """
+
+        Each release keeps its jars in its own folder of lib, and the launcher runs the one
+        unpacked last. Delete an older folder once no process uses it. A release that changes
+        no format needs no `finish`.""")
 public final class UpgradeCommand {
   private UpgradeCommand() {}
 
@@ -35,7 +41,15 @@ public final class UpgradeCommand {
   @Command(
       name = "oldest-client",
       description = "Turn away clients of earlier releases.",
-      footer = "%n`keelson status` lists the clients that are connected, by release.")
+      footer =
+          """
+
+          `keelson status` lists the clients that are connected, by release.
+
+          Older clients finish their calls in flight, then get AccessDeniedException, and try to
+          connect at most once a minute. Older `keelson` commands are shut out too, except
+          `status` and `vouch`, so RELEASE cannot be newer than this command. A restored
+          database has no such limit.""")
   static final class OldestClient extends Subcommand {
     @Mixin ConnectionOptions connection;
 

@@ -26,7 +26,25 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "log", description = "Show who committed what, and when, oldest first.")
+@Command(
+    name = "log",
+    description = "Show who committed what, and when, oldest first.",
+    footer =
+        """
+
+        A commit has a time only if most of all the nodes' clocks, heard in the last two
+        seconds, agree within a second. Otherwise it shows as undated, or null in JSON. A node
+        that was added and not yet started counts as an unheard clock. The time is within half
+        a second of the agreeing clocks, plus a round trip if the leader's is wrong.
+
+        Looking up a time is refused between the dated commits around an undated one. If most
+        clocks were wrong alike, those commits keep their wrong times. Times around them or
+        that came twice are then refused, as are later times for up to 30 seconds, and perhaps
+        those in a later outage. Clocks that are set forward while there is no leader look
+        like an outage, so a skipped time gives the last commit before it.
+
+        The cluster remembers the last 20,000 times that were looked up, and gives each the
+        same answer again.""")
 public final class LogCommand extends Subcommand {
   private static final int DEFAULT_COMMITS = 20;
   private static final int SHOWN_IDS = 3;

@@ -18,7 +18,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "pins",
-    description = "List the clients that have snapshots open, or end one's. Needs the admin role.")
+    description = "List the clients that have snapshots open, or end one's. Needs the admin role.",
+    footer =
+        """
+
+        A silent client may only be suspended, so its snapshots are kept for 90 days, not
+        counting outages. After five minutes of silence, a disk that is short of room drops
+        them before it drops history.""")
 public final class PinsCommand extends Subcommand {
   @Option(
       names = "--drop",

@@ -30,8 +30,23 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "backup",
     description = "Copy the running database, as of one commit, into a new file.",
-    footer = "%nIf it is interrupted, run it again.",
-    subcommands = {BackupCommand.Begin.class, BackupCommand.Verify.class})
+    subcommands = {BackupCommand.Begin.class, BackupCommand.Verify.class},
+    footer =
+        """
+
+        If it is interrupted, run it again. Within 12 hours it continues from FILE.partial, if
+        the history still has that commit. Otherwise it starts over. The file is private to
+        its owner, appears only when it is complete, and never replaces another. It cannot be
+        a pipe.
+
+        An incremental backup may build on any earlier backup of the same database, however
+        old, except one from `salvage` or from 0.1.0.
+
+        A backup may have 2 to 1,000 parts, which need an admin's credentials. Each holds
+        every N-th shard and all the roots. A part can be started, or taken again, while the
+        history has its commit. A baseline that is named or dropped between the starts of two
+        parts may be left out. A part taken again after that fits only a restore that has not
+        begun to load that part.""")
 public final class BackupCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 

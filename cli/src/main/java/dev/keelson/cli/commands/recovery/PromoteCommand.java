@@ -23,9 +23,28 @@ import picocli.CommandLine.Option;
     name = "promote",
     description = "Let workstations use a restored database.",
     footer =
-        "%nIt first retires every node of the original that it reaches: they stop, and never start"
-            + " again. This cannot be undone."
-            + " Give the original's --folder, so that the names that it has revoked stay out.")
+        """
+
+        It first retires every node of the original that it reaches: they stop, and never
+        start again. This cannot be undone. Give the original's --folder, so that the names
+        that it has revoked stay out.
+
+        It ends the rehearsal's sessions, locks and claims. A retired node keeps its data,
+        which `salvage` can read. What you revoked in the rehearsal is recorded only in the
+        rehearsal's own folder.
+
+        The original means the database that was backed up, those that it was restored from,
+        and their other promoted restores. A backup of 0.3.0 or earlier names only the first.
+        The command asks at the addresses in the backup and in --folder, at those of clusters
+        related by `init --authority-from`, and at those that the nodes there name.
+        --unreached-are-gone also covers a promoted restore that runs anywhere else.
+
+        A node cannot identify itself if it runs 0.4.0 or earlier, has revoked your name, or
+        hangs. Stop it for good, and it counts as out of reach.
+
+        Each node checks again for later commits as it retires. If one has arrived, or the
+        command is interrupted, the nodes retired so far stay retired, and the next run finds
+        them out of reach.""")
 public final class PromoteCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

@@ -21,7 +21,20 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = "Load a backup into a new, empty cluster of any size.",
     footer =
-        "%nIf it is interrupted, run it again. The result is a rehearsal until it is promoted.")
+        """
+
+        If it is interrupted, run it again. The result is a rehearsal until it is promoted.
+
+        Names that the backup or --folder lists as revoked stay out, so give the original's
+        folder. The command refuses if its admin or one of the new nodes is on that list.
+
+        With --some-parts, give each machine the whole chain for its parts, as in `ship.3
+        mon.3 tue.backup`. Each checks its files before loading them, and says which parts are
+        still missing. The restore ends when the last part is loaded.
+
+        The restored database has a new identity and a new history. Its commit numbers start
+        at a random point at least a billion past the backup's, so the original's are refused
+        as too old.""")
 public final class RestoreCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;

@@ -24,7 +24,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "salvage",
     description = "Make a backup from stopped nodes' data folders, when a majority is lost.",
-    footer = "%nIt exits with 3 if the backup lacks objects that are damaged, or is mixed.")
+    footer =
+        """
+
+        It exits with 3 if the backup lacks objects that are damaged, or is mixed.
+
+        The folders may be mounted read-only. Damaged objects are read from another folder or
+        from the history, but only as of the same commit. A damaged log is read up to the
+        damage. A folder is skipped if its store's checkpoint, manifest or image is damaged.
+        An unfinished restore is refused: restore that backup again.""")
 public final class SalvageCommand extends Subcommand {
   private static final int OBJECTS_LOST = 3;
 

@@ -22,7 +22,20 @@ import picocli.CommandLine.Option;
 @Command(
     name = "sessions",
     description = "List the workstations with their rates and waits, and what they contend for.",
-    footer = "%nExit code: 0, or 3 if a node did not answer.")
+    footer =
+        """
+
+        Exit code: 0, or 3 if a node did not answer.
+
+        Any role may ask, and it needs no quorum. The columns cover the last five seconds:
+          TX/S, UPDATES/S      Committed transactions, and those of them that wrote.
+          RERUNS/S             Attempts that were thrown away.
+          MISSES/S             Objects that were not in the cache.
+          CALL MS, SLOWEST MS  The mean and longest time of answered calls, with the network.
+          WAITS                The share of time spent waiting, summed over threads.
+          RESERVATIONS         The share of time spent waiting for hot objects.
+
+        The counts of the contended objects halve every ten seconds.""")
 public final class SessionsCommand extends Subcommand {
   private static final int USUAL_ROWS = 40;
   private static final int SHOWN_WRITERS = 5;

@@ -30,7 +30,18 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = "Say what is healthy, what is waiting and why.",
-    footer = "%nExit code: 0 healthy, 3 degraded, 4 unavailable.")
+    footer =
+        """
+
+        Exit code: 0 healthy, 3 degraded, 4 unavailable.
+
+        A cluster is also degraded if one loss would be too many: it has two nodes, fewer than
+        three replicas, or too much in one zone. Site nodes and expiring certificates do not
+        change the exit code.
+
+        The JSON adds each node's counters, each shard's placement, `releases`, `sites`, and
+        `settled`, which is what --wait waits for. Each node serves the same at /health.json
+        and /sites.json, and its own view at /status.json.""")
 public final class StatusCommand extends Subcommand {
   private static final int SHOWN_NAMES = 8;
 

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
  * Slowly reads all that the store would serve, to find damage while the other replicas still have
  * good copies. Like any read, it reports damaged pages to the store. The shards then fetch them
  * from a peer, and the next checkpoint hides the damaged blocks. It belongs to one thread.
+ *
+ * <p>It reads 8 MiB a second and then rests nine times as long, so a pass over 100 GB starts every
+ * day and a half.
  */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
