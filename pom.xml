@@ -21,6 +21,7 @@
     <module>rigs/microbench</module>
     <module>rigs/records</module>
     <module>rigs/torture</module>
+    <module>rigs/audit</module>
     <module>rigs/simulation</module>
     <module>rigs/known-bugs</module>
   </modules>

@@ -1,0 +1,210 @@
+package dev.keelson.audit.check;
+
+import dev.keelson.audit.record.Event.Attempt;
+import dev.keelson.audit.record.Event.CutOff;
+import dev.keelson.audit.record.Event.Ended;
+import dev.keelson.audit.record.Event.Faulted;
+import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.audit.record.Event.Resolved;
+import dev.keelson.audit.record.Rule;
+import dev.keelson.audit.record.Span;
+import dev.keelson.audit.record.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** Checks how each call ended. */
+record Outcomes(Recording recording, Replay replay, Verdict verdict) {
+  /** The second that resolving may add, and one for a thread that waits for a core. */
+  private static final long GRACE = 2 * Span.SECOND;
+
+  private static final long DEFAULT_TIMEOUT = 30 * Span.SECOND;
+  private static final int A_FEW = 8;
+  private static final Set<String> NO_ANSWER = Set.of("Unavailable", "Overloaded");
+  private static final Set<String> CONSTRAINTS = Set.of("DuplicateKey", "DanglingReference");
+
+  void check() {
+    List<CutOff> cuts = recording.all(CutOff.class);
+    for (Ended end : recording.all(Ended.class)) {
+      verdict.count("calls", 1);
+      verdict.count(end.kind().name().toLowerCase(Locale.ROOT) + "_" + end.outcome(), 1);
+      checkNumber(end);
+      checkError(end);
+      checkRefusal(end);
+      if (end.ok() && needsCluster(end)) {
+        for (CutOff cut : cuts) {
+          verdict.require(
+              !end.call().startsWith(cut.prefix()) || !cut.time().encloses(end.time()),
+              Rule.NO_COMMIT_WHILE_CUT_OFF,
+              end);
+        }
+      }
+    }
+    for (Resolved resolved : recording.all(Resolved.class)) {
+      verdict.count(resolved.number() > 0 ? "doubts_committed" : "doubts_aborted", 1);
+      verdict.require(
+          resolved.number() == replay.numbers.getOrDefault(resolved.call(), -1L),
+          Rule.RESOLVE_IS_RIGHT,
+          resolved);
+    }
+    checkRecovery();
+  }
+
+  private static boolean needsCluster(Ended end) {
+    return switch (end.kind()) {
+      case READ, UPDATE, BEGIN, UNDO, OPEN_SNAPSHOT, DISPLAY, SAVE -> true;
+      case SNAPSHOT, AS_OF, BASELINE, OFFLINE, EDIT -> false;
+    };
+  }
+
+  private void checkNumber(Ended end) {
+    if (end.ok() && end.kind() == Kind.OPEN_SNAPSHOT) {
+      verdict.require(
+          end.number() >= recording.acknowledgedBefore(end.time().from()),
+          Rule.READ_IS_CURRENT,
+          end);
+    } else if (end.number() > 0) {
+      verdict.require(
+          replay.numbers.getOrDefault(end.call(), -1L) == end.number(),
+          Rule.ACKNOWLEDGED_IS_LOGGED,
+          end,
+          replay.log.get(end.number()));
+    } else if (end.number() == 0
+        && recording.attempts.get(end.lastAttempt()) instanceof Attempt last) {
+      List<Step> steps =
+          end.kind() == Kind.UNDO ? replay.stepsToUndo(last.at()) : recording.stepsOf(last, false);
+      LongPredicate changesNothing =
+          commit ->
+              replay.model.effectOf(steps, commit).entrySet().stream()
+                  .allMatch(
+                      write ->
+                          replay.model.valueAt(write.getKey(), commit).equals(write.getValue()));
+      verdict.require(
+          !replay.numbers.containsKey(end.call()) && during(end).anyMatch(changesNothing),
+          Rule.ACKNOWLEDGED_IS_LOGGED,
+          end,
+          last);
+    }
+  }
+
+  private void checkError(Ended end) {
+    List<Faulted> faults = recording.faultsDuring(end.time());
+    boolean wasFrozen = recording.wasFrozen(end.call(), end.time());
+    verdict.require(
+        wasFrozen || end.time().to() - end.time().from() <= end.allowedNanos() + GRACE,
+        Rule.TIMEOUT_HOLDS,
+        end,
+        faults);
+    if (end.kind() == Kind.SNAPSHOT || end.kind() == Kind.AS_OF || end.kind() == Kind.BASELINE) {
+      verdict.require(
+          end.ok() || NO_ANSWER.contains(end.outcome()),
+          end.kind() == Kind.BASELINE ? Rule.BASELINE_LASTS : Rule.SNAPSHOT_LASTS,
+          end,
+          faults);
+    } else {
+      verdict.require(isDocumented(end), Rule.DOCUMENTED_ERROR, end, faults);
+    }
+    if ((end.kind() == Kind.READ || end.kind() == Kind.UPDATE)
+        && end.allowedNanos() >= DEFAULT_TIMEOUT
+        && faults.stream().allMatch(Faulted::masked)) {
+      verdict.require(
+          !NO_ANSWER.contains(end.outcome())
+              && !end.outcome().equals("Conflict")
+              && !end.outcome().equals(Ended.IN_DOUBT),
+          Rule.ONE_FAULT_IS_MASKED,
+          end,
+          faults);
+    }
+    int mostRuns =
+        switch (end.kind()) {
+          case READ, DISPLAY -> 2;
+          case UPDATE, SAVE -> faults.isEmpty() ? A_FEW : Integer.MAX_VALUE;
+          default -> 1;
+        };
+    verdict.require(end.runs() <= mostRuns, Rule.FEW_ATTEMPTS, end, faults);
+  }
+
+  private static boolean isDocumented(Ended end) {
+    boolean commits =
+        end.kind() == Kind.UPDATE
+            || end.kind() == Kind.BEGIN
+            || end.kind() == Kind.SAVE
+            || end.kind() == Kind.UNDO;
+    return switch (end.outcome()) {
+      case Ended.OK, Ended.DELIBERATE, "Unavailable", "Overloaded" -> true;
+      case Ended.IN_DOUBT, "Locked" -> commits;
+      case "Conflict" -> commits || end.kind() == Kind.EDIT || end.kind() == Kind.DISPLAY;
+      case "DuplicateKey", "DanglingReference" ->
+          (commits && end.kind() != Kind.UNDO) || end.kind() == Kind.EDIT;
+      case "UndoRefused" -> end.kind() == Kind.UNDO;
+      default -> false;
+    };
+  }
+
+  /** A refusal is an answer too: at some time during the call, it must have been right. */
+  private void checkRefusal(Ended end) {
+    Model model = replay.model;
+    if (!(recording.attempts.get(end.lastAttempt()) instanceof Attempt last)) {
+      return;
+    }
+    if (CONSTRAINTS.contains(end.outcome())) {
+      List<Step> steps = recording.stepsOf(last, false);
+      verdict.require(
+          during(end)
+              .anyMatch(
+                  commit ->
+                      model
+                          .constraintsBrokenBy(model.effectOf(steps, commit), commit)
+                          .contains(end.outcome())),
+          Rule.REFUSAL_HAS_CAUSE,
+          end,
+          replay.window(end.time()),
+          steps);
+    } else if (end.outcome().equals("UndoRefused")) {
+      List<Step> steps = replay.stepsToUndo(last.at());
+      verdict.require(
+          during(end)
+              .anyMatch(
+                  commit ->
+                      !replay.isUnchanged(steps, commit)
+                          || !model
+                              .constraintsBrokenBy(model.effectOf(steps, commit), commit)
+                              .isEmpty()),
+          Rule.UNDO_IS_EXACT,
+          end,
+          steps);
+    }
+  }
+
+  private LongStream during(Ended end) {
+    Span window = replay.window(end.time());
+    return LongStream.rangeClosed(window.from(), window.to());
+  }
+
+  /** Each workstation that updates all the time does so within a minute of each fault. */
+  private void checkRecovery() {
+    Map<String, NavigableSet<Long>> successes = new HashMap<>();
+    for (Ended end : recording.all(Ended.class)) {
+      String desk = end.call().substring(0, end.call().indexOf('-'));
+      if (end.ok() && end.kind() == Kind.UPDATE && !desk.equals("admin") && !desk.equals("crowd")) {
+        successes.computeIfAbsent(desk, _ -> new TreeSet<>()).add(end.time().to());
+      }
+    }
+    for (Faulted fault : recording.all(Faulted.class)) {
+      long over = fault.time().to();
+      successes.forEach(
+          (desk, times) ->
+              verdict.require(
+                  !times.subSet(over, over + 60 * Span.SECOND).isEmpty(),
+                  Rule.RECOVERS,
+                  desk,
+                  fault));
+    }
+  }
+}

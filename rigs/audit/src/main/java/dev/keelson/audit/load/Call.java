@@ -1,0 +1,118 @@
+package dev.keelson.audit.load;
+
+import dev.keelson.audit.record.Event.Attempt;
+import dev.keelson.audit.record.Event.Ended;
+import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.audit.record.Span;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.objects.ObjectView;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One call of the library, which records each run of its body and its end. */
+final class Call {
+  /** Thrown by a body, to abort. */
+  static final class DeliberateException extends RuntimeException {}
+
+  private static final AtomicLong CALLS = new AtomicLong();
+
+  final String id;
+  private final Connection connection;
+  private final Kind kind;
+  private final long start = System.nanoTime();
+  private final long seed = Chance.stamp();
+
+  long number = -1;
+  private long at = -1;
+  private Supplier<List<String>> edits = List::of;
+  private int runs;
+  private long bodyNanos;
+  private List<Long> created = List.of();
+  private @Nullable RuntimeException failure;
+
+  Call(Connection connection, Kind kind) {
+    this.connection = connection;
+    this.kind = kind;
+    id = connection.name() + "." + CALLS.incrementAndGet();
+  }
+
+  Call at(long commit) {
+    at = commit;
+    return this;
+  }
+
+  Call over(Supplier<List<String>> unsaved) {
+    edits = unsaved;
+    return this;
+  }
+
+  String lastAttempt() {
+    return id + "." + runs;
+  }
+
+  boolean failedWith(Class<? extends KeelsonException> type) {
+    return type.isInstance(failure);
+  }
+
+  /** The plain objects that it has created and committed. */
+  List<Long> created() {
+    return number > 0 ? created : List.of();
+  }
+
+  /** Runs a body, and returns -1, which stands for no commit. */
+  long run(ObjectView view, Consumer<Run> body) {
+    runs++;
+    Run run = new Run(view, connection.data(), seed);
+    long began = System.nanoTime();
+    try {
+      if (view instanceof ObjectTransaction tx) {
+        tx.setMessage(lastAttempt());
+      }
+      body.accept(run);
+      created = run.created;
+      return -1;
+    } finally {
+      connection
+          .tape()
+          .add(new Attempt(id, runs, kind, Span.since(start), at, edits.get(), run.steps));
+      bodyNanos += System.nanoTime() - began;
+    }
+  }
+
+  /** Undoes the commit {@link #at}. */
+  void undo() {
+    connection
+        .tape()
+        .add(new Attempt(id, ++runs, kind, Span.since(start), at, List.of(), List.of()));
+    make(() -> connection.db().history().undo(at));
+  }
+
+  /** Makes the call, which gives a commit number or -1. Returns whether it succeeded. */
+  boolean make(LongSupplier call) {
+    String outcome = Ended.OK;
+    String detail = "";
+    try {
+      number = call.getAsLong();
+    } catch (KeelsonException | DeliberateException e) {
+      failure = e;
+      outcome = e.getClass().getSimpleName().replace("Exception", "");
+      detail =
+          e instanceof InDoubtException doubt
+              ? doubt.transactionId()
+              : String.valueOf(e.getMessage());
+    }
+    // A begin and its commit are two calls. An undo first reads the history.
+    int timeouts = kind == Kind.BEGIN ? 2 : kind == Kind.UNDO ? 3 : 1;
+    long allowed = bodyNanos + timeouts * connection.timeout().toNanos();
+    connection
+        .tape()
+        .add(new Ended(id, runs, kind, outcome, number, Span.since(start), allowed, detail));
+    return failure == null;
+  }
+}

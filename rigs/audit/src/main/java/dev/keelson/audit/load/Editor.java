@@ -1,0 +1,136 @@
+package dev.keelson.audit.load;
+
+import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.objects.ObjectEditingSession;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An editing session whose edits, displays and saves are recorded. An edit's label is its call. */
+final class Editor {
+  private final Connection connection;
+  private final ObjectEditingSession session;
+
+  /** By label, oldest first: the run of each edit's body that stands. */
+  private final Map<String, String> standing = new LinkedHashMap<>();
+
+  Editor(Connection connection, ObjectEditingSession session) {
+    this.connection = connection;
+    this.session = session;
+    labels().forEach(label -> standing.put(label, label + ".1"));
+  }
+
+  /** Makes some edits in memory and saves them, with a redo after each clash. */
+  static void editAndSave(Connection connection) {
+    Editor editor = new Editor(connection, connection.db().edit());
+    for (int i = Chance.below(4); i >= 0; i--) {
+      editor.edit();
+      if (Chance.oneIn(2)) {
+        editor.display();
+      }
+    }
+    int tries = 3;
+    while (editor.save().failedWith(ConflictException.class) && --tries > 0) {
+      editor.redo();
+    }
+  }
+
+  List<String> labels() {
+    return session.edits().stream().map(EditingSession.Edit::label).toList();
+  }
+
+  void edit() {
+    Call call = connection.call(Kind.EDIT);
+    call.over(
+        () ->
+            standing.entrySet().stream()
+                .takeWhile(edit -> !edit.getKey().equals(call.id))
+                .map(Map.Entry::getValue)
+                .toList());
+    call.make(
+        () -> {
+          session.write(
+              call.id,
+              tx -> {
+                call.run(tx, Editor::change);
+                standing.put(call.id, call.lastAttempt());
+              });
+          return -1;
+        });
+    forgetGone();
+  }
+
+  private static void change(Run run) {
+    switch (run.random.nextInt(10)) {
+      case 0 -> {
+        run.get(run.anyShared());
+        run.change(run.anyShared());
+      }
+      case 1, 2 -> run.change(run.any(Pool.SMALL));
+      case 3 -> new Catalogue(run).reshape(6);
+      case 4 -> new Fittings(run).browse();
+      case 5 -> run.create(200, 0);
+      default -> new Fittings(run).change();
+    }
+    // An addition never clashes, so nothing else would stop it from being saved twice.
+    new Catalogue(run).tally();
+  }
+
+  void display() {
+    Call call = connection.call(Kind.DISPLAY).over(this::unsaved);
+    call.make(
+        () ->
+            session.read(
+                view ->
+                    call.run(
+                        view,
+                        run -> {
+                          new Fittings(run).browse();
+                          new Catalogue(run).browse();
+                          new Fittings(run).browse();
+                          run.get(run.anyShared());
+                        })));
+  }
+
+  Call save() {
+    return save(() -> {});
+  }
+
+  Call save(Runnable beforeCommit) {
+    Call call = connection.call(Kind.SAVE).over(this::unsaved);
+    call.make(() -> session.save(tx -> call.run(tx, _ -> beforeCommit.run())));
+    if (call.failedWith(InDoubtException.class)) {
+      connection.tape().add(Auditor.resolved(call.id, Connection.insist(session::resolve)));
+    }
+    forgetGone();
+    return call;
+  }
+
+  List<String> discard(EditingSession.Edit edit) {
+    List<String> gone = session.discard(edit).stream().map(EditingSession.Edit::label).toList();
+    forgetGone();
+    return gone;
+  }
+
+  private void redo() {
+    Map<String, String> before = new LinkedHashMap<>(standing);
+    try {
+      session.redo(session.clashes());
+      connection.tape().count("redos");
+    } catch (KeelsonException leftAsItWas) {
+      standing.putAll(before);
+    }
+  }
+
+  private List<String> unsaved() {
+    return List.copyOf(standing.values());
+  }
+
+  private void forgetGone() {
+    standing.keySet().retainAll(labels());
+  }
+}

@@ -1,0 +1,5 @@
+/** The workstations. They use only the public API. */
+@NullMarked
+package dev.keelson.audit.load;
+
+import org.jspecify.annotations.NullMarked;
