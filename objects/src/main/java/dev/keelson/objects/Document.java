@@ -24,10 +24,10 @@ import java.util.function.LongUnaryOperator;
  *       no tag, and do not say.
  * </ul>
  *
- * <p>An empty number is CBOR's {@code undefined}. A map whose keys are neither strings nor enums is
- * a set of {@code [key, value]} pairs. Other programs may write any form of CBOR. An object with
- * another tag or simple value, or with a key that is repeated or is not text, can be changed only
- * as bytes.
+ * <p>An empty number is CBOR's {@code undefined}. A Java array is stored as a list, and a {@code
+ * byte[]} as a {@link Blob} is. A map whose keys are neither strings nor enums is a set of {@code
+ * [key, value]} pairs. Other programs may write any form of CBOR. An object with another tag or
+ * simple value, or with a key that is repeated or is not text, can be changed only as bytes.
  *
  * @param type a name to compare with the one that a reader expects; it never selects a class to
  *     load
