@@ -7,5 +7,5 @@ module keelson.objects {
   exports dev.keelson.objects;
 
   provides dev.keelson.client.internal.index.StoredForms with
-      dev.keelson.objects.TypedForms;
+      dev.keelson.objects.internal.structures.TypedForms;
 }

@@ -98,12 +98,25 @@ class ArchitectureTest {
     "deploy, deploy",
     "health, health",
     "backup, deploy",
-    "transfer, deploy",
-    "console, health backup transfer",
+    "console, health backup",
+    "transfer, deploy console",
     "local, deploy console",
   })
   void commandsAreAboveTheRestOfTheCli(String part, String below) {
     assertUsesOnly("dev.keelson.cli.*..", packages("cli.", part)[0], packages("cli.", below));
+  }
+
+  @Test
+  void theInternalsOfObjectsKnowOnlyTheValuesOfItsApi() {
+    String values = "Document|Handle|Ref|WrongTypeException|Fallback|MayBeAbsent|StoredAs";
+    noClasses()
+        .that()
+        .resideInAPackage("dev.keelson.objects.internal..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.keelson.objects")
+                .and(DescribedPredicate.not(nameMatching("dev.keelson.objects.(" + values + ")"))))
+        .check(PRODUCT);
   }
 
   @Test
@@ -124,9 +137,10 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  @Test
-  void noServerPackagesFormACycle() {
-    slices().matching("dev.keelson.server.(**)").should().beFreeOfCycles().check(PRODUCT);
+  @ParameterizedTest
+  @CsvSource({"server.(**)", "objects.internal.(**)", "cli.(**)", "client.internal.(**)"})
+  void noPackagesFormACycle(String packages) {
+    slices().matching("dev.keelson." + packages).should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.objects.internal.codec.RecordBinding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

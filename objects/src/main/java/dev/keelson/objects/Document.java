@@ -2,12 +2,11 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
-import com.fasterxml.jackson.databind.node.TextNode;
-import dev.keelson.client.internal.table.Membership;
-import java.util.Arrays;
+import dev.keelson.objects.internal.cbor.ArrayKind;
+import dev.keelson.objects.internal.cbor.DocumentFormat;
+import dev.keelson.objects.internal.cbor.EmptyNumber;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -36,17 +35,6 @@ import java.util.function.LongUnaryOperator;
 public record Document(String type, ObjectNode fields) {
   /** How deep records and collections may nest, counting the array around the document. */
   public static final int MAX_DEPTH = 1000;
-
-  static final int FIRST_VERSION = 1;
-  static final int EMPTY_NUMBERS_VERSION = 2;
-  static final int LISTS_AND_SETS_VERSION = 3;
-
-  /** The document's tag and the head of its array. */
-  private static final byte[] MAGIC = {(byte) 0xD9, 0x4B, 0x45, (byte) 0x83};
-
-  private static final Literal START = start(FIRST_VERSION);
-  private static final Literal START_WITH_EMPTY_NUMBERS = start(EMPTY_NUMBERS_VERSION);
-  private static final Literal START_WITH_LISTS_AND_SETS = start(LISTS_AND_SETS_VERSION);
 
   private record Target(long id) {}
 
@@ -97,8 +85,7 @@ public record Document(String type, ObjectNode fields) {
 
   /** Whether these bytes begin as a document does, in any version of the format. */
   public static boolean isDocument(byte[] bytes) {
-    return bytes.length > MAGIC.length
-        && Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length);
+    return DocumentFormat.isDocument(bytes);
   }
 
   /**
@@ -107,20 +94,7 @@ public record Document(String type, ObjectNode fields) {
    * @throws WrongTypeException if they are not a document that this library can read
    */
   public static Document decode(byte[] bytes) {
-    if (!isDocument(bytes)) {
-      throw new WrongTypeException("it holds plain bytes, not a typed object");
-    }
-    CborInput in = new CborInput(bytes, 0);
-    try {
-      if (takeStart(in)
-          && in.node() instanceof TextNode type
-          && in.node(1) instanceof ObjectNode fields) {
-        return new Document(type.textValue(), fields);
-      }
-    } catch (CborInput.Irregular e) {
-      // Another program wrote it, or it is damaged.
-    }
-    return ForeignCbor.document(bytes);
+    return DocumentFormat.decode(bytes);
   }
 
   /** The bytes to store. */
@@ -130,75 +104,6 @@ public record Document(String type, ObjectNode fields) {
 
   /** The bytes to store, with the id in each reference replaced. */
   public byte[] encode(LongUnaryOperator ids) {
-    CborOutput out = new CborOutput(256);
-    boolean hasListOrSet = ArrayKind.isStatedIn(fields);
-    out.bareArray = hasListOrSet ? ArrayKind.LIST : ArrayKind.UNSTATED;
-    out.put(START_WITH_LISTS_AND_SETS);
-    out.descend();
-    out.text(type);
-    out.node(withMarkFirst(), ids);
-    byte[] written = out.toArray();
-    if (!hasListOrSet) {
-      written[MAGIC.length] = earlierVersion(survey(written));
-    }
-    return written;
-  }
-
-  /** A member of a table is known by its first field, wherever a tool has put that. */
-  private ObjectNode withMarkFirst() {
-    JsonNode mark = fields.path(Membership.FIELD);
-    if (!mark.isArray() || mark.size() > 1 || (mark.size() == 1 && !isReference(mark.path(0)))) {
-      return fields;
-    }
-    ObjectNode ordered = fields.objectNode().putNull(Membership.FIELD);
-    ordered.setAll(fields);
-    return ordered.set(Membership.FIELD, list().addAll((ArrayNode) mark));
-  }
-
-  /** All that comes before the fields of an object of this type. */
-  static Literal head(String type) {
-    CborOutput out = new CborOutput(type.length());
-    out.put(START_WITH_LISTS_AND_SETS);
-    out.text(type);
-    return Literal.of(out.toArray());
-  }
-
-  private static Literal start(int version) {
-    return Literal.of(new byte[] {MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], (byte) version});
-  }
-
-  /** Steps over all that comes before the type, if the version is known. */
-  static boolean takeStart(CborInput in) {
-    boolean isNewest = in.take(START_WITH_LISTS_AND_SETS);
-    in.bareArray = isNewest ? ArrayKind.LIST : ArrayKind.UNSTATED;
-    return isNewest || in.take(START) || in.take(START_WITH_EMPTY_NUMBERS);
-  }
-
-  /** An object that was written in the newest format, in the lowest that can hold it. */
-  static byte[] stamp(byte[] written) {
-    CborInput in = survey(written);
-    if (in.hasSkippedListOrSet) {
-      return written;
-    } else if (in.hasSkippedUnstatedArray) {
-      return decode(written).encode();
-    }
-    byte[] earlier = written.clone();
-    earlier[MAGIC.length] = earlierVersion(in);
-    return earlier;
-  }
-
-  private static CborInput survey(byte[] written) {
-    CborInput in = new CborInput(written, START.length());
-    in.skip();
-    in.skip();
-    return in;
-  }
-
-  private static byte earlierVersion(CborInput surveyed) {
-    return (byte) (surveyed.hasSkippedEmptyNumber ? EMPTY_NUMBERS_VERSION : FIRST_VERSION);
-  }
-
-  static byte[] bytesOf(JsonNode binary) {
-    return ((BinaryNode) binary).binaryValue();
+    return DocumentFormat.encode(type, fields, ids);
   }
 }

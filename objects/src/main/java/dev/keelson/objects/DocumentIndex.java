@@ -5,6 +5,10 @@ import dev.keelson.client.Decoder;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.objects.internal.cbor.WrongType;
+import dev.keelson.objects.internal.codec.Scalar;
+import dev.keelson.objects.internal.structures.NodeCodec;
+import dev.keelson.objects.internal.structures.TypedForms;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,7 +100,7 @@ public final class DocumentIndex {
     try {
       return (Comparable<Object>) keys.read(stored);
     } catch (WrongTypeException e) {
-      throw e.at("Cannot use this key in " + index);
+      throw WrongType.at(e, "Cannot use this key in " + index);
     }
   }
 }

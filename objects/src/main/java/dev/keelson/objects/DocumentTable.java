@@ -10,6 +10,11 @@ import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.objects.internal.cbor.WrongType;
+import dev.keelson.objects.internal.codec.Declared;
+import dev.keelson.objects.internal.codec.Marks;
+import dev.keelson.objects.internal.structures.TableCodec;
+import dev.keelson.objects.internal.structures.TypedForms;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -196,7 +201,7 @@ public final class DocumentTable {
     try (var held = view.guard.lock()) {
       return TableDefinition.read(TableReader.of(view.view()).internals(), id).ready();
     } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + table);
+      throw WrongType.at(e, "Cannot read " + table);
     }
   }
 

@@ -3,6 +3,15 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.objects.internal.cbor.ForeignCbor;
+import dev.keelson.objects.internal.cbor.Loss;
+import dev.keelson.objects.internal.cbor.WrongType;
+import dev.keelson.objects.internal.codec.Marks;
+import dev.keelson.objects.internal.codec.ObjectCodec;
+import dev.keelson.objects.internal.codec.RoundTrip;
+import dev.keelson.objects.internal.codec.Written;
+import dev.keelson.objects.internal.structures.NodeCodec;
+import dev.keelson.objects.internal.structures.TypedForms;
 import dev.keelson.protocol.Limits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * program changes only what it reads whole.
  */
 public final class Documents {
-  static final ObjectCodec<Document> ANY = ObjectCodec.of(Document.class);
+  static final ObjectCodec<Document> ANY = Codecs.of(Document.class);
 
   private Documents() {}
 
@@ -103,7 +112,7 @@ public final class Documents {
             check.accept(stored);
             return next;
           } catch (WrongTypeException e) {
-            throw e.at("Cannot replace object " + ref.id());
+            throw WrongType.at(e, "Cannot replace object " + ref.id());
           }
         });
   }
@@ -114,7 +123,7 @@ public final class Documents {
         checkIsRecord(TypedForms.storedType(stored));
         check.accept(stored);
       } catch (WrongTypeException e) {
-        throw e.at("Cannot delete object " + ref.id());
+        throw WrongType.at(e, "Cannot delete object " + ref.id());
       }
     }
     tx.forceDelete(ref);

@@ -4,6 +4,7 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.objects.internal.cbor.WrongType;
 import java.util.Spliterator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,7 +59,7 @@ final class EntryStream<E> implements Spliterator<E> {
     try (var held = view.guard.lock()) {
       return scan.next();
     } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + source);
+      throw WrongType.at(e, "Cannot read " + source);
     }
   }
 

@@ -1,6 +1,11 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.objects.internal.codec.Declared;
+import dev.keelson.objects.internal.codec.EnumBinding;
+import dev.keelson.objects.internal.codec.RecordBinding;
+import dev.keelson.objects.internal.codec.Scalar;
+import dev.keelson.objects.internal.codec.Scalars;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;

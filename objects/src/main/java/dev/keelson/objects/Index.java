@@ -2,6 +2,8 @@ package dev.keelson.objects;
 
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.objects.internal.codec.ObjectCodec;
+import dev.keelson.objects.internal.structures.NodeCodec;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -2,6 +2,10 @@ package dev.keelson.objects;
 
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.objects.internal.codec.Declared;
+import dev.keelson.objects.internal.codec.RecordBinding;
+import dev.keelson.objects.internal.codec.Scalar;
+import dev.keelson.objects.internal.structures.TableCodec;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

@@ -3,6 +3,8 @@ package dev.keelson.objects;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.objects.internal.cbor.Links;
+import dev.keelson.objects.internal.cbor.WrongType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -139,7 +141,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     try {
       return ref.codec().get(view(), ref.id());
     } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + ref);
+      throw WrongType.at(e, "Cannot read " + ref);
     }
   }
 
@@ -154,7 +156,7 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
     try (var held = guard.lock()) {
       return work.apply(structures());
     } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + target);
+      throw WrongType.at(e, "Cannot read " + target);
     }
   }
 

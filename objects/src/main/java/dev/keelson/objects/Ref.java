@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.objects.internal.codec.ObjectCodec;
 import dev.keelson.protocol.Ids;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class Ref<T> implements Handle {
     if (!Ids.isValid(id)) {
       throw new IllegalArgumentException(id + " is not an object id");
     }
-    return new Ref<>(ObjectCodec.of(type), id);
+    return new Ref<>(Codecs.of(type), id);
   }
 
   /** The same object as another type, such as its sealed interface or one of that one's records. */

@@ -3,6 +3,8 @@ package dev.keelson.objects;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.objects.internal.codec.ObjectCodec;
+import dev.keelson.objects.internal.structures.NodeCodec;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

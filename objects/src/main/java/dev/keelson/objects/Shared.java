@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.internal.table.Copier;
+import dev.keelson.objects.internal.codec.RecordBinding;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ public final class Shared {
         stored.ids(),
         Stream.concat(
                 stored.types().stream(),
-                Binder.of(type).members().stream().map(RecordBinding::name))
+                Binder.SCHEMAS.bindingOf(type).members().stream().map(RecordBinding::name))
             .collect(Collectors.toSet()));
   }
 }

@@ -7,6 +7,11 @@ import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.objects.internal.cbor.ForeignCbor;
+import dev.keelson.objects.internal.cbor.Loss;
+import dev.keelson.objects.internal.cbor.WrongType;
+import dev.keelson.objects.internal.codec.Marks;
+import dev.keelson.objects.internal.codec.ObjectCodec;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -176,7 +181,7 @@ public final class Table<T> implements Handle {
           query.apply(TableReader.of(view.view())),
           entry -> new Ref<>(members, entry.id()));
     } catch (WrongTypeException e) {
-      throw e.at("Cannot read " + this);
+      throw WrongType.at(e, "Cannot read " + this);
     }
   }
 

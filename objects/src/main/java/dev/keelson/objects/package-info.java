@@ -1,4 +1,4 @@
-/** Typed objects and a sorted map on top of the client. */
+/** Typed objects, with their indexes, tables, sets and sums. Start at {@link Keelson}. */
 @NullMarked
 package dev.keelson.objects;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.objects.internal.codec.RecordAccess;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.TreeWriter;
+import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.objects.internal.codec.ValueSize;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -76,11 +77,11 @@ class ObjectCodecTest {
 
   @SuppressWarnings("unchecked")
   static <T> byte[] encode(T value) {
-    return ObjectCodec.of((Class<T>) value.getClass()).encode(value);
+    return Codecs.of((Class<T>) value.getClass()).encode(value);
   }
 
   static <T> T decode(Class<T> type, byte[] bytes) {
-    return ObjectCodec.of(type).decode(bytes);
+    return Codecs.of(type).decode(bytes);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.objects.internal.codec.Spellings;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;

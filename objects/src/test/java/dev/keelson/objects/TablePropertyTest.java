@@ -15,6 +15,7 @@ import dev.keelson.objects.Yard.Box;
 import dev.keelson.objects.Yard.Part;
 import dev.keelson.objects.Yard.Place;
 import dev.keelson.objects.Yard.Service;
+import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.objects.GeneratedRecords.Family;
 import dev.keelson.objects.GeneratedRecords.Version;
+import dev.keelson.objects.internal.codec.RecordAccess;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.net.URLClassLoader;

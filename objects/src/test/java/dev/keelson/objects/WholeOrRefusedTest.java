@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.objects.internal.codec.GapTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,13 @@
 package dev.keelson.objects;
 
+import dev.keelson.objects.internal.codec.ObjectCodec;
+
 /** Lets the benchmark time the codec alone, which is not public. It needs the class path. */
 public final class CodecAccess<T> {
   private final ObjectCodec<T> codec;
 
   public CodecAccess(Class<T> type) {
-    codec = ObjectCodec.of(type);
+    codec = Codecs.of(type);
   }
 
   /** As {@link Ref#of}, without its checks and its search for the type. */

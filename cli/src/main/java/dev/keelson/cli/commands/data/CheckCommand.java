@@ -2,7 +2,6 @@ package dev.keelson.cli.commands.data;
 
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
-import dev.keelson.cli.console.InterruptibleJob;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.transfer.Verifier;
 import dev.keelson.client.Database;

@@ -8,7 +8,6 @@ import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.FileOrStream;
-import dev.keelson.cli.console.InterruptibleJob;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.transfer.Exporter;
 import dev.keelson.cli.transfer.Reporter;

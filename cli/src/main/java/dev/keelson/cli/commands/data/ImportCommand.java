@@ -4,7 +4,6 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.FileOrStream;
-import dev.keelson.cli.console.InterruptibleJob;
 import dev.keelson.cli.transfer.GzipInput;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.client.ClientOptions;

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Node;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,6 +2,11 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.Evidences;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.SaveAttempt;
+import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Tx;

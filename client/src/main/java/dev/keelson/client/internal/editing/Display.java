@@ -1,6 +1,11 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.MergedEntries;
+import dev.keelson.client.internal.editing.log.ShownEntries;
+import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
@@ -134,7 +139,7 @@ final class Display extends OverlayView
     }
 
     @Override
-    @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
+    protected @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
       return edits.firstIn(index, range, ascending) instanceof UnsavedStructures.KeyState state
           ? new Entry(state.key(), state.id())
           : null;
@@ -142,7 +147,7 @@ final class Display extends OverlayView
 
     /** An unsaved entry shows nothing of the committed one, so an earlier sight of that stands. */
     @Override
-    long onUnsavedRead(Object key) {
+    protected long onUnsavedRead(Object key) {
       return editing.shownEntries.of(index, key) instanceof ShownEntries.Sight sight
               && !sight.isForgotten()
           ? sight.id()
@@ -150,7 +155,7 @@ final class Display extends OverlayView
     }
 
     @Override
-    void onLookUp(Object key, long id, long leaf) {
+    protected void onLookUp(Object key, long id, long leaf) {
       // Most of a redraw shows what the last one did.
       if (!editing.shownEntries.renew(index, key, id)) {
         onScanned(EntryRead.of(key, id), leaf);
@@ -158,7 +163,7 @@ final class Display extends OverlayView
     }
 
     @Override
-    void onScanned(EntryRead read, long leaf) {
+    protected void onScanned(EntryRead read, long leaf) {
       notes.onEntries(index, read, () -> overlay.find(leaf) == null ? committed.version(leaf) : 0);
     }
 

@@ -1,5 +1,11 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.editing.log.MergedEntries;
+import dev.keelson.client.internal.editing.log.ShownEntries;
+import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -35,7 +41,7 @@ final class DraftEntries extends MergedEntries {
   }
 
   @Override
-  @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
+  protected @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
     Map.Entry<Object, Long> own = range.firstIn(use.changed(), ascending);
     KeyRange ahead = own == null ? range : range.through(own.getKey(), ascending);
     UnsavedStructures.KeyState other = earlier.firstIn(index, ahead, ascending);
@@ -46,7 +52,7 @@ final class DraftEntries extends MergedEntries {
   }
 
   @Override
-  long onUnsavedRead(Object key) {
+  protected long onUnsavedRead(Object key) {
     if (!use.changed().containsKey(key)) {
       restOnChangeOf(key);
     }
@@ -54,12 +60,12 @@ final class DraftEntries extends MergedEntries {
   }
 
   @Override
-  void onLookUp(Object key, long id, long leaf) {
+  protected void onLookUp(Object key, long id, long leaf) {
     use.looked().putIfAbsent(key, id);
   }
 
   @Override
-  void onScanned(EntryRead read, long leaf) {
+  protected void onScanned(EntryRead read, long leaf) {
     use.scanned().add(read);
     scannedBytes += read.heapBytes();
     // The account lets a first edit of any size in, but nothing else bounds an edit's scans.

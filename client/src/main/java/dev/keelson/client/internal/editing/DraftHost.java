@@ -1,6 +1,9 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.IndexId;

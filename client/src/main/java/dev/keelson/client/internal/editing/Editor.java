@@ -9,6 +9,8 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Transactions;

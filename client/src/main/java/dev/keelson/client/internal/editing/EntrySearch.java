@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.EntryChange;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
 import java.util.LinkedHashMap;

@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.MergedEntries;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -69,7 +71,7 @@ final class NestedStructures implements Structures {
     }
 
     @Override
-    @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
+    protected @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
       return null;
     }
 
@@ -84,20 +86,20 @@ final class NestedStructures implements Structures {
     }
 
     @Override
-    long onUnsavedRead(Object key) {
+    protected long onUnsavedRead(Object key) {
       return EntryRead.UNKNOWN;
     }
 
     /** As a range, since an earlier edit's change may hide the key from the body's own look-up. */
     @Override
-    void onLookUp(Object key, long id, long leaf) {
+    protected void onLookUp(Object key, long id, long leaf) {
       onScanned(
           id == Entry.NONE ? new EntryRead(KeyRange.only(key), Node.EMPTY) : EntryRead.of(key, id),
           leaf);
     }
 
     @Override
-    void onScanned(EntryRead read, long leaf) {
+    protected void onScanned(EntryRead read, long leaf) {
       edit.entries(index).onScanned(read, leaf);
     }
   }

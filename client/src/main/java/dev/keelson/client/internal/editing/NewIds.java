@@ -1,7 +1,9 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
-import dev.keelson.client.internal.editing.Creations.Created;
+import dev.keelson.client.internal.editing.log.Creations;
+import dev.keelson.client.internal.editing.log.Creations.Created;
+import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -3,6 +3,8 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Transactions;

@@ -7,6 +7,8 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
 import java.util.Arrays;

@@ -2,6 +2,9 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.StepStore;
 import dev.keelson.protocol.ObjectSet;

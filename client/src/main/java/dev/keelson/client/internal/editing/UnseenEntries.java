@@ -2,6 +2,8 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import java.util.function.LongSupplier;

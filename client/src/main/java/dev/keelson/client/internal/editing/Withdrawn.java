@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import java.util.HashSet;
 import java.util.Set;
 

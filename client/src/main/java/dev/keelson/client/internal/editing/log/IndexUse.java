@@ -1,0 +1,63 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.index.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What one edit read and changed of one index. Its draft fills it in.
+ *
+ * @param looked the committed id under each key that it looked up, or {@link EntryRead#UNKNOWN} if
+ *     an earlier edit's change hid that
+ * @param scanned the ranges, as far as it consumed them
+ * @param unseen the keys that it changed although the display had shown another entry, with that
+ *     one
+ * @param changed each key's new id, or {@link Entry#NONE}
+ * @param leaves the length of each leaf that the changes would have gone to
+ */
+public record IndexUse(
+    NavigableMap<Object, Long> looked,
+    List<EntryRead> scanned,
+    NavigableMap<Object, ShownEntries.Sight> unseen,
+    NavigableMap<Object, Long> changed,
+    Map<Long, Integer> leaves) {
+  private static final int USE_BYTES = 512;
+  private static final int MAPPED_BYTES = 64;
+
+  /** A change, and its entry in the {@link EditLog}. */
+  private static final int CHANGE_BYTES = 192;
+
+  public IndexUse() {
+    this(new TreeMap<>(), new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new HashMap<>());
+  }
+
+  /** The entry that the user takes the change of this key to replace, or unknown if it is blind. */
+  public long replaced(Object key) {
+    return unseen.get(key) instanceof ShownEntries.Sight sight
+        ? sight.id()
+        : looked.getOrDefault(key, EntryRead.UNKNOWN);
+  }
+
+  /** False if it only notes the leaves that the upkeep of a table will change. */
+  public boolean canClash() {
+    return !(looked.isEmpty() && scanned.isEmpty() && changed.isEmpty() && unseen.isEmpty());
+  }
+
+  /** Whether it read one of these keys, or a range that has one. */
+  public boolean hasReadAnyOf(NavigableMap<Object, Long> keys) {
+    return looked.keySet().stream().anyMatch(keys::containsKey)
+        || scanned.stream().anyMatch(read -> read.range().firstIn(keys, true) != null);
+  }
+
+  long heapBytes() {
+    return USE_BYTES
+        + looked.keySet().stream().mapToLong(key -> MAPPED_BYTES + EntryRead.heapBytesOf(key)).sum()
+        + scanned.stream().mapToLong(EntryRead::heapBytes).sum()
+        + (long) CHANGE_BYTES * changed.size()
+        + 2L * MAPPED_BYTES * (unseen.size() + leaves.size());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of an edit's body read and changed. All but the body is plain, unchanging data. */
+public final class RecordedEdit implements Edit {
+  private static final int EDIT_BYTES = 768;
+
+  /** A write or an addition, and its entries in the {@link EditLog}. */
+  private static final int WRITE_BYTES = 256;
+
+  private static final int PAGE_BYTES = 64;
+
+  /** Tells it from the session's other edits. A redo keeps it. */
+  public final long serial;
+
+  /** Null if it was read from storage, or resolves a clash. */
+  public final @Nullable Consumer<Transaction> body;
+
+  public final Footprint objects;
+  public final Map<IndexId, IndexUse> indexes;
+
+  /** By the id of a sum, the amount that it adds. */
+  public final Map<Long, Long> added;
+
+  /** The sums whose values it read. It rests on all earlier additions to them. */
+  public final Set<Long> sumsRead;
+
+  public final Creations creations;
+
+  /** For each write, a number at which the committed object was as the edit found it. */
+  final long[] replaced;
+
+  /** The committed objects that it read. */
+  public final ObjectSet reads;
+
+  /** Unless it was simply made, the user has accepted what it replaces. */
+  public final Step.Origin origin;
+
+  public final Step.Evidence evidence;
+
+  private final String label;
+
+  public RecordedEdit(
+      long serial,
+      String label,
+      @Nullable Consumer<Transaction> body,
+      Footprint objects,
+      long[] replaced,
+      Map<IndexId, IndexUse> indexes,
+      Map<Long, Long> added,
+      Set<Long> sumsRead,
+      Creations creations,
+      Step.Origin origin,
+      Step.Evidence evidence) {
+    this.serial = serial;
+    this.label = label;
+    this.body = body;
+    this.objects = objects;
+    this.replaced = replaced;
+    this.indexes = indexes;
+    this.added = added;
+    this.sumsRead = sumsRead;
+    this.creations = creations;
+    this.origin = origin;
+    this.evidence = evidence;
+    PageMasks read = new PageMasks();
+    for (int i = 0; i < objects.versions().length; i += 2) {
+      read.add(objects.versions()[i]);
+    }
+    reads = read.toSet();
+  }
+
+  /** The position of an object's write among writes in ascending order, or a negative number. */
+  public static int indexOf(List<Write> writes, long id) {
+    Write key = new Write(id, Write.Kind.PUT, new byte[0]);
+    return Collections.binarySearch(writes, key, Comparator.comparingLong(Write::id));
+  }
+
+  /** The heap that it takes, but for what its body has captured. */
+  public long heapBytes() {
+    return EDIT_BYTES
+        + 2L * (label.length() + objects.message().length())
+        + Stream.concat(objects.writes().stream(), evidence.bases().stream())
+            .mapToLong(write -> WRITE_BYTES + Layout.bytes(write.value().length))
+            .sum()
+        + (long) WRITE_BYTES * (added.size() + sumsRead.size())
+        + indexes.values().stream().mapToLong(IndexUse::heapBytes).sum()
+        + (long) Long.BYTES
+            * (objects.versions().length
+                + evidence.digests().length
+                + 4L * objects.restsOn().size())
+        + creations.heapBytes()
+        + (long) PAGE_BYTES
+            * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
+  }
+
+  @Override
+  public String label() {
+    return label;
+  }
+
+  @Override
+  public long[] written() {
+    return objects.writes().stream().mapToLong(Write::id).filter(BaseView::isObject).toArray();
+  }
+
+  @Override
+  public byte @Nullable [] value(long id) {
+    List<Write> writes = objects.writes();
+    int index = indexOf(writes, id);
+    return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
+        ? null
+        : writes.get(index).value().clone();
+  }
+
+  @Override
+  public String toString() {
+    return label;
+  }
+}

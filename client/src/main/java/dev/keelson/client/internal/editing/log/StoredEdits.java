@@ -1,0 +1,126 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.work.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Converts edits to their stored form and back. */
+public final class StoredEdits {
+  private StoredEdits() {}
+
+  public static Step.Edit store(RecordedEdit edit) {
+    Footprint objects = edit.objects;
+    long[] pairs = objects.versions();
+    List<Step.IndexUse> indexes = new ArrayList<>();
+    edit.indexes.forEach((index, use) -> indexes.add(store(index, use)));
+    return new Step.Edit(
+        edit.serial,
+        edit.label(),
+        objects.message(),
+        edit.origin,
+        objects.snapshot(),
+        objects.newestRead(),
+        objects.writes(),
+        edit.replaced,
+        objects.created(),
+        IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i]).toArray(),
+        IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i + 1]).toArray(),
+        objects.readUnsaved(),
+        objects.nodes(),
+        array(new TreeSet<>(objects.restsOn())),
+        indexes,
+        array(edit.added.keySet()),
+        array(edit.added.values()),
+        array(new TreeSet<>(edit.sumsRead)),
+        edit.evidence);
+  }
+
+  public static RecordedEdit load(Step.Edit edit) {
+    long[] pairs = new long[2 * edit.readIds().length];
+    Arrays.setAll(pairs, i -> (i % 2 == 0 ? edit.readIds() : edit.readVersions())[i / 2]);
+    Map<IndexId, IndexUse> indexes = new LinkedHashMap<>();
+    edit.indexes()
+        .forEach(use -> indexes.put(new IndexId(use.root(), use.type().intern()), load(use)));
+    Map<Long, Long> added = new LinkedHashMap<>();
+    for (int i = 0; i < edit.sums().length; i++) {
+      added.put(edit.sums()[i], edit.amounts()[i]);
+    }
+    Footprint objects =
+        new Footprint(
+            edit.snapshot(),
+            edit.writes(),
+            edit.created(),
+            pairs,
+            edit.readUnsaved(),
+            edit.nodes(),
+            set(edit.restsOn()),
+            edit.newestRead(),
+            edit.message());
+    return new RecordedEdit(
+        edit.serial(),
+        edit.label(),
+        null,
+        objects,
+        edit.replaced(),
+        indexes,
+        added,
+        set(edit.sumsRead()),
+        Creations.NONE,
+        edit.origin(),
+        edit.evidence());
+  }
+
+  private static Step.IndexUse store(IndexId index, IndexUse use) {
+    StoredKeys keys = new StoredKeys(index.type());
+    Map<Object, Long> unseen = new TreeMap<>();
+    use.unseen().forEach((key, sight) -> unseen.put(key, sight.id()));
+    return new Step.IndexUse(
+        index.root(),
+        index.type(),
+        keys.store(use.looked()),
+        use.scanned().stream().map(keys::store).toList(),
+        keys.store(unseen),
+        use.unseen().values().stream().mapToLong(ShownEntries.Sight::asOf).toArray(),
+        keys.store(use.changed()),
+        array(use.leaves().keySet()),
+        array(use.leaves().values()));
+  }
+
+  private static IndexUse load(Step.IndexUse stored) {
+    StoredKeys keys = new StoredKeys(stored.type());
+    IndexUse use = new IndexUse();
+    keys.forEach(stored.looked(), use.looked()::put);
+    keys.forEach(stored.changed(), use.changed()::put);
+    stored.scanned().forEach(range -> use.scanned().add(keys.load(range)));
+    Iterator<Long> asOf = Arrays.stream(stored.unseenAsOf()).iterator();
+    keys.forEach(
+        stored.unseen(),
+        (key, id) ->
+            use.unseen()
+                .put(key, new ShownEntries.Sight(id, asOf.next(), id == EntryRead.UNKNOWN)));
+    for (int i = 0; i < stored.leaves().length; i++) {
+      use.leaves().put(stored.leaves()[i], (int) stored.leafBytes()[i]);
+    }
+    return use;
+  }
+
+  private static long[] array(Collection<? extends Number> numbers) {
+    return numbers.stream().mapToLong(Number::longValue).toArray();
+  }
+
+  private static Set<Long> set(long[] numbers) {
+    return Arrays.stream(numbers).boxed().collect(Collectors.toUnmodifiableSet());
+  }
+}

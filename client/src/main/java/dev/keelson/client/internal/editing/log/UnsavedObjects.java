@@ -1,0 +1,148 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.table.MemberWrites;
+import dev.keelson.client.internal.txn.Draft;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Each object's states after the edits of an {@link EditLog}. */
+public final class UnsavedObjects {
+  /**
+   * An object after one edit.
+   *
+   * @param position the edit's place in the log
+   * @param kind how it will be committed, given the writes before it
+   * @param restsOnDisplay false if the object's first write creates it, is blind, or was redone
+   */
+  public record State(
+      long edit,
+      int position,
+      Write.Kind kind,
+      byte[] value,
+      OverlayView.Written state,
+      boolean created,
+      boolean restsOnDisplay,
+      @Nullable State previous)
+      implements Draft.Unsaved {}
+
+  public final MemberWrites members = new MemberWrites();
+
+  private final Map<Long, State> latest = new ConcurrentHashMap<>();
+  private boolean hasCreated;
+
+  public @Nullable State latest(long id) {
+    return latest.get(id);
+  }
+
+  int size() {
+    return latest.size();
+  }
+
+  public boolean hasCreated() {
+    return hasCreated;
+  }
+
+  public boolean isCreated(long id) {
+    return latest.get(id) instanceof State state && state.created;
+  }
+
+  public boolean isDeleted(long id) {
+    return latest.get(id) instanceof State state && state.kind == Write.Kind.DELETE;
+  }
+
+  LongStream ids() {
+    return latest.keySet().stream().mapToLong(id -> id);
+  }
+
+  /** The writes of the log's first so many edits. */
+  OverlayView.Overlay overlay(int edits) {
+    return id -> {
+      State unsaved = latest.get(id);
+      while (unsaved != null && unsaved.position >= edits) {
+        unsaved = unsaved.previous;
+      }
+      return unsaved == null ? null : unsaved.state;
+    };
+  }
+
+  void add(RecordedEdit edit, int position) {
+    hasCreated |= edit.objects.created().pageCount() > 0;
+    List<Write> writes = edit.objects.writes();
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
+      members.add(write.id(), write.value());
+      State previous = latest.get(write.id());
+      Write.Kind kind = write.kind();
+      long replaces = edit.replaced[i];
+      boolean created = edit.objects.created().contains(write.id());
+      boolean restsOnDisplay =
+          !created && edit.origin == Step.Origin.MADE && edit.reads.contains(write.id());
+      if (previous != null) {
+        previous.state.dropDecoded();
+      }
+      if (previous != null && edit.origin != Step.Origin.RESOLVED) {
+        kind = kind == Write.Kind.BLIND ? previous.kind : kind;
+        replaces = previous.state.replaces;
+        created = previous.created;
+        restsOnDisplay = previous.restsOnDisplay;
+      }
+      var state =
+          new OverlayView.Written(kind == Write.Kind.DELETE ? null : write.value(), replaces);
+      latest.put(
+          write.id(),
+          new State(
+              edit.serial,
+              position,
+              kind,
+              write.value(),
+              state,
+              created,
+              restsOnDisplay,
+              previous));
+    }
+  }
+
+  /** What a save in this transaction replaces. It has found no clash, and written nothing yet. */
+  public SaveAttempt.Replaced replacedIn(Tx tx) {
+    long[] ids = ids().sorted().toArray();
+    long outer = tx.viewLock.acquire();
+    try {
+      return new SaveAttempt.Replaced(
+          ids,
+          LongStream.of(ids)
+              .map(
+                  id ->
+                      latest.get(id) instanceof State state && state.restsOnDisplay
+                          ? tx.committedVersion(id)
+                          : 0)
+              .toArray());
+    } finally {
+      tx.viewLock.holder = outer;
+    }
+  }
+
+  /** The same for a save that an earlier run has sent. */
+  SaveAttempt.Replaced replacedAsRead() {
+    long[] ids = ids().sorted().toArray();
+    return new SaveAttempt.Replaced(
+        ids,
+        LongStream.of(ids)
+            .map(
+                id ->
+                    latest.get(id) instanceof State state && state.restsOnDisplay
+                        ? state.state.replaces
+                        : 0)
+            .toArray());
+  }
+
+  public void writeIn(Tx tx) {
+    latest.forEach((id, state) -> tx.repeat(new Write(id, state.kind, state.value), state.created));
+  }
+}

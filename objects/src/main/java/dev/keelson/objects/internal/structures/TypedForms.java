@@ -1,0 +1,140 @@
+package dev.keelson.objects.internal.structures;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.client.Decoder;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableForms;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
+import dev.keelson.objects.internal.cbor.CborInput;
+import dev.keelson.objects.internal.cbor.DocumentFormat;
+import dev.keelson.objects.internal.cbor.ForeignCbor;
+import dev.keelson.objects.internal.cbor.Links;
+import dev.keelson.objects.internal.cbor.Loss;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+
+/** Tells the client library how indexes and sums are stored. */
+public final class TypedForms implements TableForms {
+  private final Map<String, Nodes> nodes = new ConcurrentHashMap<>();
+
+  /** For {@link java.util.ServiceLoader}. */
+  public TypedForms() {}
+
+  @Override
+  public String typeOf(byte[] value) {
+    return storedType(value);
+  }
+
+  /** Reads only the head of what this library wrote. */
+  public static String storedType(byte[] value) {
+    if (!Document.isDocument(value)) {
+      return "";
+    }
+    try {
+      CborInput in = new CborInput(value, 0);
+      if (DocumentFormat.takeStart(in) && in.node() instanceof TextNode type) {
+        return type.textValue();
+      }
+    } catch (CborInput.Irregular e) {
+      // Another program wrote it.
+    }
+    try {
+      return Document.decode(value).type();
+    } catch (WrongTypeException e) {
+      return ""; // Plain bytes that begin as a document does.
+    }
+  }
+
+  /** Plain bytes may hold anything. */
+  @Override
+  public boolean hasMovedElement(byte[] before, byte[] after) {
+    try {
+      return hasMovedElement(Document.decode(before).fields(), Document.decode(after).fields());
+    } catch (WrongTypeException e) {
+      return true;
+    }
+  }
+
+  private static boolean hasMovedElement(JsonNode before, JsonNode after) {
+    List<Object> earlier = elementsOrKeys(before);
+    List<Object> later = elementsOrKeys(after);
+    Set<Object> known = new HashSet<>(earlier);
+    Iterator<JsonNode> earlierValues = before.iterator();
+    Iterator<JsonNode> laterValues = after.iterator();
+    for (int i = 0; i < Math.min(earlier.size(), later.size()); i++) {
+      if ((!later.get(i).equals(earlier.get(i)) && known.contains(later.get(i)))
+          || hasMovedElement(earlierValues.next(), laterValues.next())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Object> elementsOrKeys(JsonNode node) {
+    List<Object> all = new ArrayList<>();
+    (node.isObject() ? node.fieldNames() : node.iterator()).forEachRemaining(all::add);
+    return all;
+  }
+
+  @Override
+  public Nodes nodes(String type) {
+    return type.equals(Membership.NODE)
+        ? TableNodeCodec.INSTANCE
+        : nodes.computeIfAbsent(type, NodeCodec::named);
+  }
+
+  @Override
+  public Sums sums() {
+    return SumCodec.INSTANCE;
+  }
+
+  @Override
+  public TableForms.Fields fieldsOf(byte[] member) {
+    return TableCodec.fieldsOf(member);
+  }
+
+  @Override
+  public Decoder<TableDefinition> definitions() {
+    return TableCodec.DEFINITIONS;
+  }
+
+  @Override
+  public byte[] encode(TableDefinition definition) {
+    return TableCodec.encode(definition);
+  }
+
+  @Override
+  public Decoder<List<Long>> users() {
+    return TableCodec.USERS;
+  }
+
+  @Override
+  public byte[] encodeUsers(List<Long> tables) {
+    return TableCodec.encodeUsers(tables);
+  }
+
+  @Override
+  public long[] references(byte[] value) {
+    return Links.in(value, Set.of());
+  }
+
+  @Override
+  public byte[] relink(byte[] value, LongUnaryOperator ids) {
+    if (LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
+      return value;
+    } else if (ForeignCbor.firstLoss(value) instanceof Loss loss) {
+      throw new WrongTypeException("Cannot copy a " + storedType(value) + ": " + loss.explain());
+    }
+    return Document.decode(value).encode(ids);
+  }
+}
