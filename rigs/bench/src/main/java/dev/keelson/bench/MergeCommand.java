@@ -2,7 +2,10 @@ package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
 import dev.keelson.bench.load.Audit;
+import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
+import dev.keelson.bench.load.Kind;
+import dev.keelson.bench.load.Result;
 import dev.keelson.bench.run.Measurement;
 import dev.keelson.bench.run.Report;
 import dev.keelson.bench.run.Roster;
@@ -48,6 +51,7 @@ final class MergeCommand implements Callable<Integer> {
     SliceResult first = runs.getFirst().getFirst();
     Roster roster = first.roster();
     int processes = runs.getFirst().stream().mapToInt(SliceResult::processes).sum();
+    runs.forEach(slices -> showMachines(slices, console));
     console.progress("Auditing the ship");
     try (Driver driver = new KeelsonStore().open(endpoint, roster.ship())) {
       Evidence evidence =
@@ -64,6 +68,20 @@ final class MergeCommand implements Callable<Integer> {
                 new Report(KeelsonStore.NAME, roster, first.caches(), processes, whole, evidence));
       }
       return status;
+    }
+  }
+
+  /** One overloaded machine sets the p99 of the whole run, which is then no fault of the store. */
+  private static void showMachines(List<SliceResult> slices, Console console) {
+    console.progress("Each machine's cores in use, and its median read/update in ms:");
+    for (SliceResult slice : slices) {
+      Result result = slice.result();
+      console.progressf(
+          "  slice %d: %.1f, %,.0f/%,.0f",
+          slice.roster().slice().index(),
+          result.count(Count.CLIENT_CPU_MICROS) / 1e6 / slice.step().seconds(),
+          Result.millis(result.latencies(), Kind.READ, 50),
+          Result.millis(result.latencies(), Kind.UPDATE, 50));
     }
   }
 }
