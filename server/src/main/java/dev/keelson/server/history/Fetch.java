@@ -228,16 +228,24 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
               nextId == 0
                   ? onCopied
                   : () -> copyFrom(nextId, nextNumber, query, onCopied, onTooOld);
-          // Together the fetches hold as much memory as a checkpoint.
-          long fileBytes =
-              Math.max(LEAST_FILE_BYTES, context.tuning().checkpointBytes() / Backfill.MAX_FETCHES);
-          if (unwrittenBytes >= fileBytes || (nextId == 0 && !unwritten.isEmpty())) {
+          if (!unwritten.isEmpty() && (nextId == 0 || unwrittenBytes >= fileBytes())) {
             write(goOn);
           } else {
             goOn.run();
           }
         },
         onTooOld);
+  }
+
+  /**
+   * Together the fetches hold as much memory as a checkpoint. What they hold counts against the
+   * room only once it is written, so it is also kept to half of that.
+   */
+  private long fileBytes() {
+    long byMemory =
+        Math.max(LEAST_FILE_BYTES, context.tuning().checkpointBytes() / Backfill.MAX_FETCHES);
+    long byRoom = context.host().history().budget().spareBytes() / 2 / Backfill.MAX_FETCHES;
+    return mayUseReserve() ? byMemory : Math.min(byMemory, byRoom);
   }
 
   private void write(Runnable goOn) {

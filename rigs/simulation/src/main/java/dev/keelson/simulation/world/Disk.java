@@ -162,7 +162,7 @@ public final class Disk {
     syncedRecords += records;
   }
 
-  long historyBytes() {
+  public long historyBytes() {
     return historyFiles.values().stream().mapToLong(file -> file.length).sum();
   }
 

@@ -34,6 +34,7 @@ public final class Machine {
   private boolean isCrammed;
   private boolean keepsHistory = true;
   private long spareForHistory = 1L << 30;
+  private long historyCapacityBytes = Long.MAX_VALUE;
   private long capacityBytes = Long.MAX_VALUE;
   private long reserveBytes = RESERVE_BYTES;
   private long clockErrorMillis;
@@ -224,6 +225,11 @@ public final class Machine {
     spareForHistory = bytes;
   }
 
+  /** Instead of a fixed amount, the history has what its files leave of this. */
+  public void setHistoryCapacity(long bytes) {
+    historyCapacityBytes = bytes;
+  }
+
   /** Gives this node's history no share of its disk. */
   public void keepNoHistory() {
     keepsHistory = false;
@@ -234,7 +240,9 @@ public final class Machine {
   }
 
   long spareForHistory() {
-    return spareForHistory;
+    return historyCapacityBytes == Long.MAX_VALUE
+        ? spareForHistory
+        : historyCapacityBytes - disk.historyBytes();
   }
 
   int diskRecoveries() {

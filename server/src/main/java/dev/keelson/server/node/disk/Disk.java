@@ -351,13 +351,14 @@ public final class Disk implements Closeable {
   private synchronized Space review() throws IOException {
     // Before and after, so that no file which comes or goes meanwhile is taken for data.
     Space.Clearable before = clearable();
+    long historyWritten = history.writtenBytes();
     Space now = measureSpace();
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
     verdict =
         now.judge(verdict, clearable, totalBytes)
             .withReserve(now.freeBytes() + reserve.bytes(), Space.marginBytes(totalBytes));
-    history.adjust(now, totalBytes);
+    history.adjust(now, totalBytes, historyWritten);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();
     }

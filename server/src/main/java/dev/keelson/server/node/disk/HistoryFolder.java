@@ -29,6 +29,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -58,6 +59,9 @@ final class HistoryFolder implements HistoryStore, Closeable {
   private final Map<Long, Table> files = new ConcurrentHashMap<>();
   private final Queue<Long> unwanted = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
+  private final AtomicLong writtenBytes = new AtomicLong();
+
+  /** As last measured. Its spare bytes include all of {@link #writtenBytes} until then. */
   private volatile Budget budget = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
 
   /** On a disk that is short of room, no file is begun once the history has this size. */
@@ -92,7 +96,10 @@ final class HistoryFolder implements HistoryStore, Closeable {
   public Budget budget() {
     Budget last = budget;
     return new Budget(
-        last.keepMillis(), last.shareBytes(), store.chargedSnapshotBytes(), last.spareBytes());
+        last.keepMillis(),
+        last.shareBytes(),
+        store.chargedSnapshotBytes(),
+        last.spareBytes() - writtenBytes());
   }
 
   @Override
@@ -133,7 +140,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     try {
       try {
         fill(pathOf(file), contents);
-        open(file);
+        writtenBytes.addAndGet(open(file).bytes());
         return true;
       } catch (UncheckedIOException e) {
         throw e.getCause();
@@ -213,8 +220,17 @@ final class HistoryFolder implements HistoryStore, Closeable {
     }
   }
 
-  /** Sets the budget, given what the folder may take in all. */
-  void adjust(Space space, long totalBytes) {
+  /** The size of all files written since the start. */
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
+  /**
+   * Sets the budget, given what the folder may take in all.
+   *
+   * @param writtenBefore {@link #writtenBytes} just before the space was measured
+   */
+  void adjust(Space space, long totalBytes, long writtenBefore) {
     // The commits that were made while there was room are still saved, from the reserve.
     mostBytes =
         space.isShort()
@@ -226,7 +242,8 @@ final class HistoryFolder implements HistoryStore, Closeable {
             limits.keepMillis(),
             totalBytes / 100 * limits.diskPercent(),
             0,
-            space.roomBytes()
+            writtenBefore
+                + space.roomBytes()
                 - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE);
   }
 
@@ -269,8 +286,10 @@ final class HistoryFolder implements HistoryStore, Closeable {
     }
   }
 
-  private void open(long file) throws IOException {
-    files.put(file, new Table(pathOf(file), file, handles));
+  private Table open(long file) throws IOException {
+    Table table = new Table(pathOf(file), file, handles);
+    files.put(file, table);
+    return table;
   }
 
   private Path pathOf(long file) {

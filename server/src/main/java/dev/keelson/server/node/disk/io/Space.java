@@ -14,8 +14,10 @@ import java.util.Set;
  * How much room a data folder takes and has.
  *
  * @param roomBytes how much it may grow before it uses its reserve or passes its limit
+ * @param allowedBytes how far it is below its limit, plus two margins. Merges keep to that, but for
+ *     the rewrites that make room
  */
-public record Space(long usedBytes, long freeBytes, long roomBytes) {
+public record Space(long usedBytes, long freeBytes, long roomBytes, long allowedBytes) {
   public interface Gauge {
     Space measure() throws IOException;
   }
@@ -46,6 +48,11 @@ public record Space(long usedBytes, long freeBytes, long roomBytes) {
    */
   private static final int OVERFULL_MARGINS = 3;
 
+  /** For a folder without a limit. */
+  public Space(long usedBytes, long freeBytes, long roomBytes) {
+    this(usedBytes, freeBytes, roomBytes, Long.MAX_VALUE);
+  }
+
   /**
    * Keeps a reserve for the log and the checkpoints, and for rewriting the largest table, without
    * which deleting could not make room. The reserve file gives way only after a wait, so it counts
@@ -64,7 +71,10 @@ public record Space(long usedBytes, long freeBytes, long roomBytes) {
     long rewrite = Math.min(largestTable, total / 4);
     long reserve = leastReserve(total) + rewrite - Math.min(rewrite, reserveFile) / 2 + unstored;
     long yielding = Math.max(0, reserveFile - workingBytes(Math.min(total, limit)));
-    return new Space(used, free, Math.min(free - reserve, limit - (used - yielding)));
+    long belowLimit = limit - (used - yielding);
+    long allowed =
+        Math.clamp(belowLimit, 0, Long.MAX_VALUE / 2) + leastReserve(Math.min(total, limit));
+    return new Space(used, free, Math.min(free - reserve, belowLimit), allowed);
   }
 
   /**
@@ -73,7 +83,7 @@ public record Space(long usedBytes, long freeBytes, long roomBytes) {
    */
   public Space forMerging(long reserveFileBytes, long totalBytes) {
     long leftBytes = Math.min(reserveFileBytes, workingBytes(totalBytes));
-    return new Space(usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes);
+    return new Space(usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes, allowedBytes);
   }
 
   /**

@@ -248,7 +248,7 @@ final class MergePlanner {
 
   /** The other half is left to the log and the checkpoints. */
   private boolean fits(long bytes) {
-    return bytes <= space.freeBytes() / 2;
+    return bytes <= Math.min(space.freeBytes(), space.allowedBytes()) / 2;
   }
 
   private double overBudgetBytes() {

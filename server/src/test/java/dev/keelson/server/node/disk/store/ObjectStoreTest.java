@@ -737,6 +737,20 @@ class ObjectStoreTest {
   }
 
   @Test
+  void mergingDeepTiersKeepsToTheFoldersLimit() throws Exception {
+    for (long id = 1; id <= 2 * MergePlanner.TIER_RUNS; id++) {
+      store.store(checkpoint("", List.of(), Map.of(64 * id, new Row(id, "x".repeat(50_000)))), CUT);
+    }
+    long limit = store.bytes() * 11 / 10;
+    for (boolean worked = true; worked; ) {
+      worked = store.merge(() -> Space.of(store.bytes(), 1L << 40, 1L << 40, limit, 0, 0, 0));
+      assertThat(usedBytes()).isLessThanOrEqualTo(limit);
+    }
+    mergeAll(ROOMY);
+    assertThat(store.runCount()).isLessThanOrEqualTo(MergePlanner.TIER_RUNS);
+  }
+
+  @Test
   void aFullDiskBeginsNoRewriteThatDoesNotFit() throws Exception {
     store.store(checkpoint("", List.of(), ship(1, 1, 1)), CUT);
     store.store(checkpoint("", List.of(), ship(2, 1, 0.3)), CUT);
