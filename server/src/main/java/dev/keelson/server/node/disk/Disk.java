@@ -89,6 +89,7 @@ public final class Disk implements Closeable {
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
   private final AtomicLong checkpoints = new AtomicLong();
   private final AtomicLong checkpointNanos = new AtomicLong();
+  private final LostCapacity lostCapacity = new LostCapacity();
   private @Nullable Job unsubmitted;
   private volatile Space space;
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
@@ -352,12 +353,18 @@ public final class Disk implements Closeable {
     // Before and after, so that no file which comes or goes meanwhile is taken for data.
     Space.Clearable before = clearable();
     long historyWritten = history.writtenBytes();
+    long ownBytes = store.bytes() + history.bytes();
     Space now = measureSpace();
+    if (ownBytes == store.bytes() + history.bytes()) {
+      lostCapacity.onMeasured(ownBytes + now.roomBytes(), store.liveBytes());
+    }
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
+    long marginBytes = Space.marginBytes(totalBytes);
     verdict =
-        now.judge(verdict, clearable, totalBytes)
-            .withReserve(now.freeBytes() + reserve.bytes(), Space.marginBytes(totalBytes));
+        lostCapacity
+            .adjust(now.judge(verdict, clearable, totalBytes), marginBytes)
+            .withReserve(now.freeBytes() + reserve.bytes(), marginBytes);
     history.adjust(now, totalBytes, historyWritten);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();

@@ -46,7 +46,7 @@ public record Space(long usedBytes, long freeBytes, long roomBytes, long allowed
   /**
    * A full folder passes its limit by a margin each for writes under way, repairs and deletions.
    */
-  private static final int OVERFULL_MARGINS = 3;
+  public static final int OVERFULL_MARGINS = 3;
 
   /** For a folder without a limit. */
   public Space(long usedBytes, long freeBytes, long roomBytes) {

@@ -139,6 +139,10 @@ final class Merger {
         : new Space.Clearable(Math.max(0, tables.bytes() - liveBytes), false);
   }
 
+  long liveBytes() {
+    return liveBytes;
+  }
+
   long awaitedBytes() {
     return awaitedBytes;
   }

@@ -288,6 +288,11 @@ public final class ObjectStore implements Closeable {
     return tables.bytes();
   }
 
+  /** What the newest versions take, as last tallied. */
+  public long liveBytes() {
+    return merger.liveBytes();
+  }
+
   /** The room that clearing waste may need at once. */
   public long largestTableBytes() {
     return tables.largestBytes();

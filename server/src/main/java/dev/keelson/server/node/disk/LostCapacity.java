@@ -1,0 +1,32 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.server.host.DiskSpace;
+import dev.keelson.server.node.disk.io.Space;
+
+/**
+ * Tells a disk that another program has filled from one that the data has outgrown. The first is
+ * one node's fault, and must not stop its shards from growing.
+ *
+ * <p>A folder's <em>capacity</em> is what its store and history take, plus its room. Only others
+ * lessen that by much. They are to blame if, since any moment of this run, the capacity has fallen
+ * by several margins more than the data has grown.
+ */
+final class LostCapacity {
+  /** The greatest sum of capacity and data so far, and how far the sum is below that now. */
+  private long peakBytes = Long.MIN_VALUE;
+
+  private long lostBytes;
+
+  void onMeasured(long capacityBytes, long dataBytes) {
+    peakBytes = Math.max(peakBytes, capacityBytes + dataBytes);
+    lostBytes = peakBytes - (capacityBytes + dataBytes);
+  }
+
+  /** Makes a full disk overfull, if others have filled it. */
+  DiskSpace adjust(DiskSpace verdict, long marginBytes) {
+    return verdict.state() == DiskSpace.State.FULL
+            && lostBytes > Space.OVERFULL_MARGINS * marginBytes
+        ? DiskSpace.OVERFULL
+        : verdict;
+  }
+}
