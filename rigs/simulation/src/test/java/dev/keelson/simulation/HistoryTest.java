@@ -10,6 +10,7 @@ import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -321,20 +323,27 @@ class HistoryTest {
         .isInstanceOf(SnapshotTooOldException.class);
   }
 
-  @Test
-  void aNodeWithNoRoomForAPinStopsWaitingForIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWithNoRoomForAPinStopsWaitingForIt(boolean cannotCheckpoint) {
     Snapshot snapshot = pinLargeValuesAndOutlive();
     Machine small = scene.followers().getFirst();
     int[] ranges = {0};
+    // What has been fetched and cannot be saved rightly counts as lacking.
+    long restSavedMicros = scene.world.nowMicros() + (cannotCheckpoint ? 5 * SECONDS : 0);
     scene.cluster.addTap(
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
             if (message instanceof PeerMessage.Read read
                 && read.query() instanceof PeerMessage.Replaced replaced
-                && replaced.numbers()[0] == snapshot.commitNumber()
-                && ranges[0]++ == 0) {
+                && replaced.numbers()[0] == snapshot.commitNumber()) {
+              if (scene.world.nowMicros() < restSavedMicros) {
+                return false;
+              }
+              ranges[0]++;
               small.setCapacity(1);
+              small.setDiskFull(cannotCheckpoint);
             }
             return true;
           }
@@ -503,6 +512,36 @@ class HistoryTest {
     long oldest = user.call(db -> db.history().oldest());
     assertThat(read(user, oldest)).isEqualTo(states.get((int) oldest));
     assertThat(scene.world.nowMicros() - start).as("none waits for it").isLessThan(SECONDS);
+    assertThat(read(user, states.size() - 1)).isEqualTo(states.getLast());
+
+    dead.start();
+    work(30);
+    for (Function<History, Object> call : calls) {
+      assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
+          .isInstanceOf(SnapshotTooOldException.class);
+    }
+    kept = user.call(db -> db.history().versions(counters[0]).toList());
+    assertThat(kept).hasSizeBetween(5, 15).noneMatch(History.Revision::first);
+  }
+
+  @Test
+  void whatOneShardOutgrewIsTooOldThoughOneOfItsReplicasIsDead() {
+    Scene four = new Scene(4, 1 << 12);
+    four.cluster.limitHistory(Long.MAX_VALUE, 400_000);
+    User writer = four.connect(four.leader());
+    long id = writer.create(1)[0];
+    outgrowHistory(four, writer, id);
+    List<NodeStatus.Shard> shards = four.leader().status().shards();
+    Machine dead =
+        four.cluster.machines().stream()
+            .filter(each -> shards.stream().allMatch(shard -> shard.replicas().contains(each.id())))
+            .findFirst()
+            .orElseThrow();
+    dead.crash();
+    assertOldReadsFail(writer, 1, id, SnapshotTooOldException.class);
+    dead.start();
+    four.world.run(15 * SECONDS);
+    assertOldReadsFail(writer, 1, id, SnapshotTooOldException.class);
   }
 
   @Test
@@ -530,9 +569,12 @@ class HistoryTest {
       assertThatThrownBy(() -> user.call(db -> call.apply(db.history())))
           .isInstanceOf(UnavailableException.class);
     }
+    assertOldReadsFail(user, 2, counters[0], UnavailableException.class);
+    work(1);
+    Instant late = now();
+    assertThat(user.<Long>call(db -> db.history().commitAt(late))).isEqualTo(states.size() - 1);
 
     // Many questions that wait for it keep nobody from the log.
-    work(1);
     Probe probe = scene.open(scene.leader());
     List<Reply> replies = new ArrayList<>();
     for (int i = 0; i < 64; i++) {
@@ -698,6 +740,20 @@ class HistoryTest {
                 && now < firstAsked.computeIfAbsent(read.call(), _ -> now) + 2 * SECONDS);
           }
         });
+  }
+
+  private static void assertOldReadsFail(User reader, long number, long id, Class<?> failure) {
+    List<Consumer<Snapshot>> reads = List.of(past -> past.get(id), past -> past.scan((_, _) -> {}));
+    for (Consumer<Snapshot> read : reads) {
+      Function<Database, Boolean> task =
+          db -> {
+            try (Snapshot past = db.history().asOf(number)) {
+              read.accept(past);
+              return true;
+            }
+          };
+      assertThatThrownBy(() -> reader.call(task)).isInstanceOf(failure);
+    }
   }
 
   private static void outgrowHistory(Scene on, User writer, long id) {

@@ -12,11 +12,17 @@ import dev.keelson.simulation.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A full or hung disk neither holds up a shard's moves nor makes them leave it worse off. */
 class ReliefTest {
   private static final int VALUE_BYTES = 50_000;
+
+  enum Leaver {
+    ROOMY,
+    FULL,
+    FAILED
+  }
 
   @Test
   void aFullNodesReplicaDoesNotCrowdAZone() {
@@ -71,8 +77,8 @@ class ReliefTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMoveEndsThoughOneThatStaysHasFailedAndTheOtherIsDead(boolean leaverFills) {
+  @EnumSource
+  void aMoveEndsThoughOneThatStaysHasFailedAndTheOtherIsDead(Leaver state) {
     Scene scene = new Scene(cluster -> cluster.found(6, 1, 3));
     long id = create(scene);
     Machine leaver = scene.cluster.machine(1);
@@ -81,6 +87,7 @@ class ReliefTest {
     spare.forEach(machine -> machine.setDiskFull(true));
     scene.cluster.machine(4).setDiskFull(true);
     long other = create(scene);
+    long third = create(scene);
     fail(scene, failed);
     scene.cluster.machine(3).crash();
     scene.world.run(3 * SECONDS);
@@ -88,9 +95,25 @@ class ReliefTest {
     scene.world.run(5 * SECONDS);
     scene.cluster.machine(4).setDiskFull(false);
     awaitReplicas(scene, 2, 3, 4);
-    if (leaverFills) {
+    if (state == Leaver.FAILED) {
+      leaver.failWhenFull();
+    }
+    if (state != Leaver.ROOMY) {
       fill(leaver);
       scene.connect(failed).call(db -> db.write(tx -> tx.delete(other)));
+    }
+    if (state == Leaver.FAILED) {
+      // A leaver is sent no writes, and this one has no room to fetch a value.
+      scene
+          .connect(failed)
+          .call(
+              db ->
+                  db.write(
+                      tx -> {
+                        tx.delete(third);
+                        tx.overwrite(id, new byte[VALUE_BYTES]);
+                      }));
+      scene.await("failure", () -> hasFailed(leaver));
     }
 
     spare.forEach(machine -> machine.setDiskFull(false));

@@ -34,6 +34,12 @@ public record Timeline(PastReads reads) {
   /** A workstation's clock may be this far ahead of the servers', and still ask about its now. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
+  /**
+   * A search goes back from the newest commit, this many times further at each step. So a recent
+   * time needs no old records, which only a node that is down may have.
+   */
+  private static final int REACH_FACTOR = 16;
+
   /** Two leaders' clocks may differ by this much, and neither be outvoted. */
   private static final Duration SKEW = Duration.ofSeconds(1);
 
@@ -258,8 +264,8 @@ public record Timeline(PastReads reads) {
     }
     long low = Math.max(run.after, earliest.number());
     long high = run.last;
-    while (low < high) {
-      long middle = (low + high + 1) >>> 1;
+    for (long reach = 1; low < high; reach = Math.min(reach * REACH_FACTOR, run.last)) {
+      long middle = Math.max((low + high + 1) >>> 1, run.last + 1 - reach);
       Commit commit = new CommitLog(reads).commit(middle);
       if (!commit.isDated()) {
         throw amongUndated(time, middle, middle); // Its epoch has been forgotten.

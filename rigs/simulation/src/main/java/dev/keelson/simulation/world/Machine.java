@@ -28,7 +28,6 @@ public final class Machine {
   private int diskSlowness = 1;
   private long logBytesPerSecond = Long.MAX_VALUE;
   private boolean diskIsStuck;
-  private int diskRecoveries;
   private boolean diskIsFull;
   private boolean overfills;
   private boolean isCrammed;
@@ -166,7 +165,6 @@ public final class Machine {
   /** While it is stuck, no fsync ends. */
   public void setDiskStuck(boolean stuck) {
     diskIsStuck = stuck;
-    diskRecoveries += stuck ? 0 : 1;
   }
 
   /** Another program takes every free byte, so that not even a checkpoint can be stored. */
@@ -243,10 +241,6 @@ public final class Machine {
     return historyCapacityBytes == Long.MAX_VALUE
         ? spareForHistory
         : historyCapacityBytes - disk.historyBytes();
-  }
-
-  int diskRecoveries() {
-    return diskRecoveries;
   }
 
   boolean diskIsStuck() {

@@ -174,26 +174,15 @@ final class SimulatedHost implements Host {
   /** Does something that takes about so many fsyncs, once the disk works and it may be done. */
   private void onDisk(int fsyncs, BooleanSupplier possible, Runnable action) {
     Network network = cluster.network();
-    Runnable finish =
-        () -> {
-          if (possible.getAsBoolean()) {
-            action.run();
-          } else {
-            program.after(20 * World.MILLIS, () -> onDisk(fsyncs, possible, action));
-          }
-        };
     program.after(
         network.vary(fsyncs * network.conditions().fsyncMicros() * machine.diskSlowness()),
-        () -> onceUnstuck(machine.diskRecoveries(), finish));
-  }
-
-  /** Even the briefest recovery ends what waits. */
-  private void onceUnstuck(int recoveries, Runnable action) {
-    if (machine.diskIsStuck() && machine.diskRecoveries() == recoveries) {
-      program.after(20 * World.MILLIS, () -> onceUnstuck(recoveries, action));
-    } else {
-      action.run();
-    }
+        () -> {
+          if (machine.diskIsStuck() || !possible.getAsBoolean()) {
+            program.after(20 * World.MILLIS, () -> onDisk(fsyncs, possible, action));
+          } else {
+            action.run();
+          }
+        });
   }
 
   @Override
