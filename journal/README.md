@@ -624,3 +624,4 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The two trials of size](trials-of-size.md)
 - [Sites on separate machines](sites-on-separate-machines.md)
 - [Checks that had grown lax, and tests on a starved machine](lax-checks.md)
+- [A node passed its limit](a-node-passed-its-limit.md)

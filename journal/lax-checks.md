@@ -27,6 +27,19 @@ Both are closed, and `ClocksTest` again loses the messages that carry times. Wit
 Seed 77031 reported a torn commit in a backup. A backup with baselines holds those first and then the changes since, and the check ignored the deletions among them. It now applies them.
 An independent model review found that as strict. Sixteen backups with 18,000 deletions passed, and failed in the same way once the deletions were ignored again. The first file had not been kept.
 
+## Tests that asked less than in 0.4.0
+
+| what had been lost | restored | result |
+|---|---|---|
+| A stuck fsync ended after any recovery, however brief | The host of 0.4.0: it ends only if the disk works when it is next looked at | All scripts pass |
+| `LogReadsBesideDeadNodeTest` | The same scene. Its 64 questions used to wait for the dead node, and must now all be answered at once | Passes |
+| `ReliefTest`: a failed leaver beside a failed and a dead replica | A third case, in which the leaver has no room for a value | Passes |
+| `HistoryTest`: reads and scans of what only a dead node has, or one shard of four nodes has outgrown; the answers after a dead node returns | As they were, but what is before the horizon is too old at once | Pass |
+| `HistoryTest`: a pin that meets a disk which cannot even checkpoint | A second case | It failed, since other fetches now end before the pin's begins, and were not saved yet. 0.4.0 also counts those as lacking. The disk now fills once they are saved |
+| `HistoryTest`: a recent time is found while only a dead node has the old commits | As it was | **It failed.** The search began in the middle of the whole history. It now goes back from the newest commit, 16 times further at each step, which costs an old time up to seven more calls |
+
+A time can still be unavailable if such a commit lies within 16 times its distance from the newest.
+
 ## Two failures on a starved machine
 
 The whole suite ran beside eight other jobs, at a load of 85 on 32 cores. We thought that `nice` favoured it. But Linux shares the CPU between sessions first, so its hundreds of threads together had one job's share.

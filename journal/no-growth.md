@@ -96,4 +96,26 @@ Read, with nothing found: `applyOnlyDeletions` and `onRange` across restarts, wh
 Not run:
 
 - A folder of 0.4.0 that was starved when it was upgraded. Starving was never stored, so it should open as an ordinary copy.
-- The budget at full size. It counts stored bytes, waste included, and a file is rewritten only if 2% of it is waste. So deletions of table members that rewrite over 1 GiB of leaves, spread thinly over a large store, may spend it. A member cannot be deleted without such writes.
+
+## The budget on a large store
+
+It counts stored bytes, waste included, and a file is rewritten only if 2% of it is waste. A table's member cannot be deleted without rewriting a leaf.
+We tried a store of 400 MB by itself, on a disk that was said to be full, with evenly spread deletions that each rewrote one object of the same size. It grew by 0.25%, and then by 0.5%, before the first file was rewritten.
+The budget is 1 GiB at most, so from 100 or 200 GB up it would be spent first. That size was not run. It is a known issue.
+
+Leaving waste out of the budget would let the disk really fill. Rewriting files with any waste would copy some 1,000 bytes for each that it frees, and the history gives way only once that clearing has ended.
+
+## A disk that another program fills
+
+The torture run's `full-disk` on one node stopped writes (seed 564151). We had thought that another program always takes a disk far past full. But a file as large as the limit leaves a node over it only by its own data and log, which were under three margins.
+A runaway log file likewise spends its last 1.5 GiB among the merely full. So the node stopped its shards, as if it had been outgrown.
+
+The node now keeps the peak of its capacity plus its data (`LostCapacity`). If that sum has fallen by three margins, others took more of the room than the data did, and a full disk counts as overfull.
+
+| option, rejected by reasoning | why not |
+|---|---|
+| Overfull if others have any part of the disk | A shared disk would never stop growth in good order |
+| Overfull if it filled within some seconds | A log file may take hours, and a bulk load seconds |
+| The peak of the capacity alone | A file from last year would be blamed for this year's data |
+
+`torture --seconds 30 --nodes 3 --seed 5 --faults full-disk` had 51 errors that no fault excused and a pause of 5.2 s. Afterwards it had none, and 0.5 s. The peak is not stored, so a restart forgets whose fault it was.
