@@ -621,6 +621,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The peak on six servers, after the redesign](six-servers.md)
 - [Five failed seeds](five-failed-seeds.md)
 - [Real traffic on six servers](real-traffic-on-six-servers.md)
+- [Was the load itself the bottleneck?](the-load-was-the-bottleneck.md)
 - [The two trials of size](trials-of-size.md)
 - [Sites on separate machines](sites-on-separate-machines.md)
 - [Checks that had grown lax, and tests on a starved machine](lax-checks.md)

@@ -59,7 +59,10 @@ final class Judge {
   private static final long ACUTE_MICROS = 1_000_000;
   private static final long CLEARING_MICROS = 3_000_000;
 
-  /** Slowness that returns this soon may have gone only because the node was spared its work. */
+  /**
+   * Slowness that returns this soon may have gone only because the node was spared its work. Its
+   * reason may differ: a starved virtual machine shows now as a lack of CPU, now as a slow network.
+   */
   private static final long RELAPSE_MICROS = 30_000_000;
 
   private static final int MAX_RELAPSES = 4;
@@ -81,8 +84,7 @@ final class Judge {
   /** The time left until then is the evidence that the peers' stalls call for. */
   private long unrestUntilMicros;
 
-  private @Nullable Reason clearedOf;
-  private long clearedMicros;
+  private long clearedMicros = Long.MIN_VALUE;
   private int relapses;
   private @Nullable Reason handedOverFor;
   private long handoverMicros;
@@ -130,7 +132,6 @@ final class Judge {
     if (symptom == null) {
       hasSymptom = false;
       if (diagnosis != null && now > symptomMicros + (CLEARING_MICROS << relapses)) {
-        clearedOf = diagnosis.reason();
         clearedMicros = now;
         diagnosis = null;
       }
@@ -142,7 +143,7 @@ final class Judge {
     if (diagnosis != null) {
       diagnosis = symptom;
     } else if (now - onsetMicros >= evidenceMicros(symptom.reason(), own, leading, now)) {
-      boolean relapsed = symptom.reason() == clearedOf && now < clearedMicros + RELAPSE_MICROS;
+      boolean relapsed = now < clearedMicros + RELAPSE_MICROS;
       relapses = relapsed ? Math.min(relapses + 1, MAX_RELAPSES) : 0;
       diagnosis = symptom;
     }

@@ -113,6 +113,15 @@ class JudgeTest {
     }
   }
 
+  @Test
+  void aRelapseMayShowAnotherSymptom() {
+    review(1_000, STARVED, SOUND, SOUND);
+    review(4_000, SOUND, SOUND, SOUND);
+    review(1_000, new Vitals(54_000, 0, 500, 20, 0, 1_000, 0), SOUND, SOUND);
+    review(5_800, SOUND, SOUND, SOUND);
+    assertThat(judge.diagnosis()).isNotNull();
+  }
+
   private void review(long millis, Vitals own, Vitals... peers) {
     for (long end = now + 1000 * millis; now < end; now += Prober.PULSE_MICROS) {
       judge.review(own, List.of(peers), false, now);
