@@ -53,6 +53,7 @@ public final class SiteNode implements Session.Tenant {
   private boolean isServing;
 
   private @Nullable String refusal;
+  private boolean hasWarned;
   private long ticks;
 
   /**
@@ -80,13 +81,7 @@ public final class SiteNode implements Session.Tenant {
     session.addTenant(this);
     session.neverUseSite();
     session.submit(null, Request.Heartbeat.PING, null);
-    timers.after(
-        CONNECTING_NANOS,
-        () -> {
-          if (!session.isOpen()) {
-            LOG.warn("Still trying to reach the cluster: {}", session.trouble());
-          }
-        });
+    timers.after(CONNECTING_NANOS, this::keepConnecting);
   }
 
   /** Takes a workstation whose certificate has been checked. Any thread may call this. */
@@ -171,6 +166,12 @@ public final class SiteNode implements Session.Tenant {
       onLost();
       erase(cache.place());
       onRemoved.run();
+    } else if (answer.reply() instanceof Reply.Refused refused
+        && refused.reason() == Reply.Reason.OUTDATED) {
+      // The refusal is not for its workstations, which can go to the cluster themselves.
+      isServing = false;
+      sessions.closeAll(_ -> true);
+      onRefused(refused);
     }
     if (answer.changes() instanceof Answer.Changes changes && session.isOpen()) {
       epochs.add(changes.epoch());
@@ -215,6 +216,18 @@ public final class SiteNode implements Session.Tenant {
         && place.number() <= cache.through();
   }
 
+  /** A session that was turned away for its release connects again only for a new call. */
+  private void keepConnecting() {
+    if (!session.isOpen()) {
+      if (!hasWarned) {
+        LOG.warn("Still trying to reach the cluster: {}", session.trouble());
+      }
+      session.submit(null, Request.Heartbeat.PING, null);
+    }
+    hasWarned = !session.isOpen();
+    timers.after(CONNECTING_NANOS, this::keepConnecting);
+  }
+
   private void startCache(Place place) {
     cache = new SiteCache(store, memoryBytes, place);
     fetches =
@@ -231,16 +244,20 @@ public final class SiteNode implements Session.Tenant {
         new Request.Follow(),
         reply -> {
           if (reply instanceof Reply.Refused refused) {
-            if (refusal == null) {
-              LOG.warn("The cluster refuses this site node: {}", refused.message());
-            }
-            refusal = refused.message();
+            onRefused(refused);
           } else {
             LOG.info("Serving workstations from commit {}", cache.through());
             refusal = null;
             isServing = true;
           }
         });
+  }
+
+  private void onRefused(Reply.Refused refused) {
+    if (refusal == null) {
+      LOG.warn("The cluster refuses this site node: {}", refused.message());
+    }
+    refusal = refused.message();
   }
 
   /** Handles one event that does not come from the session. */

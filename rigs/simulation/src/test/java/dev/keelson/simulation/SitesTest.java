@@ -5,6 +5,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Checkout;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
@@ -12,6 +13,7 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
@@ -37,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An office that is 100 ms from the cluster, with a site node, on the simulation's clock. */
 final class SitesTest {
   private static final long ROUND_TRIP = 100 * MILLIS;
+  private static final ReleaseNumber EARLIER_RELEASE = ReleaseNumber.parse("0.4.9");
   private static final int PART_BYTES = 1000;
 
   private final Scene scene = new Scene();
@@ -65,6 +68,39 @@ final class SitesTest {
     assertThat(site.report().linkBytes() - bytes).isLessThan(PART_BYTES);
     assertThat(world.nowMicros() - start).isBetween(ROUND_TRIP, 2 * ROUND_TRIP);
     assertThat(site.report().workstations()).as("the head office stays away").isEqualTo(2);
+  }
+
+  @Test
+  void aSiteNodeBelowTheClientsFloorFailsNoWorkstationAndServesAgainOnceThatIsLowered() {
+    cluster.setRelease(site.address().name(), EARLIER_RELEASE);
+    User ann = engineer("ann");
+    List<Supplier<byte[]>> reads = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      world.after(
+          i * 10 * MILLIS, () -> reads.add(ann.start(db -> db.read(view -> view.get(counter)))));
+    }
+    world.run(300 * MILLIS);
+
+    scene.order(scene.leader(), new Request.Admin.SetOldestClient(ReleaseNumber.CURRENT));
+    world.run(5 * SECONDS);
+
+    assertThat(reads).allSatisfy(read -> assertThat(read.get()).isNotEmpty());
+    assertThat(site.report().workstations()).isZero();
+    scene.order(scene.leader(), new Request.Admin.SetOldestClient(ReleaseNumber.NONE));
+    world.run(70 * SECONDS);
+    assertThat(readAll(engineer("bob"), new long[] {counter})).hasSize(1);
+  }
+
+  @Test
+  void aWorkstationBelowTheClientsFloorCannotReadThroughItsSiteNode() {
+    cluster.setRelease("ann", EARLIER_RELEASE);
+    User ann = engineer("ann");
+    readAll(ann, new long[] {counter});
+
+    scene.order(scene.leader(), new Request.Admin.SetOldestClient(ReleaseNumber.CURRENT));
+
+    assertThatThrownBy(() -> readAll(ann, new long[] {counter}))
+        .isInstanceOf(AccessDeniedException.class);
   }
 
   @Test

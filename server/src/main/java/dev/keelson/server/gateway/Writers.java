@@ -28,9 +28,14 @@ final class Writers {
     return bySession.computeIfAbsent(session, OfSession::new);
   }
 
-  /** Those of all open sessions. */
+  /**
+   * Those of all open sessions but the site nodes', which would drop their workstations to move.
+   */
   List<Writer> all() {
-    return sessions.all().stream().filter(session -> session.open).map(this::of).toList();
+    return sessions.all().stream()
+        .filter(session -> session.open && !session.isSite)
+        .map(this::of)
+        .toList();
   }
 
   static @Nullable Session sessionOf(@Nullable Writer writer) {

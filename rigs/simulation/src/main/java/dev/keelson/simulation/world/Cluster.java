@@ -5,6 +5,7 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.core.Genesis;
@@ -44,6 +45,7 @@ public final class Cluster {
   private final List<Machine> machines = new ArrayList<>();
   private final List<Connection> connections = new ArrayList<>();
   private final Map<SiteAddress, SiteMachine> siteMachines = new HashMap<>();
+  private final Map<String, ReleaseNumber> releases = new HashMap<>();
   private final List<Tap> taps = new ArrayList<>();
   private final Tap tap = new AllTaps();
   private int workstations;
@@ -93,6 +95,15 @@ public final class Cluster {
 
   SiteMachine siteMachine(SiteAddress address) {
     return Objects.requireNonNull(siteMachines.get(address));
+  }
+
+  /** Makes the clients of this name pass for another release. */
+  public void setRelease(String name, ReleaseNumber release) {
+    releases.put(name, release);
+  }
+
+  ReleaseNumber releaseOf(String name) {
+    return releases.getOrDefault(name, ReleaseNumber.CURRENT);
   }
 
   public void addTap(Tap added) {

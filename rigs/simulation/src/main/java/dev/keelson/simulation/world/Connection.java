@@ -4,6 +4,7 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.ClientLink;
@@ -224,6 +225,11 @@ public final class Connection {
     @Override
     public Principal principal() {
       return principal;
+    }
+
+    @Override
+    public ReleaseNumber release() {
+      return cluster.releaseOf(principal.name());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.session;
 
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
@@ -9,6 +10,9 @@ import dev.keelson.server.support.Counter;
 public final class ClientReleases {
   private final LedgerView feed;
   private final Sessions sessions;
+
+  /** No open session is older than this. */
+  private ReleaseNumber enforced = ReleaseNumber.NONE;
 
   public ClientReleases(LedgerView feed, Sessions sessions) {
     this.feed = feed;
@@ -33,10 +37,21 @@ public final class ClientReleases {
             .formatted(session.link.release(), feed.ledger().releases().oldestClient()));
   }
 
-  /** Waits for their calls in flight, whose outcomes they could not ask for afterwards. */
+  /**
+   * Acts as soon as the floor has changed, since a client may read through a site node for as long
+   * as its session is open. Waits for calls in flight, whose outcomes could not be asked for later.
+   */
   public void endOutdatedSessions() {
+    ReleaseNumber floor = feed.ledger().releases().oldestClient();
+    if (floor.equals(enforced)) {
+      return;
+    }
     sessions.closeAll(
         session -> session.open && session.callsInFlight == 0 && isOutdated(session),
         Counter.SESSIONS_DROPPED);
+    if (sessions.all().stream()
+        .noneMatch(session -> isOutdated(session) && session.callsInFlight > 0)) {
+      enforced = floor;
+    }
   }
 }

@@ -72,7 +72,7 @@ public final class Session {
   boolean watchesAll;
 
   /** Whether it is a site node's. See {@link SiteFeeds}. */
-  boolean isSite;
+  public boolean isSite;
 
   boolean pushDue;
   long nextPushMicros = Long.MIN_VALUE;
