@@ -471,6 +471,10 @@ public sealed interface Request {
       this(reservation, shared, exclusive, holdMillis, limitMillis, wanted, defers, false, 0);
     }
 
+    public boolean covers(long id) {
+      return shared.contains(id) || exclusive.contains(id);
+    }
+
     public Reserve withNothingWanted() {
       return new Reserve(
           reservation,

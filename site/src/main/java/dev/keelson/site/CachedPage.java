@@ -34,6 +34,9 @@ final class CachedPage {
   /** The known slots whose changes the gateway sends. */
   long tracked;
 
+  /** The tracked slots whose values the gateway was still reading, and will send unasked. */
+  long announced;
+
   /** The slots that last had a value which comes only when it is asked for alone. */
   long large;
 
@@ -127,6 +130,7 @@ final class CachedPage {
 
   /** Ends all tracking at this number. */
   void freeze(long through) {
+    announced = 0;
     for (; tracked != 0; tracked &= tracked - 1) {
       verify(Long.numberOfTrailingZeros(tracked), through);
     }

@@ -126,6 +126,7 @@ final class SiteCache {
         pages.onChanged(page, sent.bytes().length);
       }
       boolean isAnnounced = sent.kind() == Version.Kind.DELTA && sent.bytes().length == 0;
+      page.announced = isAnnounced ? page.announced | bit : page.announced & ~bit;
       if (whole.kind() == Version.Kind.WITHHELD && !isAnnounced && !page.holders.isEmpty()) {
         incomplete.add(page);
       }

@@ -137,8 +137,11 @@ final class SiteFetch {
    * that one, and otherwise asks again, when it is already on its way.
    */
   private void loadValues() {
+    if (IntStream.range(0, pageCount()).anyMatch(this::needsAnnouncedValue)) {
+      uplink.afterNextAnswer(await(this::loadValues));
+      return;
+    }
     List<Load> needed = new ArrayList<>();
-
     for (int i = 0; i < pageCount(); i++) {
       CachedPage page = pages.get(i);
       PageQuery query = queries.get(i);
@@ -151,6 +154,20 @@ final class SiteFetch {
     }
 
     send(needed, snapshot, false, this::passOn);
+  }
+
+  /** Such a value is already on its way, and asking for it would take a whole round trip. */
+  private boolean needsAnnouncedValue(int query) {
+    CachedPage page = pages.get(query);
+    if (page.announced == 0 || !insistsOnValues(queries.get(query))) {
+      return false;
+    }
+    for (long rest = lacking(query, true) & page.announced; rest != 0; rest &= rest - 1) {
+      if (page.number(Long.numberOfTrailingZeros(rest)) <= snapshot) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean insistsOnValues(PageQuery query) {

@@ -40,6 +40,7 @@ final class Uplink {
   private final ArrayDeque<Ask> misses = new ArrayDeque<>();
   private final ArrayDeque<Ask> batches = new ArrayDeque<>();
   private final Set<Ask> sent = new LinkedHashSet<>();
+  private final ArrayDeque<Runnable> awaitingAnswer = new ArrayDeque<>();
 
   /** What to do with the reply of the answer that is arriving, once its changes are taken in. */
   private @Nullable Runnable replied;
@@ -69,8 +70,16 @@ final class Uplink {
     session.post(request, reply -> replied = () -> then.accept(reply));
   }
 
+  /** Runs a task once the next answer's changes are taken in, or the session has ended. */
+  void afterNextAnswer(Runnable task) {
+    awaitingAnswer.add(task);
+  }
+
   /** An answer's changes have been taken in. */
   void onAnswer() {
+    for (int left = awaitingAnswer.size(); left > 0; left--) {
+      awaitingAnswer.remove().run();
+    }
     if (replied instanceof Runnable due) {
       replied = null;
       due.run();
@@ -85,6 +94,7 @@ final class Uplink {
     replied = null;
     objectsOnLink = 0;
     lost.forEach(ask -> ask.then.accept(LOST));
+    onAnswer();
   }
 
   private void sendDue() {

@@ -213,6 +213,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       tick();
     }
     revocations.catchUp();
+    releases.endOutdatedSessions();
     siteFeeds.step();
     earlyCalls.step();
     core.runWaiters();
@@ -299,7 +300,6 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       sessions.expireSilent();
       writers.forgetClosed();
       revocations.endSessions();
-      releases.endOutdatedSessions();
     }
     heartbeats.tick();
     if (reporting.isDue(now)) {
@@ -490,7 +490,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
                     : Latency.WRITE_RESERVATION,
                 context.now() - arrivedMicros);
             reservationWaits.onGranted(request, context.now() - arrivedMicros);
-            grant(session, call, request, reply);
+            if (request.slowMillis() > 0) { // Fetching a value might take a long round trip.
+              values.whenLoaded(request::covers, () -> grant(session, call, request, reply));
+            } else {
+              grant(session, call, request, reply);
+            }
           }
         });
   }
@@ -504,9 +508,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         grant instanceof Reply.Granted shown
             ? new Reply.Granted(wanted, shown.number(), shown.deferred())
             : new Reply.Refreshed(wanted),
-        id ->
-            (reserve.shared().contains(id) || reserve.exclusive().contains(id))
-                && wanted.stream().noneMatch(version -> version.id() == id));
+        id -> reserve.covers(id) && wanted.stream().noneMatch(version -> version.id() == id));
   }
 
   private void refresh(Session session, long call, Request.Refresh request) {

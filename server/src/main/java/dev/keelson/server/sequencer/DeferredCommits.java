@@ -211,7 +211,7 @@ final class DeferredCommits {
     Map<Long, Reply.DeferredWrite> newest = new TreeMap<>();
     for (Deferred one : deferred.values()) {
       for (Write write : one.values) {
-        if (reserve.shared().contains(write.id()) || reserve.exclusive().contains(write.id())) {
+        if (reserve.covers(write.id())) {
           newest.put(write.id(), new Reply.DeferredWrite(one.key(), write));
         }
       }

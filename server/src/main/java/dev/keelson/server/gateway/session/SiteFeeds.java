@@ -67,7 +67,7 @@ public final class SiteFeeds {
 
   public void step() {
     catchUp();
-    if (followers.isEmpty() || feed.ledger().commitNumber() == pushedNumber) {
+    if (followers.isEmpty() || (feed.ledger().commitNumber() == pushedNumber && !owesValues())) {
       return;
     } else if (context.now() < nextPushMicros) {
       context.wakeBy(nextPushMicros);
@@ -77,6 +77,11 @@ public final class SiteFeeds {
     nextPushMicros = context.now() + PUSH_MICROS;
     followers.removeIf(session -> session.closed);
     followers.forEach(session -> sessions.tell(session, Reply.DONE));
+  }
+
+  /** A change whose value was still being read stays pending, and its site node waits for that. */
+  private boolean owesValues() {
+    return followers.stream().anyMatch(session -> session.pendingCount > 0);
   }
 
   private void tellRevoked(Session session) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,6 +234,20 @@ public final class Values {
                 then.run();
               }
             });
+  }
+
+  /** Runs a task once the reads of these objects that are under way have worked or failed. */
+  public void whenLoaded(LongPredicate objects, Runnable then) {
+    List<Load> awaited = loading.keySet().stream().filter(load -> objects.test(load.id)).toList();
+    int[] left = {awaited.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--left[0] == 0) {
+            then.run();
+          }
+        };
+    awaited.forEach(load -> waitersFor(load).add(countDown));
+    countDown.run();
   }
 
   /** Sends the step's loads, together by shard, and lets go of what has had its time. */
