@@ -95,6 +95,30 @@ final class DeckPlanTest {
     assertSerial();
   }
 
+  /** Each engineer's saves read one another's writes, and come faster than the distance allows. */
+  @Test
+  void aBacklogOfDistantReadersLeavesMostChangesAlone() {
+    long roundTrip = 240 * MILLIS;
+    List<Engineer> far =
+        Stream.of(roundTrip / 3, roundTrip)
+            .flatMap(micros -> engineers(10, micros).stream())
+            .toList();
+    offer(4, 0, () -> {});
+    offer(
+        8,
+        40,
+        () -> {
+          Engineer engineer = world.pick(far);
+          others.add(
+              start(
+                  engineer.user, true, tx -> tx.put(engineer.parts[0], tx.get(engineer.parts[0]))));
+        });
+
+    assertThat(percentile(changes, 50)).isLessThan(roundTrip / 4);
+    assertThat(percentile(changes, 99)).isLessThan(2 * roundTrip);
+    assertSerial();
+  }
+
   /** Each change also copies the plan's count to one of many stamps, none of which is hot. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -77,7 +77,7 @@ final class SitesTest {
     List<Supplier<byte[]>> reads = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
       world.after(
-          i * 10 * MILLIS, () -> reads.add(ann.start(db -> db.read(view -> view.get(counter)))));
+          i * 10L * MILLIS, () -> reads.add(ann.start(db -> db.read(view -> view.get(counter)))));
     }
     world.run(300 * MILLIS);
 

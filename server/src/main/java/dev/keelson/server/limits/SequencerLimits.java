@@ -52,6 +52,9 @@ public final class SequencerLimits {
   /** The pages that those reservations cover. */
   public static final int MAX_RESERVED_PAGES = 1 << 20;
 
+  /** Distant and long updates are refused beyond this share of either, so others never are. */
+  public static final double SLOW_RESERVATIONS_SHARE = 0.75;
+
   /** The commits that wait for their numbers. The ledger holds them. Further ones wait unlogged. */
   public static final int MAX_DEFERRED_COMMITS = 256;
 

@@ -4,6 +4,7 @@ import dev.keelson.server.sequencer.ReservationIndex.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request for a set of objects, while it waits and while it is held. See {@link Reservations}.
@@ -16,22 +17,30 @@ final class Reservation {
               ? Long.compare(one.placeMicros, other.placeMicros)
               : Long.compare(one.arrival, other.arrival);
 
+  /** A slow holder of up to this many times the length of a later one ends about first. */
+  private static final double LIKE_LENGTHS = 1.25;
+
   /** How often a reader that cannot go yet may be passed by later ones. */
   private static final int MAX_PASSES = 32;
 
+  private static final int MAX_SLOW_PASSES = 8;
+
+  /** The first few of a queue are enough to show that their objects are contested. */
+  private static final int LOOK_AHEAD = 4;
+
   /**
-   * A reader holds up writers that defer once it has been kept out this often. However long one
-   * group of deferred commits waits, that counts once, so slow holders never stop the writers.
+   * Writers that defer keep a reader out only this often. However long one group of deferred
+   * commits waits, that counts once.
    */
   private static final int MAX_KEPT_OUT = 3;
 
   /**
-   * A reader begins as UNPLACED, and any other request as QUEUED. A parked commit goes from QUEUED
-   * straight to ENDED.
+   * A slow request begins as ASIDE, a reader as UNPLACED, and any other as QUEUED. A parked commit
+   * goes from QUEUED straight to ENDED.
    */
   enum State {
-    /** Waits for its {@linkplain SlowRounds round}, and holds up nobody. */
-    BETWEEN_ROUNDS,
+    /** Is slow, and waits outside the order. It holds up no quick request. */
+    ASIDE,
     /**
      * Waits for the readers that it clashes with, or for the writer at work. Holds up no writer.
      */
@@ -93,14 +102,26 @@ final class Reservation {
   /** How long a distant or long update expects to hold it. 0 for any other. */
   long slowMicros;
 
-  /** When its round begins at the latest. */
-  long dueMicros = Long.MIN_VALUE;
-
   /** When it came. */
   long askedMicros;
 
-  /** Whether it has had to wait for a slow holder in its round. */
-  boolean missedRound;
+  /** When a slow request ceased to stand aside. */
+  long admittedMicros;
+
+  /** The round that a slow request is a member of, or the first that held up a quick one. Or 0. */
+  long round;
+
+  /** Whether a slow request wanted something contested when it was last looked at. */
+  boolean needsRound;
+
+  /** Whether it is slow, and counts towards the length of its round. */
+  boolean wasInTheWay;
+
+  /** Whether it is quick, and has waited for a slow one. */
+  boolean wasHeldUp;
+
+  /** The one among whose {@link #blocked} it is. */
+  @Nullable Reservation blocker;
 
   /** How long it may be held while others wait. */
   long limitMicros;
@@ -151,11 +172,51 @@ final class Reservation {
     return state == State.HELD && now >= expiryMicros();
   }
 
+  /** This one if it is slow, or else a slow one just ahead of it in its queue, or null. */
+  @Nullable Reservation slowOneAhead() {
+    Reservation ahead = this;
+    for (int steps = 0; ahead != null && steps < LOOK_AHEAD; steps++, ahead = ahead.blocker) {
+      if (ahead.isSlow()) {
+        return ahead;
+      }
+    }
+    return null;
+  }
+
   /** Of an unplaced reader, whether it must let another reader that it clashes with end first. */
   boolean waitsForReader(Reservation other) {
     return other.state == State.UNPLACED
-        ? other.arrival < arrival && other.timesPassed >= MAX_PASSES
-        : other.isReader() && other.state != State.BETWEEN_ROUNDS;
+        ? mayNotPass(other)
+        : other.isReader() && other.state != State.ASIDE;
+  }
+
+  /** Whether the other, which has no place either, came first and has been passed often enough. */
+  boolean mayNotPass(Reservation other) {
+    return other.arrival < arrival
+        && other.timesPassed >= (isSlow() ? MAX_SLOW_PASSES : MAX_PASSES);
+  }
+
+  /**
+   * Of two entries that clash, whether the first, which is slow, waits for the other even in a
+   * round. It passes all that it can still commit ahead of.
+   */
+  static boolean waitsInRoundFor(Entry ownEntry, Entry otherEntry) {
+    Reservation own = ownEntry.reservation;
+    return switch (otherEntry.reservation.state) {
+      case HELD -> waitsForHolder(ownEntry, otherEntry);
+      case DEFERRED -> !own.defers && (own.firm || ownEntry.changes(otherEntry));
+      default -> false;
+    };
+  }
+
+  /** Of two entries that clash, whether the first cannot be granted while the other is held. */
+  static boolean waitsForHolder(Entry ownEntry, Entry otherEntry) {
+    Reservation own = ownEntry.reservation;
+    Reservation other = otherEntry.reservation;
+    // A writer may run its body beside those that only read. It is its commit that waits.
+    boolean endsLater = other.isSlow() && other.slowMicros <= LIKE_LENGTHS * own.slowMicros;
+    return !goesBeside(ownEntry, otherEntry)
+        && ((own.defers || endsLater) ? otherEntry.changes(ownEntry) : !other.sharedOnly);
   }
 
   /**
@@ -171,11 +232,16 @@ final class Reservation {
       boolean follows = own.state == State.DEFERRED && other.defers && other.grant > own.arrival;
       return other.state == State.HELD ? !follows : ORDER.compare(other, own) < 0;
     } else if (other.state == State.HELD) {
-      // A writer may run its body beside those that only read. It is its commit that waits.
-      return own.defers ? otherEntry.changes(ownEntry) : !other.sharedOnly;
+      return waitsForHolder(ownEntry, otherEntry);
     } else if (own.defers && other.state == State.QUEUED && other.isReader() && !other.firm) {
-      // It would still go first. Only overlapping changes of several objects keep it out for long.
-      return other.timesKeptOut >= MAX_KEPT_OUT && ORDER.compare(other, own) < 0;
+      // One that only reads these objects would still go first.
+      return (other.isSlow() || other.timesKeptOut >= MAX_KEPT_OUT)
+          && otherEntry.changes(ownEntry)
+          && ORDER.compare(other, own) < 0;
+    } else if (other.state == State.DEFERRED
+        && own.isReader()
+        && own.timesKeptOut >= MAX_KEPT_OUT) {
+      return waitsInRoundFor(ownEntry, otherEntry);
     }
     boolean isPassed =
         other.state == State.DEFERRED

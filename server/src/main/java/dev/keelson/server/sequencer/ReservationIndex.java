@@ -38,6 +38,32 @@ final class ReservationIndex {
       this.line = page.lineFor(this);
     }
 
+    long pageId() {
+      return page.id;
+    }
+
+    long slots() {
+      return shared | exclusive;
+    }
+
+    /** Those of its slots that either of the two writes. */
+    long slotsWrittenWith(Entry other) {
+      return exclusive | (shared & other.exclusive);
+    }
+
+    /** Whether each slot that it reads is also read by a holder that passes the test. */
+    boolean isCovered(Predicate<Reservation> test) {
+      long left = shared;
+      for (Entry other = page.heldReading.newest;
+          other != null && left != 0;
+          other = other.earlier) {
+        if ((left & other.shared) != 0 && test.test(other.reservation)) {
+          left &= ~other.shared;
+        }
+      }
+      return left == 0;
+    }
+
     /** Whether this one writes something that the other reads or writes. */
     boolean changes(Entry other) {
       return (exclusive & (other.shared | other.exclusive)) != 0;
@@ -190,24 +216,6 @@ final class ReservationIndex {
       }
     }
     return false;
-  }
-
-  /** Whether each object that this one reads is also read by a holder that passes the test. */
-  boolean isCovered(Reservation reader, Predicate<Reservation> test) {
-    for (Entry entry : reader.entries) {
-      long left = entry.shared;
-      for (Entry other = entry.page.heldReading.newest;
-          other != null && left != 0;
-          other = other.earlier) {
-        if ((left & other.shared) != 0 && test.test(other.reservation)) {
-          left &= ~other.shared;
-        }
-      }
-      if (left != 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /**

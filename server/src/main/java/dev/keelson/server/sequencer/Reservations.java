@@ -5,6 +5,8 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.sequencer.Reservation.State;
+import dev.keelson.server.sequencer.ReservationIndex.ClashTest;
+import dev.keelson.server.sequencer.ReservationIndex.Entry;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <p>So a hot object alternates between a group of readers and all the changes that have come
  * meanwhile. A holder that passes its time limit is dropped as soon as another waits for it.
  *
- * <p>Distant and long updates first wait for a {@linkplain SlowRounds round}.
+ * <p>A <em>slow</em> request, of a distant or long update, waits outside that order until it is
+ * {@linkplain SlowAdmission admitted} to its head.
  *
  * <p>A commit for which the nodes have no room waits at its client. A reservation {@linkplain
  * #keepPlace keeps its place}, and holds its objects from its turn until it has come again.
@@ -48,6 +51,12 @@ final class Reservations {
 
   /** Readers up to this long count as alike, and as short. */
   private static final long SHORT_HOLD_MICROS = 20_000;
+
+  // The places ahead of all others. A slow reader's commit would lose behind the deferred ones.
+  private static final long SLOW_COMMIT_PLACE = Long.MIN_VALUE;
+  private static final long DEFERRED_PLACE = Long.MIN_VALUE + 1;
+  private static final long COMMIT_PLACE = Long.MIN_VALUE + 2;
+  private static final long ROUND_PLACE = Long.MIN_VALUE + 3;
 
   /** Hears what becomes of a request, once. */
   interface Waiter {
@@ -74,6 +83,7 @@ final class Reservations {
       new PriorityQueue<>(Comparator.comparingLong(Reservation::expiryMicros));
 
   private final SlowRounds rounds = new SlowRounds();
+  private final SlowAdmission slowAdmission = new SlowAdmission(index, rounds);
   private final ReaderAllowance allowance = new ReaderAllowance();
 
   /** The kept places that were granted lately. They may run out while their commits travel. */
@@ -246,9 +256,16 @@ final class Reservations {
         context.count(Counter.RESERVATIONS_EXPIRED);
       }
     }
-    rounds.takeRound(now).forEach(this::enter);
+    for (Reservation request : rounds.takeRound(now)) {
+      if (request.blocker != null) {
+        request.blocker.blocked.remove(request);
+      }
+      wake(request);
+    }
     while (unexamined.poll() instanceof Reservation request) {
-      if (request.state != State.ENDED) {
+      if (request.state == State.ASIDE) {
+        examineSlow(request, now);
+      } else if (request.state != State.ENDED) {
         examine(request, now);
       }
     }
@@ -285,14 +302,21 @@ final class Reservations {
   }
 
   private boolean keepsPriority(Reservation own, ObjectSet writes) {
-    return own.state == State.HELD && !own.sharedOnly && hasRoomFor(writes.pageCount());
+    return own.state == State.HELD && !own.sharedOnly && hasRoomFor(writes.pageCount(), 1);
   }
 
   private void moveToHead(Reservation own, ObjectSet writes, boolean deferred) {
+    rounds.onDone(own, context.now());
     own.state = deferred ? State.DEFERRED : State.COMMITTING;
-    // Deferred commits come first, in the order of the log.
-    own.placeMicros = Long.MIN_VALUE + (deferred ? 0 : 1);
-    own.arrival = deferred ? ++events : own.arrival;
+    if (deferred) {
+      own.placeMicros = DEFERRED_PLACE;
+      own.arrival = ++events; // The order of the log.
+    } else if (own.isSlow() && own.isReader()) {
+      own.placeMicros = SLOW_COMMIT_PLACE;
+      own.arrival = own.grant; // One that was granted later may write what this one has read.
+    } else {
+      own.placeMicros = COMMIT_PLACE;
+    }
     index.add(own, ObjectSet.EMPTY, writes);
     // Its body has ended, so the next writer or an earlier commit may now be free.
     wakeBlocked(own);
@@ -307,59 +331,50 @@ final class Reservations {
     return index.anyHolder(written, test) || index.anyHolder(deleted, test);
   }
 
-  private boolean hasRoomFor(int pages) {
-    return index.size() + pages <= SequencerLimits.MAX_RESERVED_PAGES
-        && requestCount < SequencerLimits.MAX_RESERVATIONS;
+  private boolean hasRoomFor(int pages, double share) {
+    return index.size() + pages <= share * SequencerLimits.MAX_RESERVED_PAGES
+        && requestCount < share * SequencerLimits.MAX_RESERVATIONS;
   }
 
   private boolean enqueue(Reservation request, ObjectSet shared, ObjectSet exclusive) {
-    if (!hasRoomFor(ReservationIndex.sizeOf(shared) + exclusive.pageCount())) {
+    double share = request.isSlow() ? SequencerLimits.SLOW_RESERVATIONS_SHARE : 1;
+    if (!hasRoomFor(ReservationIndex.sizeOf(shared) + exclusive.pageCount(), share)) {
       request.waiter.onOutcome(false);
       return false;
     }
     index.add(request, shared, exclusive);
     requestCount++;
     request.askedMicros = context.now();
-    if (!waitsForRound(request, context.now())) {
-      enter(request);
+    request.state =
+        request.isSlow() ? State.ASIDE : request.isReader() ? State.UNPLACED : State.QUEUED;
+    if (request.state == State.QUEUED) {
+      request.placeMicros = request.hasQueued ? COMMIT_PLACE : context.now();
     }
-    return true;
-  }
-
-  private void enter(Reservation request) {
-    request.state = request.isReader() ? State.UNPLACED : State.QUEUED;
-    request.placeMicros =
-        request.isReader()
-            ? Long.MAX_VALUE
-            : request.hasQueued ? Long.MIN_VALUE + 1 : context.now();
     unexamined.add(request);
+    return true;
   }
 
-  /** Takes a slow request out of the order until the next round, if it must wait for that. */
-  private boolean waitsForRound(Reservation request, long now) {
-    request.missedRound = false;
-    if (!rounds.keep(request, now)) {
-      return false;
+  private void examineSlow(Reservation request, long now) {
+    wakeBlocked(request); // Those that gave way to it may no longer have to.
+    if (slowAdmission.tryToAdmit(request, now, blocker -> block(request, blocker))) {
+      countPasses(request);
+      request.state = State.QUEUED;
+      request.placeMicros = ROUND_PLACE;
+      request.admittedMicros = now;
+      examine(request, now);
     }
-    request.state = State.BETWEEN_ROUNDS;
-    request.placeMicros = Long.MAX_VALUE;
-    request.leads = false;
-    index.refile(request);
-    wakeBlocked(request);
-    return true;
   }
 
   private void examine(Reservation request, long now) {
-    if (request.missedRound && waitsForRound(request, now)) {
-      return;
-    }
     Reservation blocker =
         request.state == State.UNPLACED
             ? place(request, now)
-            : index.findClash(
+            : findBlocker(
                 request,
-                (own, other) ->
-                    Reservation.waitsFor(own, other) && !other.reservation.hasExpired(now));
+                now,
+                request.isSlow() && request.state == State.QUEUED
+                    ? Reservation::waitsInRoundFor
+                    : Reservation::waitsFor);
     request.queuesBehindDeferring =
         request.state == State.QUEUED
             && !request.isReader()
@@ -370,35 +385,57 @@ final class Reservations {
       request.state = State.QUEUED;
       unexamined.add(request);
     } else if (blocker == null
-        || fitsBesideLongReaders(request, now)
+        || (request.sharedOnly
+            && request.entries.stream().allMatch(entry -> fitsBesideLongReaders(entry, now)))
         || (request.state != State.DEFERRED && request.waiter.isDoomed())) {
       grant(request, now);
     } else {
-      if (blocker.state == State.HELD && blocker.blocked.isEmpty()) {
-        awaited.add(blocker);
-      }
-      blocker.blocked.add(request);
+      block(request, blocker);
       if (blocker.defers && Math.max(blocker.arrival, blocker.grant) > request.keptOutAt) {
         request.keptOutAt = events;
         request.timesKeptOut++;
       }
-      if (blocker.state == State.HELD) {
-        rounds.onHeldUp(request, blocker);
-      }
-      request.missedRound = request.isSlow() && !request.holds() && blocker.isSlow();
     }
   }
 
+  /** One that this request waits for by the test, or null. A wait for a slow one is noted. */
+  private @Nullable Reservation findBlocker(Reservation request, long now, ClashTest waits) {
+    return index.findClash(
+        request,
+        (own, other) -> {
+          if (!waits.test(own, other)
+              || other.reservation.hasExpired(now)
+              || (other.reservation.state == State.DEFERRED
+                  && !Reservation.waitsInRoundFor(own, other)
+                  && fitsBesideLongReaders(own, now))) {
+            return false;
+          } else if (!request.isSlow()
+              && other.reservation.slowOneAhead() instanceof Reservation slow) {
+            slowAdmission.onHeldUp(own, other, slow, now);
+          }
+          return true;
+        });
+  }
+
+  private void block(Reservation request, Reservation blocker) {
+    if (blocker.state == State.HELD && blocker.blocked.isEmpty()) {
+      awaited.add(blocker);
+    }
+    blocker.blocked.add(request);
+    request.blocker = blocker;
+  }
+
   /** A short reader delays no writer if it ends well before the readers that already hold. */
-  private boolean fitsBesideLongReaders(Reservation request, long now) {
+  private static boolean fitsBesideLongReaders(Entry entry, long now) {
+    Reservation request = entry.reservation;
     long endMicros = now + 2 * request.holdMicros;
-    return request.sharedOnly
-        && request.isReader()
-        && index.isCovered(
-            request,
+    return request.isReader()
+        && !request.isSlow()
+        && !request.isCommitting()
+        && entry.isCovered(
             other ->
                 other.state == State.HELD
-                    && (other.isSlow() && !request.isSlow()
+                    && (other.isSlow()
                             ? other.expiryMicros()
                             : other.grantedMicros + other.holdMicros)
                         > endMicros);
@@ -406,10 +443,7 @@ final class Reservations {
 
   /** Gives a reader its place, or else returns what it must wait for first. */
   private @Nullable Reservation place(Reservation reader, long now) {
-    if (index.findClash(
-            reader,
-            (_, other) ->
-                reader.waitsForReader(other.reservation) && !other.reservation.hasExpired(now))
+    if (findBlocker(reader, now, (_, other) -> reader.waitsForReader(other.reservation))
         instanceof Reservation clashing) {
       return clashing;
     }
@@ -421,12 +455,12 @@ final class Reservations {
     // then waited for one group, and must not wait for another.
     if (leader == null
         && index.hasHoldingFellow(reader)
-        && index.findClash(
+        && findBlocker(
                 reader,
+                now,
                 (own, other) ->
                     other.reservation.holds()
                         && other.reservation.grant < reader.arrival
-                        && !other.reservation.hasExpired(now)
                         && !Reservation.goesBeside(own, other))
             instanceof Reservation writer) {
       return writer;
@@ -440,16 +474,17 @@ final class Reservations {
     return null;
   }
 
-  /** Tells the earlier readers that still cannot have their places that this one has its own. */
+  /**
+   * Tells the earlier ones of its kind that still cannot have their places that this one has its
+   * own.
+   */
   private void countPasses(Reservation reader) {
     Set<Reservation> passed = new HashSet<>();
     index.findClash(
         reader,
         (_, entry) -> {
           Reservation other = entry.reservation;
-          if (other.state == State.UNPLACED
-              && other.arrival < reader.arrival
-              && passed.add(other)) {
+          if (other.state == reader.state && other.arrival < reader.arrival && passed.add(other)) {
             other.timesPassed++;
           }
           return false;
@@ -470,13 +505,14 @@ final class Reservations {
       request.state = State.HELD;
       request.grant = ++events;
       request.grantedMicros = now;
+      request.wasHeldUp = false; // Its commit's wait is another.
+      request.round = request.isSlow() ? request.round : 0;
       index.refile(request);
       // Writers that waited for its place in the order may be able to run beside it.
       if (request.sharedOnly || request.isReader() || request.defers) {
         wakeBlocked(request);
       } else if (!request.blocked.isEmpty()) {
         awaited.add(request);
-        request.blocked.forEach(other -> rounds.onHeldUp(other, request));
       }
     }
     request.waiter.onOutcome(true);
@@ -500,7 +536,7 @@ final class Reservations {
   }
 
   private void end(Reservation reservation) {
-    rounds.onEnded(reservation, context.now());
+    rounds.onDone(reservation, context.now());
     allowance.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);
@@ -510,7 +546,13 @@ final class Reservations {
   }
 
   private void wakeBlocked(Reservation reservation) {
-    unexamined.addAll(reservation.blocked);
+    reservation.blocked.forEach(this::wake);
     reservation.blocked.clear();
+  }
+
+  private void wake(Reservation request) {
+    request.blocker = null;
+    rounds.stopWaiting(request);
+    unexamined.add(request);
   }
 }

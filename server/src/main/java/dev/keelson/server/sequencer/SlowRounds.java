@@ -1,39 +1,40 @@
 package dev.keelson.server.sequencer;
 
 import dev.keelson.server.support.RunningQuantile;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * Gathers the reservations of distant or long updates into rounds, which take about a third of the
- * time. They wait only while such holders have lately held up a quick update, so an office that
- * works alone never waits.
+ * The times at which distant or long updates may go ahead of quick ones. A round is open until one
+ * of its members holds up a quick request. When those members have ended, a pause of twice their
+ * length follows. No request is exempt, however long it has waited, so quick updates have two
+ * thirds of the time to themselves. An office that works alone holds up nobody, and never waits.
  */
 final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
   private static final int PAUSE_LENGTHS = 2;
 
+  /** A longer round counts as this long, so that one long update does not stall distant offices. */
+  private static final long LONGEST_ROUND_MICROS = 1_000_000;
+
   /** A near reader of up to this length is never slow. */
   private static final long QUICK_MICROS = 64_000;
 
-  // The longest that a request waits for one round, in its own lengths, and for all its rounds.
-  // After that it keeps its place in the order, or later ones could send it back for ever.
-  private static final int LONGEST_WAIT_LENGTHS = 6;
-  private static final long LONGEST_WAIT_MICROS = 2_000_000;
+  private final Set<Reservation> waiting = new LinkedHashSet<>();
 
-  private final NavigableSet<Reservation> waiting =
-      new TreeSet<>(
-          Comparator.<Reservation>comparingLong(one -> one.dueMicros)
-              .thenComparingLong(one -> one.arrival));
-
-  /** The slow holders that a quick request is waiting for. */
+  /** The members of this round that have held up a quick request, and have not ended. */
   private final Set<Reservation> inTheWay = new LinkedHashSet<>();
 
   private final RunningQuantile usualHoldMicros = new RunningQuantile(0.5);
+
+  /** Counts the rounds that have closed. */
+  private long closedRounds;
+
+  /** When the last round closed, and when its members are expected to have ended. */
+  private long closedMicros;
+
+  private long plannedEndMicros;
 
   /** When the pause after those that have ended is over. */
   private long pauseEndMicros = Long.MIN_VALUE;
@@ -52,53 +53,82 @@ final class SlowRounds {
     return usual > 0 && holdMicros > Math.max(QUICK_MICROS, 3 * usual) ? holdMicros : 0;
   }
 
-  void onHeldUp(Reservation request, Reservation holder) {
-    if (holder.isSlow() && !request.isSlow()) {
-      inTheWay.add(holder);
+  /** The number of the round that is open or under way, or in a pause of the next. From 1. */
+  long number(long now) {
+    return isUnderWay(now) ? closedRounds : closedRounds + 1;
+  }
+
+  /** Whether a round is open, or has closed and will outlast this request anyway. */
+  boolean admits(Reservation request, long now) {
+    return now >= nextRoundMicros()
+        || (isUnderWay(now)
+            && (now == closedMicros || now + request.limitMicros <= plannedEndMicros));
+  }
+
+  /** Whether a request that is granted now would still hold when the next round opens. */
+  boolean wouldOverlapNext(Reservation request, long now) {
+    return now + request.slowMicros > nextRoundMicros();
+  }
+
+  /** A quick request waits for this slow one. */
+  void onInTheWay(Reservation member, long now) {
+    if (member.wasInTheWay) {
+      return;
+    } else if (!isUnderWay(now)) {
+      inTheWay.clear();
+      closedRounds++;
+      closedMicros = now;
+      plannedEndMicros = now;
+    }
+    member.wasInTheWay = true;
+    inTheWay.add(member);
+    long endMicros = (member.holds() ? member.grantedMicros : now) + member.slowMicros;
+    plannedEndMicros = Math.clamp(endMicros, plannedEndMicros, closedMicros + LONGEST_ROUND_MICROS);
+  }
+
+  /** A request has ended, or its commit has come. */
+  void onDone(Reservation request, long now) {
+    stopWaiting(request);
+    if (request.wasInTheWay) {
+      request.wasInTheWay = false;
+      inTheWay.remove(request);
+      long length = Math.min(now - request.admittedMicros, LONGEST_ROUND_MICROS);
+      pauseEndMicros = Math.max(pauseEndMicros, now + PAUSE_LENGTHS * length);
     }
   }
 
-  void onEnded(Reservation request, long now) {
-    if (request.state == Reservation.State.BETWEEN_ROUNDS) {
+  void await(Reservation request) {
+    waiting.add(request);
+  }
+
+  void stopWaiting(Reservation request) {
+    if (request.state == Reservation.State.ASIDE) {
       waiting.remove(request);
-    } else if (!inTheWay.isEmpty() && inTheWay.remove(request)) {
-      long pause = Math.min(PAUSE_LENGTHS * (now - request.grantedMicros), LONGEST_WAIT_MICROS);
-      pauseEndMicros = Math.max(pauseEndMicros, now + pause);
     }
   }
 
-  /** Keeps a request until the next round, unless it may go now. Tells whether it did. */
-  boolean keep(Reservation request, long now) {
-    long latestMicros = request.askedMicros + LONGEST_WAIT_MICROS;
-    if (!request.isSlow() || now >= Math.min(nextRoundMicros(), latestMicros)) {
-      return false;
-    }
-    request.dueMicros = Math.min(now + LONGEST_WAIT_LENGTHS * request.slowMicros, latestMicros);
-    return waiting.add(request);
-  }
-
-  /**
-   * The members of a round that begins now. One that has waited for too long begins a round early,
-   * with those of up to twice its length.
-   */
+  /** Those that have waited for a round, if one is open. */
   List<Reservation> takeRound(long now) {
     if (nextMicros() > now) {
       return List.of();
     }
-    long longest = now >= nextRoundMicros() ? Long.MAX_VALUE : 2 * waiting.first().slowMicros;
-    List<Reservation> round = waiting.stream().filter(one -> one.slowMicros <= longest).toList();
-    round.forEach(waiting::remove);
+    List<Reservation> round = List.copyOf(waiting);
+    waiting.clear();
     return round;
   }
 
   /** When some request is next let in. */
   long nextMicros() {
-    return waiting.isEmpty()
-        ? Long.MAX_VALUE
-        : Math.min(waiting.first().dueMicros, nextRoundMicros());
+    return waiting.isEmpty() ? Long.MAX_VALUE : nextRoundMicros();
+  }
+
+  private boolean isUnderWay(long now) {
+    return !inTheWay.isEmpty() && now < nextRoundMicros();
   }
 
   private long nextRoundMicros() {
-    return inTheWay.isEmpty() ? pauseEndMicros : Long.MAX_VALUE;
+    return inTheWay.isEmpty()
+        ? pauseEndMicros
+        : Math.max(pauseEndMicros, closedMicros + (1 + PAUSE_LENGTHS) * LONGEST_ROUND_MICROS);
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.ManualHost;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReservationsTest {
   private static final long PLAN = 128;
@@ -87,14 +90,14 @@ class ReservationsTest {
   }
 
   @Test
-  void slowReadersWaitForARoundOnlyOnceTheyHaveHeldUpAWriter() {
+  void slowReadersWaitForARoundOnlyOnceTheyHaveHeldUpWriters() {
     readSlowly(1);
     release(1);
     readSlowly(2);
-    writeDeferring(3, PLAN);
-    commit(3, PLAN);
+    changePlan(101, 3);
+    pass(1_000);
     readSlowly(4);
-    pass(100_000);
+    pass(99_000);
     release(2);
     readSlowly(5);
     readSlowly(6);
@@ -102,22 +105,94 @@ class ReservationsTest {
     write(7, PLAN);
     commit(7, PLAN);
     pass(199_000);
-    assertThat(committed).containsExactly(3L, 7L);
-    assertThat(granted).containsExactly(1L, 2L, 3L, -1L, 7L);
+    assertThat(committed).containsExactly(101L, 102L, 103L, 7L);
+    assertThat(granted).containsExactly(1L, 2L, 101L, 102L, 103L, -1L, 7L);
     pass(1_000);
     assertThat(granted).endsWith(7L, 4L, 5L);
   }
 
   @Test
-  void aSlowRequestThatHasWaitedLongKeepsItsPlace() {
-    writeSlowly(1);
-    write(2, PLAN);
-    writeSlowly(3);
-    release(2);
-    pass(2_000_000);
-    write(4, PLAN);
+  void aSlowRequestForOtherObjectsNeedsNoRound() {
+    readSlowly(1);
+    changePlan(101, 3);
+    pass(100_000);
     release(1);
-    assertThat(granted).containsExactly(1L, -1L, 3L);
+    readSlowly(2);
+    reserveSlowly(3, ObjectSet.EMPTY, ObjectSet.of(KEEL), NO_LIMIT);
+    assertThat(granted).endsWith(103L, 3L);
+  }
+
+  @Test
+  void aQuickWriterWaitsForOneOfAQueueOfSlowOnes() {
+    LongStream.rangeClosed(1, 20).forEach(this::writeSlowly);
+    write(100, PLAN);
+    release(1);
+    assertThat(granted).containsExactly(1L, 100L);
+    commit(100, PLAN);
+    assertThat(granted).endsWith(2L);
+  }
+
+  @Test
+  void aSlowWriterGetsPastQuickOnesThatNeverLetUp() {
+    writeSlowly(1);
+    writeSlowly(2);
+    LongStream.range(100, 110).forEach(writer -> write(writer, PLAN));
+    pass(100_000);
+    release(1);
+    for (long writer = 100; !granted.contains(2L); writer++) {
+      assertThat(writer).isLessThan(125);
+      pass(10_000);
+      write(writer + 10, PLAN);
+      commit(writer, PLAN);
+    }
+    assertThat(committed).hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  /** They come faster than they can go, clash with one another, and a tenth never commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowUpdatesOfAnyNumberLeaveThePlanMostOfItsTimeAndAllGetThrough(boolean someWritePlan) {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Long, Long> endMicros = new HashMap<>();
+    int slowOnes = 600;
+    int seen = 0;
+    int changes = 0;
+    int delayed = 0;
+    for (long next = 1; endMicros.size() < slowOnes; next++) {
+      assertThat(host.now).isLessThan(200_000_000);
+      if (next <= slowOnes) {
+        long part = someWritePlan && next % 20 == 0 ? PLAN : apart(random.nextInt(8));
+        reserveSlowly(next, ObjectSet.of(PLAN, apart(random.nextInt(8))), ObjectSet.of(part), 150);
+      }
+      pass(10_000);
+      long change = 1000L + changes++;
+      writeDeferring(change, PLAN);
+      while (seen < granted.size()) {
+        long id = granted.get(seen++);
+        assertThat(id).isPositive();
+        if (id <= slowOnes) {
+          endMicros.put(id, id % 10 == 3 ? Long.MAX_VALUE : host.now + 100_000);
+        } else {
+          commit(id, PLAN);
+        }
+      }
+      delayed += committed.contains(change) ? 0 : 1;
+      endMicros.forEach(
+          (id, end) -> {
+            if (end == host.now) {
+              release(id);
+            }
+          });
+    }
+    assertThat(delayed).isLessThan(changes * 2 / 5);
+  }
+
+  @Test
+  void slowRequestsLeaveRoomForQuickOnes() {
+    LongStream.rangeClosed(1, SequencerLimits.MAX_RESERVATIONS)
+        .forEach(id -> reserveSlowly(id, ObjectSet.EMPTY, ObjectSet.of(apart(id)), NO_LIMIT));
+    write(100_000, PLAN);
+    assertThat(granted).endsWith(-1L, 100_000L);
   }
 
   @Test
@@ -269,13 +344,12 @@ class ReservationsTest {
     read(1, PLAN);
     release(1);
     reserve(2, ObjectSet.of(PLAN), ObjectSet.EMPTY, 300, 450);
-    writeDeferring(3, PLAN);
-    commit(3, PLAN);
+    changePlan(101, 3);
     pass(300_000);
     release(2);
     reserve(4, ObjectSet.of(PLAN), ObjectSet.EMPTY, 300, 450);
     pass(599_000);
-    assertThat(granted).containsExactly(1L, 2L, 3L);
+    assertThat(granted).containsExactly(1L, 2L, 101L, 102L, 103L);
     pass(1_000);
     assertThat(granted).endsWith(4L);
   }
@@ -597,13 +671,23 @@ class ReservationsTest {
   }
 
   private void readSlowly(long id) {
+    reserveSlowly(id, ObjectSet.of(PLAN), ObjectSet.EMPTY, 150);
+  }
+
+  private void reserveSlowly(long id, ObjectSet shared, ObjectSet exclusive, long limit) {
     reservations.reserve(
         "ann",
         1,
-        new Request.Reserve(
-            id, ObjectSet.of(PLAN), ObjectSet.EMPTY, 100, 150, List.of(), false, false, 100),
+        new Request.Reserve(id, shared, exclusive, 100, limit, List.of(), false, false, 100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
+  }
+
+  private void changePlan(long firstId, int times) {
+    for (long id = firstId; id < firstId + times; id++) {
+      writeDeferring(id, PLAN);
+      commit(id, PLAN);
+    }
   }
 
   private void write(long reservation, long id) {

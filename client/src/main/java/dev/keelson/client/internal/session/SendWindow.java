@@ -175,8 +175,8 @@ final class SendWindow {
 
   private @Nullable Line lineOf(Exchange exchange) {
     return switch (exchange.request) {
-      // The next writers of a hot object are waiting for it.
-      case Request.Commit commit when commit.defers() && commit.reservation() != 0 -> null;
+      // Others are waiting for what it has reserved.
+      case Request.Commit commit when commit.reservation() != 0 -> null;
       case Request.Commit commit ->
           Limits.isBulk(Limits.commitBytes(commit.reads(), commit.writes())) ? null : calls;
       case Request.Fetch fetch -> calls;

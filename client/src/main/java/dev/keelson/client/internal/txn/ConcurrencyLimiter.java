@@ -34,6 +34,9 @@ final class ConcurrencyLimiter implements Session.Tenant {
   /** With fewer, one update that waits for a hot object would hold up the whole workstation. */
   static final int LEAST_PLACES = 2;
 
+  /** Far away, several wait for a round while others could commit. */
+  private static final int LEAST_DISTANT_PLACES = 8;
+
   static final long EXPIRY_NANOS = 1_000_000_000;
 
   /** Once no call has got in for this long, conflicts are not what holds this client up. */
@@ -124,19 +127,23 @@ final class ConcurrencyLimiter implements Session.Tenant {
 
   /** Learns from a commit whether its update had lost an attempt to another of this client's. */
   void onCommitted(boolean lostToOwn) {
-    adapt(lostToOwn);
+    adapt(lostToOwn, false);
   }
 
-  private void adapt(boolean tooMany) {
+  private void adapt(boolean tooMany, boolean backedUp) {
     double next = tooMany ? Math.min(places, inside.size()) * SHRINK : places * GROW;
-    places = Math.clamp(next, LEAST_PLACES, PLACES);
+    places =
+        Math.clamp(
+            next,
+            session.roundTrips.isDistant() && !backedUp ? LEAST_DISTANT_PLACES : LEAST_PLACES,
+            PLACES);
   }
 
   @Override
   public void onTick() {
     boolean backedUp = session.isBackedUp();
     if (backedUp && !inside.isEmpty()) {
-      adapt(true);
+      adapt(true, true);
     }
     if (!waiting.isEmpty()) {
       long now = session.platform.nanoTime();

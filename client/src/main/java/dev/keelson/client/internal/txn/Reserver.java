@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A body reserves hot objects for reading when it meets the first, by {@link HotObjectUsage
  *       prediction}.
  *   <li>One that is distant, or likely to fetch, runs to its end first, and then again under its
- *       reservation. Its misses then hold up nobody.
+ *       reservation. Its misses then hold up nobody. A distant one always reserves all that it
+ *       read, since a loss on anything else would waste its round.
  *   <li>One that has written a hot object reserves before it commits, and keeps that if it must run
  *       again. Otherwise it would queue twice. If it is small, it reserves all that it read, and
  *       runs again on the {@link DeferredValues} of the writers before it.
@@ -41,11 +42,24 @@ final class Reserver {
    */
   private static final int CHANCE_LOSSES = 4;
 
+  private static final int DISTANT_CHANCE_LOSSES = 2;
+
   /** A reservation's time runs from its grant, about this long before the body can begin. */
   private static final long GRANT_MILLIS = 25;
 
   /** A body that computes for this long waits for a round, as a distant one does. */
   private static final long SLOW_BODY_NANOS = 64_000_000;
+
+  /** A rerun that may hold up a hot object's writers has time for its commit and for one miss. */
+  private static final double WAIT_SLACK = 2.2;
+
+  /**
+   * A round lasts as long as the slowest of hundreds of distant updates, and the pause twice that.
+   * So they get time for a miss only once they have been late this often.
+   */
+  private static final int CHANCE_DELAYS = 3;
+
+  private static final double ROUND_SLACK = 1.25;
 
   private static final long SLACK = 8;
   private static final long SHORTEST_LIMIT_MILLIS = 100;
@@ -77,6 +91,7 @@ final class Reserver {
   private int losses;
 
   private int overruns;
+  private int timesLate;
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean keptUnused;
@@ -135,9 +150,7 @@ final class Reserver {
 
   /** Whether a body that meets a hot object goes on with the cached copy. */
   boolean reservesAfterBody() {
-    return (shared.session.roundTrips.isDistant() || hotUsage.bodiesOftenFetch())
-        && !isLong()
-        && !hotUsage.hasLongBodies();
+    return (isDistant() || hotUsage.bodiesOftenFetch()) && !isLong() && !hotUsage.hasLongBodies();
   }
 
   /**
@@ -166,14 +179,16 @@ final class Reserver {
       hotUsage.onFirstRun(tx);
     }
     hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
-    keepsForRerun = !tx.ranReserved() && tx.writesHotObject();
+    boolean readsUnreserved =
+        reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody();
+    keepsForRerun = !tx.ranReserved() && (tx.writesHotObject() || (readsUnreserved && isDistant()));
     if (keepsForRerun) {
       learnFrom(tx);
       reserveNeeds(deadline);
       if (reservation != null && reservation.deferredValues() instanceof DeferredValues values) {
         tx.onReplacedBy(values);
       }
-    } else if (reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody()) {
+    } else if (readsUnreserved) {
       asked = true;
       reserveHotReads(
           tx.hotReads.toSet(), tx.computeNanos() + hotUsage.commitNanos(false), deadline);
@@ -196,7 +211,8 @@ final class Reserver {
     losses++;
     // Each further loss would cost it a whole round.
     boolean wastedRound = reservation != null && reservation.isSlow() && reservation.isSpent();
-    boolean reservesAll = losses >= CHANCE_LOSSES || wastedRound;
+    boolean reservesAll =
+        losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES) || wastedRound;
     if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
       read.addAll(tx.readsWorthReserving());
     }
@@ -208,10 +224,11 @@ final class Reserver {
         && reservation instanceof Reservation held) {
       firm |= tx.conflicts.stream().anyMatch(newer -> held.covers(newer.id()));
     }
-    reservesAhead |= lostAgain || reservesAll || isLong() || writesHotObject;
+    reservesAhead |= lostAgain || reservesAll || isLong() || writesHotObject || keepsForRerun;
     // An attempt that began on a stale cache need not ask, and wait for a round, a second time.
     keptUnused =
         !keptUnused
+            && !keepsForRerun
             && !tx.conflicts.isEmpty()
             && !tx.ranReserved()
             && reservation != null
@@ -258,7 +275,7 @@ final class Reserver {
   }
 
   private boolean isSlow(long computeNanos) {
-    return computeNanos >= SLOW_BODY_NANOS || shared.session.roundTrips.isDistant();
+    return computeNanos >= SLOW_BODY_NANOS || isDistant();
   }
 
   private void learnFrom(Tx tx) {
@@ -272,9 +289,13 @@ final class Reserver {
     deferrableReads =
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
+    timesLate += wasLate ? 1 : 0;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
-    holdNanos = tx.ranReserved() ? now() - tx.beganNanos : bodyNanos + hotUsage.commitNanos(false);
-    if (tx.ranReserved() || (isLong() && tx.reads.pageCount() <= MODEST_PAGES)) {
+    holdNanos =
+        (isDistant() ? wasLate && !isHurried() : tx.ranReserved())
+            ? now() - tx.beganNanos
+            : usualHoldNanos();
+    if (tx.ranReserved() || ((isLong() || isDistant()) && tx.reads.pageCount() <= MODEST_PAGES)) {
       read.addAll(tx.readsWorthReserving());
     }
   }
@@ -290,6 +311,18 @@ final class Reserver {
         && hotUsage.suitsDeferral();
   }
 
+  private boolean isHurried() {
+    return isDistant() && timesLate < CHANCE_DELAYS;
+  }
+
+  private long usualHoldNanos() {
+    return bodyNanos + hotUsage.commitNanos(false);
+  }
+
+  private boolean isDistant() {
+    return shared.session.roundTrips.isDistant();
+  }
+
   private boolean isLong() {
     return bodyNanos > Bodies.LONG_NANOS;
   }
@@ -301,9 +334,12 @@ final class Reserver {
     // A deferred commit's wait for its number is no part of its hold.
     boolean holdsWhileWaiting = writesHotObject && deferrableReads == null;
     long longest = millis(holdNanos + (holdsWhileWaiting ? hotUsage.commitNanos(true) : 0));
-    limitMillis =
-        Math.clamp(SLACK * longest, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean givesWay = contested.without(written).pageCount() > 0;
+    double slack = isHurried() ? ROUND_SLACK : (givesWay || isDistant()) ? WAIT_SLACK : SLACK;
+    long limit =
+        (long) (slack * longest + (SLACK - slack) * millis(bodyNanos))
+            + (isDistant() ? GRANT_MILLIS : 0);
+    limitMillis = Math.clamp(limit, SHORTEST_LIMIT_MILLIS, Limits.RESERVATION_LIFE_MILLIS);
     boolean defers = false;
     if (!givesWay && deferrableReads != null) {
       defers = true;
@@ -318,7 +354,7 @@ final class Reserver {
             limitMillis,
             defers,
             firm,
-            slow ? hold : 0),
+            slow ? (isDistant() ? millis(usualHoldNanos()) : hold) : 0),
         contested.toSet(),
         deadline);
     if (reservation == null) {
