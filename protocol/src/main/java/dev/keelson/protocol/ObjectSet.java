@@ -101,13 +101,6 @@ public final class ObjectSet {
     return false;
   }
 
-  public ObjectSet with(ObjectSet other) {
-    LongStream added = Arrays.stream(other.pages).filter(page -> maskOf(page) == 0);
-    return ofPages(
-        LongStream.concat(Arrays.stream(pages), added).toArray(),
-        page -> maskOf(page) | other.maskOf(page));
-  }
-
   public ObjectSet without(ObjectSet other) {
     long[] keptPages = new long[pages.length];
     long[] keptMasks = new long[pages.length];

@@ -286,13 +286,6 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts one more node and makes it a member, without waiting for shards. Returns its number. */
-  public int addNode() {
-    int node = prepareNode();
-    addNode(node);
-    return node;
-  }
-
   /** The same for a node whose files exist. It may be repeated. */
   public void addNode(int node) {
     start(node);

@@ -94,9 +94,6 @@ final class NodeCall implements AutoCloseable {
     }
 
     @Override
-    public void onProgress() {}
-
-    @Override
     public void onNode() {
       onNode.run();
     }

@@ -8,7 +8,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,14 +47,6 @@ public final class Cable {
                 thrownBy(() -> join(door.accept()));
               }
             });
-  }
-
-  public static List<Cable> several(int count) throws IOException {
-    List<Cable> cables = new ArrayList<>();
-    while (cables.size() < count) {
-      cables.add(new Cable());
-    }
-    return cables;
   }
 
   /** Ends the connections that exist now. */

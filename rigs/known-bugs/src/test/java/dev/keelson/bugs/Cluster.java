@@ -53,11 +53,6 @@ public final class Cluster {
     return cluster;
   }
 
-  /** The files of three nodes on free ports. Not started. */
-  public static Cluster ofThree(String name) throws Exception {
-    return of(name, 3);
-  }
-
   /** The files of so many nodes on free ports. Not started. */
   public static Cluster of(String name, int nodes, String... options) throws Exception {
     return init(
@@ -97,17 +92,6 @@ public final class Cluster {
   public Cluster start() throws Exception {
     cli("local", "start");
     return this;
-  }
-
-  /** Starts one node, and does not wait for it. */
-  public void launch(int node) throws Exception {
-    must(
-        """
-        cd %s/node-%d
-        $K node --config $PWD/keelson.toml > output 2>&1 &
-        echo $! > pid
-        """
-            .formatted(folder, node));
   }
 
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */
@@ -154,10 +138,6 @@ public final class Cluster {
 
   public String address(int node) throws IOException {
     return Objects.requireNonNullElse(setting(node, "advertise"), setting(node, "listen"));
-  }
-
-  public int port(int node) throws IOException {
-    return Rig.portOf(address(node));
   }
 
   public long pid(int node) throws IOException {

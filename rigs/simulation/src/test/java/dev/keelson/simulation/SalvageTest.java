@@ -245,7 +245,7 @@ class SalvageTest {
   }
 
   private long check(List<Salvage.Remains> disks) throws Salvage.Impossible {
-    Salvage salvage = new Salvage(disks);
+    Salvage salvage = new Salvage(disks, false);
     assertThat(contents(salvage)).isEqualTo(byCommit.get(salvage.commitNumber()));
     return salvage.commitNumber();
   }

@@ -104,11 +104,6 @@ public final class Salvage {
   private final List<List<Span>> spans = new ArrayList<>();
   private final long commitNumber;
 
-  /** Reads the disks, which must stay open while this is used. */
-  public Salvage(List<Remains> disks) throws Impossible {
-    this(disks, false);
-  }
-
   /** The same. If it may be mixed, it goes up to the last commit, whatever shards lack of that. */
   public Salvage(List<Remains> disks, boolean mayBeMixed) throws Impossible {
     survivors = new ArrayList<>();

@@ -27,7 +27,7 @@ public record HistoryImage(
     List<SpanImage> spans,
     List<ShardImage> shards,
     @Since(FormatVersion.V0_4) List<PinHold> pins) {
-  public static final Codec<HistoryImage> CODEC = Codec.of(HistoryImage.class);
+
   public static final HistoryImage EMPTY =
       new HistoryImage(0, 0, 0, List.of(), List.of(), List.of());
 

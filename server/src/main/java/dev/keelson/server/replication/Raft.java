@@ -203,11 +203,6 @@ public final class Raft {
     return leading != null && hearsMajority;
   }
 
-  /** The weight of the entries that are appended and not yet applied. */
-  public long backlog() {
-    return log.weightBetween(appliedIndex, log.lastIndex());
-  }
-
   /** The data that is logged and not yet applied. It may never be committed. */
   public Stream<byte[]> unapplied() {
     return log.entriesFrom(appliedIndex + 1, Long.MAX_VALUE).stream()

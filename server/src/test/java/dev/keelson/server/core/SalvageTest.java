@@ -182,7 +182,7 @@ class SalvageTest {
   }
 
   private static Salvage salvage(Disk... disks) throws Salvage.Impossible {
-    return new Salvage(remains(disks));
+    return new Salvage(remains(disks), false);
   }
 
   private static Salvage mixed(Disk... disks) throws Salvage.Impossible {

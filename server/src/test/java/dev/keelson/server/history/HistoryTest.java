@@ -3,6 +3,7 @@ package dev.keelson.server.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.files.DamagedHistoryException;
@@ -657,7 +658,7 @@ class HistoryTest {
 
   private void checkpoint() {
     History.Cut cut = history.cut(Map.of(0, number, CommitLog.SHARD, number));
-    image = HistoryImage.CODEC.decode(HistoryImage.CODEC.encode(cut.save()));
+    image = Codec.of(HistoryImage.class).decode(Codec.of(HistoryImage.class).encode(cut.save()));
     Stored next = stored.copy();
     cut.generation.forEachNewest(
         _ -> true,

@@ -4,7 +4,6 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Renewable;
-import dev.keelson.protocol.Reply;
 import dev.keelson.site.SiteNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -66,10 +65,6 @@ public final class SiteServer implements AutoCloseable {
     node = new SiteNode(platform, cluster, files, removed::countDown);
     node.start();
     Thread.ofPlatform().name("site-acceptor").daemon().start(this::accept);
-  }
-
-  public Reply.SiteReport report() {
-    return node.report();
   }
 
   /**

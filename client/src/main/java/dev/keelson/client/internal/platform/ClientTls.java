@@ -245,9 +245,6 @@ final class ClientTls {
             }
 
             @Override
-            public void onProgress() {}
-
-            @Override
             public void onClosed(String reason, boolean denied) {
               outcome.complete(false);
             }

@@ -89,7 +89,7 @@ public interface Platform {
     void onAnswer(Answer answer);
 
     /** Part of a large message has moved, so the gateway is not silent. */
-    void onProgress();
+    default void onProgress() {}
 
     /** The other side has shown itself to be a node, whether or not it goes on to answer. */
     default void onNode() {}

@@ -45,9 +45,6 @@ final class HistoryProbe implements Platform.Listener {
   }
 
   @Override
-  public void onProgress() {}
-
-  @Override
   public void onClosed(String reason, boolean denied) {
     ended.raise();
   }

@@ -43,9 +43,6 @@ final class IdentityProbe implements Platform.Listener {
   }
 
   @Override
-  public void onProgress() {}
-
-  @Override
   public void onClosed(String reason, boolean denied) {
     end(0);
   }

@@ -143,9 +143,6 @@ final class Lifeline {
     }
 
     @Override
-    public void onProgress() {}
-
-    @Override
     public void onClosed(String reason, boolean denied) {
       session.runInOrder(this::close);
     }

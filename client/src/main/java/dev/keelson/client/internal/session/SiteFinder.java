@@ -125,9 +125,6 @@ final class SiteFinder {
     }
 
     @Override
-    public void onProgress() {}
-
-    @Override
     public void onClosed(String reason, boolean denied) {
       session.runInOrder(this::close);
     }

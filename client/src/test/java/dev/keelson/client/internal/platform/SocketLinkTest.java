@@ -95,9 +95,6 @@ class SocketLinkTest implements Platform.Listener {
   public void onAnswer(Answer answer) {}
 
   @Override
-  public void onProgress() {}
-
-  @Override
   public void onClosed(String reason, boolean denied) {
     closed.complete(reason);
   }

@@ -115,10 +115,6 @@ final class DeferralModel {
     return violation;
   }
 
-  int states() {
-    return seen.size();
-  }
-
   private void visit(State state) {
     if (violation != null || !seen.add(state)) {
       return;

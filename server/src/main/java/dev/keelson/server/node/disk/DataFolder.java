@@ -120,11 +120,6 @@ final class DataFolder implements Closeable {
     return path.resolve("store");
   }
 
-  /** The identity of the database that the folder belongs to, or 0 if that is not known yet. */
-  long database() {
-    return database;
-  }
-
   /** The newest version whose formats may be written here. */
   FormatVersion version() {
     return version;

@@ -39,13 +39,16 @@ final class Majorities {
     }
   }
 
+  static List<Integer> votersOf(NodeStatus view) {
+    return view.members().stream()
+        .filter(NodeStatus.Member::voter)
+        .map(NodeStatus.Member::node)
+        .toList();
+  }
+
   /** Whether the sequencer has a leader, with a majority of voters that count. */
   boolean isLed() {
-    List<Integer> voters =
-        view.members().stream()
-            .filter(NodeStatus.Member::voter)
-            .map(NodeStatus.Member::node)
-            .toList();
+    List<Integer> voters = votersOf(view);
     return view.leader() == view.node() && has(voters, node -> !node.standing.rejoining());
   }
 

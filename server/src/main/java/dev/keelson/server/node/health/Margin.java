@@ -24,11 +24,7 @@ final class Margin {
           "There is only one copy of %s, so a lost disk loses data."
               .formatted(Health.some("shard", single)));
     }
-    List<Integer> voters =
-        view.members().stream()
-            .filter(NodeStatus.Member::voter)
-            .map(NodeStatus.Member::node)
-            .toList();
+    List<Integer> voters = Majorities.votersOf(view);
     if (voters.size() < 3 || !shards(view, replicas -> replicas.size() < 3).isEmpty()) {
       return List.of("With fewer than three copies or voters, commits stop while a node is down.");
     }

@@ -111,13 +111,6 @@ public final class ShownVersions {
     }
   }
 
-  /** Counts an object as shown at this number, unless it has been shown itself. */
-  synchronized void putIfAbsent(long id, long number) {
-    if (of(id).isEmpty()) {
-      put(id, number, earliest);
-    }
-  }
-
   /**
    * The same as {@link #put} for a display that began when this was the session's last attempt to
    * save.

@@ -9,6 +9,7 @@ import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,6 @@ public final class UnsavedObjects {
 
   public @Nullable State latest(long id) {
     return latest.get(id);
-  }
-
-  int size() {
-    return latest.size();
   }
 
   public boolean hasCreated() {
@@ -114,15 +111,7 @@ public final class UnsavedObjects {
     long[] ids = ids().sorted().toArray();
     long outer = tx.viewLock.acquire();
     try {
-      return new SaveAttempt.Replaced(
-          ids,
-          LongStream.of(ids)
-              .map(
-                  id ->
-                      latest.get(id) instanceof State state && state.restsOnDisplay
-                          ? tx.committedVersion(id)
-                          : 0)
-              .toArray());
+      return replaced(ids, (id, state) -> tx.committedVersion(id));
     } finally {
       tx.viewLock.holder = outer;
     }
@@ -130,14 +119,17 @@ public final class UnsavedObjects {
 
   /** The same for a save that an earlier run has sent. */
   SaveAttempt.Replaced replacedAsRead() {
-    long[] ids = ids().sorted().toArray();
+    return replaced(ids().sorted().toArray(), (id, state) -> state.state.replaces);
+  }
+
+  private SaveAttempt.Replaced replaced(long[] ids, ToLongBiFunction<Long, State> version) {
     return new SaveAttempt.Replaced(
         ids,
         LongStream.of(ids)
             .map(
                 id ->
                     latest.get(id) instanceof State state && state.restsOnDisplay
-                        ? state.state.replaces
+                        ? version.applyAsLong(id, state)
                         : 0)
             .toArray());
   }
