@@ -4,6 +4,7 @@ import dev.keelson.protocol.ClaimCall;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.gateway.session.Session;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.CommitResult;
@@ -24,7 +25,6 @@ final class Forwarder {
   private static final long BULK_RESEND_MICROS = 5_000_000;
 
   private static final long SILENT_MICROS = 400_000;
-  static final int MAX_IN_FLIGHT = 1 << 15;
 
   private final AgentContext context;
   private final CoreLink core;
@@ -41,7 +41,7 @@ final class Forwarder {
   }
 
   boolean isFull() {
-    return inFlight.size() >= MAX_IN_FLIGHT;
+    return inFlight.size() >= GatewayLimits.MAX_FORWARDED_CALLS;
   }
 
   /** The reply comes once this node's feed has caught up with it, unless the session ends first. */

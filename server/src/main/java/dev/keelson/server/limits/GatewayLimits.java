@@ -1,15 +1,26 @@
 package dev.keelson.server.limits;
 
+import dev.keelson.protocol.Limits;
+
 /** What one gateway takes on, and how long it waits. A node has up to four gateways. */
 public final class GatewayLimits {
   /** Bounds the memory for sessions and the time of a pass over them. More are refused. */
   public static final int MAX_SESSIONS = 20_000;
+
+  /** The forwarded calls that may wait for the sequencer's answer. */
+  public static final int MAX_FORWARDED_CALLS = 1 << 15;
 
   /** How long small writes may queue for a link or a disk. Further ones wait at their gateway. */
   public static final long WRITE_QUEUE_MICROS = 100_000;
 
   /** What may be under way to one node, or to the log, before anything is known of its speed. */
   public static final long WRITE_BURST_BYTES = 64 << 10;
+
+  /** The small staged writes that one node may leave unanswered. Past that it is passed over. */
+  public static final long STAGE_WINDOW_BYTES = 4 << 20;
+
+  /** The pieces that one bulk commit may have on their way to one node's disk. */
+  public static final long BULK_STAGE_WINDOW_BYTES = 2 << 20;
 
   /** A commit that has not begun to stage by then is refused as overloaded, which bounds delay. */
   public static final long COMMIT_QUEUE_MICROS = 5_000_000;
@@ -75,6 +86,18 @@ public final class GatewayLimits {
    * memory.
    */
   public static final int MAX_PENDING_CHANGES = 2048;
+
+  /** Bulk reads at the shards at one time. More would only lengthen the gateway's steps. */
+  public static final long READ_WINDOW_BYTES = 8 << 20;
+
+  /** The credit for bulk answers that one session may hold. */
+  public static final long READ_CREDIT_BYTES_PER_SESSION = 16 << 20;
+
+  /** The most credit that one answer takes: a full fetch, and the object that passes its limit. */
+  public static final long MAX_READ_ANSWER_BYTES = Limits.FETCH_BYTES + Limits.OBJECT_BYTES;
+
+  /** One session's fetches and scans that may wait for credit. */
+  public static final int MAX_WAITING_READS_PER_SESSION = 256;
 
   /** The least time between pushes to a watch, so that a hot object cannot flood its watchers. */
   public static final long WATCH_INTERVAL_MICROS = 100_000;

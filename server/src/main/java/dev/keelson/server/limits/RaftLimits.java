@@ -8,6 +8,15 @@ public final class RaftLimits {
   /** Five survive two failures. More would only slow each commit and quorum read. */
   public static final int MAX_VOTERS = 5;
 
+  /** A message takes no further entry once its entries weigh this much. */
+  public static final long APPEND_BYTES = 256 << 10;
+
+  /** The weight of the entries that a follower is sent ahead of those that it has acknowledged. */
+  public static final long APPEND_WINDOW_BYTES = 4 << 20;
+
+  /** How much of a snapshot is sent ahead of what its receiver has confirmed. */
+  public static final int SNAPSHOT_WINDOW_BYTES = 4 << 20;
+
   /** How often an idle leader sends. Several in a row may be lost before an election. */
   public static final long HEARTBEAT_MICROS = 50_000;
 

@@ -11,6 +11,18 @@ public final class SequencerLimits {
    */
   public static final long MAX_BACKLOG_BYTES = 16 << 20;
 
+  /** A batch is proposed at once when it names more objects and pages than this. */
+  public static final int BATCH_IDS = 100_000;
+
+  /** The same for the size of its writes and messages. */
+  public static final long BATCH_BYTES = 1 << 20;
+
+  /** Past this much that is not committed yet, writes are staged and do not ride in the log. */
+  public static final long LOGGED_WRITES_BACKLOG_BYTES = 1 << 20;
+
+  /** Past this much in commits that wait for reservations, further ones wait staged. */
+  public static final long MAX_WAITING_UNSTAGED_BYTES = 4 << 20;
+
   /**
    * The client incarnations that are remembered. A forgotten one's commits resolve as unknown (I7).
    * All nodes must agree on it.

@@ -36,9 +36,6 @@ final class Leader {
   /** A follower is silent while it installs a snapshot. */
   private static final long INSTALL_MICROS = 2_000_000;
 
-  private static final long MESSAGE_WEIGHT = 256 << 10;
-  private static final long WINDOW_WEIGHT = 4 << 20;
-
   /** What the leader knows of one incarnation of another node. */
   private static final class Progress {
     long boot;
@@ -276,8 +273,9 @@ final class Leader {
           long last = voters.contains(node) ? log.lastIndex() : commitIndex;
           while (!progress.probing
               && progress.next <= last
-              && log.weightBetween(progress.match, progress.next - 1) < WINDOW_WEIGHT) {
-            List<LogEntry> entries = log.entriesFrom(progress.next, MESSAGE_WEIGHT);
+              && log.weightBetween(progress.match, progress.next - 1)
+                  < RaftLimits.APPEND_WINDOW_BYTES) {
+            List<LogEntry> entries = log.entriesFrom(progress.next, RaftLimits.APPEND_BYTES);
             int count = (int) Math.min(entries.size(), last - progress.next + 1);
             send(node, progress, entries.subList(0, count), commitIndex, now);
           }

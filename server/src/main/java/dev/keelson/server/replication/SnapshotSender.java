@@ -1,5 +1,6 @@
 package dev.keelson.server.replication;
 
+import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.LogSnapshot;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * ahead of what it has confirmed, and after a silence they are sent again from there.
  */
 final class SnapshotSender {
-  private static final int WINDOW_BYTES = 4 << 20;
   private static final long RESEND_MICROS = 2_000_000;
   private static final long GIVE_UP_MICROS = 10_000_000;
 
@@ -112,7 +112,8 @@ final class SnapshotSender {
       transfer.resendMicros = context.now() + RESEND_MICROS;
       transfer.next = transfer.confirmed;
     }
-    while (transfer.next >= 0 && transfer.next - transfer.confirmed < WINDOW_BYTES) {
+    while (transfer.next >= 0
+        && transfer.next - transfer.confirmed < RaftLimits.SNAPSHOT_WINDOW_BYTES) {
       SnapshotPiece piece = SnapshotPiece.of(transfer.snapshot, transfer.next);
       context.send(node, new Install(identity, log.term(), piece));
       transfer.next = piece.end() < piece.length() ? piece.end() : -1;

@@ -3,6 +3,7 @@ package dev.keelson.server.sequencer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Write;
 import dev.keelson.server.ledger.Decision;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.PeerMessage;
@@ -21,11 +22,6 @@ import java.util.List;
  * logged, but is acknowledged only once a majority of each shard's replicas hold its entry (I1).
  */
 final class LoggedWrites {
-  /** Past this much that is not committed yet, staging is the quicker way. */
-  private static final long MAX_BACKLOG_BYTES = 1 << 20;
-
-  /** Past this much in commits that wait for reservations, further ones wait staged. */
-  private static final long MAX_WAITING_BYTES = 4 << 20;
 
   /** A node that says it is busy is believed for this long, unless it says otherwise. */
   private static final long BUSY_MICROS = 1_500_000;
@@ -69,8 +65,9 @@ final class LoggedWrites {
         }
       }
     }
-    return speculative.backlogBytes() + speculative.unproposedBytes() < MAX_BACKLOG_BYTES
-        && waitingBytes < MAX_WAITING_BYTES
+    return speculative.backlogBytes() + speculative.unproposedBytes()
+            < SequencerLimits.LOGGED_WRITES_BACKLOG_BYTES
+        && waitingBytes < SequencerLimits.MAX_WAITING_UNSTAGED_BYTES
         && (areOnVoters(shards)
             || (paidMicros < now + (request.unstaged().size() <= FEW_WRITES ? 1_000_000 : 500_000)
                 && speculative.ledger().topology().hasMajorities(shards, log::isInStep)));

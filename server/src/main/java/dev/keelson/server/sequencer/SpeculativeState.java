@@ -9,6 +9,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.ChangeLog;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
@@ -35,9 +36,6 @@ final class SpeculativeState {
 
   /** A log that has committed nothing for this long is not slow but stopped, as by hung disks. */
   private static final long STOPPED_MICROS = 30_000_000;
-
-  private static final int BATCH_IDS = 100_000;
-  private static final long BATCH_BYTES = 1 << 20;
 
   /** An entry, the commit number that it ends at, and the later answers that wait for it. */
   private record Proposed(long batch, int bytes, long number, List<Runnable> waiters) {}
@@ -256,7 +254,7 @@ final class SpeculativeState {
   /** Has the answer sent once all that has been logged is committed. */
   void answer(LogRequest.Answer answer) {
     answers.add(answer);
-    if (batchIds > BATCH_IDS || batchBytes > BATCH_BYTES) {
+    if (batchIds > SequencerLimits.BATCH_IDS || batchBytes > SequencerLimits.BATCH_BYTES) {
       propose();
     }
   }

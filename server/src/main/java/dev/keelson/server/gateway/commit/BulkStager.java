@@ -3,6 +3,7 @@ package dev.keelson.server.gateway.commit;
 import dev.keelson.protocol.TxId;
 import dev.keelson.server.gateway.commit.Stager.Part;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * credit from the rest.
  */
 final class BulkStager {
-  /** The pieces that one commit may have on their way to one node's disk. */
-  private static final long WINDOW_BYTES = 2 << 20;
 
   private static final long RENEW_MICROS = 200_000;
   private static final long SILENT_MICROS = 1_000_000;
@@ -321,12 +320,14 @@ final class BulkStager {
     private void sendPieces() {
       for (Target target : targets.values()) {
         if (!target.leftOut && !isSilent(target.node) && !isSpared(target)) {
-          sendWithin(target, WINDOW_BYTES);
+          sendWithin(target, GatewayLimits.BULK_STAGE_WINDOW_BYTES);
         }
       }
       if (expiryMillis == StagePiece.UNSEALED
           && couldBeDurableOn(
-              each -> each.unsent.isEmpty() && each.unansweredBytes < WINDOW_BYTES)) {
+              each ->
+                  each.unsent.isEmpty()
+                      && each.unansweredBytes < GatewayLimits.BULK_STAGE_WINDOW_BYTES)) {
         expiryMillis = feed.ledger().timeMillis() + patience.lifeMillis();
         parts.forEach(part -> part.passOverRestarts(feed.ledger().topology()));
         parts.forEach(part -> queue(part, StagePiece.seal(part.staged(), expiryMillis)));

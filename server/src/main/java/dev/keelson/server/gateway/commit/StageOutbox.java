@@ -1,5 +1,6 @@
 package dev.keelson.server.gateway.commit;
 
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.PeerMessage;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * behind them.
  */
 final class StageOutbox {
-  private static final long WINDOW_BYTES = 4 << 20;
   private static final long SILENT_MICROS = 300_000;
   private static final long LOST_MICROS = 3_000_000;
   private static final int PROMPT_BATCHES = 6;
@@ -49,7 +49,7 @@ final class StageOutbox {
 
   /** Whether it may be sent more, rather than be passed over. */
   boolean hasRoom() {
-    return unanswered.bytes() < WINDOW_BYTES;
+    return unanswered.bytes() < GatewayLimits.STAGE_WINDOW_BYTES;
   }
 
   /** Whether more would only queue for its link or its disk. */

@@ -5,6 +5,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.flow.Credits.Claim;
+import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +20,10 @@ import org.jspecify.annotations.Nullable;
  * credit, what it has is dropped, and it waits for the true size and starts again.
  */
 public final class ReadCredits {
-  /** Bulk reads at the shards at one time. More would only lengthen this agent's steps. */
-  private static final long WINDOW_BYTES = 8 << 20;
 
   /** A read that takes longer may be waiting for a dead shard, so its credit goes to others. */
   private static final long EXPIRY_MICROS = 250_000;
 
-  private static final long SESSION_BYTES = 16 << 20;
-  private static final long MAX_ANSWER_BYTES = Limits.FETCH_BYTES + Limits.OBJECT_BYTES;
-  private static final int MAX_WAITING_PER_SESSION = 256;
   private static final int LIKELY_OBJECT_BYTES = 2 << 10;
 
   public interface Answerer {
@@ -68,8 +64,8 @@ public final class ReadCredits {
     long bytes = context.tuning().stagedBytes() / 2;
     credits =
         new Credits(
-            new Credits.Limit(bytes / 4, SESSION_BYTES / 4),
-            new Credits.Limit(bytes, SESSION_BYTES));
+            new Credits.Limit(bytes / 4, GatewayLimits.READ_CREDIT_BYTES_PER_SESSION / 4),
+            new Credits.Limit(bytes, GatewayLimits.READ_CREDIT_BYTES_PER_SESSION));
   }
 
   /** A generous guess at the values that answer these queries. */
@@ -85,14 +81,14 @@ public final class ReadCredits {
   /** Whether another session's read is waiting for credit. */
   public boolean holdsUpOthersThan(Session session) {
     int own = session.readCredit == null ? 0 : session.readCredit.waiting;
-    return windowBytes >= WINDOW_BYTES && waiting > own;
+    return windowBytes >= GatewayLimits.READ_WINDOW_BYTES && waiting > own;
   }
 
   public void step() {
     if (!window.isEmpty()) {
       window.removeIf(Read::leavesWindow);
     }
-    credits.grant(() -> windowBytes < WINDOW_BYTES);
+    credits.grant(() -> windowBytes < GatewayLimits.READ_WINDOW_BYTES);
     if (credits.isContended() && window.stream().anyMatch(read -> read.credit == null)) {
       context.wakeBy(context.now());
     }
@@ -142,23 +138,24 @@ public final class ReadCredits {
     /** Gives up any credit, and runs the work once there is credit for this much. */
     public void startAgain(long bytes, Runnable work) {
       release();
-      if (account.waiting >= MAX_WAITING_PER_SESSION) {
+      if (account.waiting >= GatewayLimits.MAX_WAITING_READS_PER_SESSION) {
         answer(
             new Reply.Refused(Reply.Reason.OVERLOADED, "This client has too many reads waiting"));
         return;
       }
       account.waiting++;
       waiting++;
-      grantedBytes = Math.clamp(bytes, 1, MAX_ANSWER_BYTES);
+      grantedBytes = Math.clamp(bytes, 1, GatewayLimits.MAX_READ_ANSWER_BYTES);
       credit = account.credit.await(grantedBytes, () -> onGranted(work));
     }
 
     /** Whether an answer with this much in values may leave. If not, the read must start again. */
     public boolean covers(long valueBytes) {
-      long bytes = Math.min(valueBytes, MAX_ANSWER_BYTES);
+      long bytes = Math.min(valueBytes, GatewayLimits.MAX_READ_ANSWER_BYTES);
       // A read whose credit has expired must not add to what its client has yet to take.
       boolean expired = grantedBytes > 0 && credit == null;
-      if (bytes > limitBytes() || (expired && account.unsentBytes() >= SESSION_BYTES)) {
+      if (bytes > limitBytes()
+          || (expired && account.unsentBytes() >= GatewayLimits.READ_CREDIT_BYTES_PER_SESSION)) {
         return false;
       }
       release();
