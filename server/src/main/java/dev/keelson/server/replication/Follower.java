@@ -23,9 +23,19 @@ final class Follower {
   /** How far the log is known to be the leader's. */
   private long matchedIndex;
 
+  /** The index in the last acknowledgement. {@code acknowledgedIndex <= matchedIndex}. */
   private long acknowledgedIndex;
+
+  /** When that was sent, on the monotonic clock. A rejection resets it. */
   private long acknowledgedMicros = Long.MIN_VALUE;
+
+  /** Whether an acknowledgement is due even if it has no news. */
   private boolean owesAck;
+
+  /**
+   * The index of the marker that this incarnation must hold before it counts, once the leader names
+   * it.
+   */
   private long admitIndex = Long.MAX_VALUE;
 
   Follower(int leader, RaftLog log) {

@@ -38,17 +38,35 @@ final class Leader {
 
   /** What the leader knows of one incarnation of another node. */
   private static final class Progress {
+
+    /** The incarnation's random id, or 0 until it has answered. */
     long boot;
+
+    /** The index of the next entry to send. {@code match < next <= log.lastIndex() + 1}. */
     long next;
+
+    /** The highest index up to which it has this leader's log on disk. It never falls. */
     long match;
+
+    /**
+     * Whether the place where the logs agree is being searched for. It is sent no entries
+     * meanwhile.
+     */
     boolean probing;
+
+    /** As it last said. While it is, it counts in no majority unless it has re-formed the group. */
     boolean rejoining = true;
 
     /** The marker that this incarnation must hold before it counts, or 0. */
     long admitIndex;
 
+    /** The commit index in the last message to it. */
     long sentCommit;
+
+    /** When the next heartbeat is due, on the monotonic clock. */
     long heartbeatMicros = Long.MIN_VALUE;
+
+    /** When it last answered, on the monotonic clock, or 0. */
     long heardMicros;
 
     /** The same on the clock of {@link ElectionBackoff}. */
@@ -61,12 +79,21 @@ final class Leader {
   private final ElectionBackoff backoff;
   private final SnapshotSender snapshots;
   private final FeedRelay relay;
+
+  /** The incarnations whose votes re-formed the group. They count although they are rejoining. */
   private final Set<Long> reformers;
+
   private final Map<Integer, Progress> followers = new TreeMap<>();
   private final long openingIndex;
   private final long startMicros;
+
+  /** {@link #startMicros} on the clock of {@link ElectionBackoff}. */
   private final long startedAt;
+
+  /** In bytes. See {@link #extraLogWeight()}. */
   private long extraLogWeight;
+
+  /** The last message of the running {@link #replicate}, and null outside it. */
   private @Nullable Append lastAppend;
 
   Leader(

@@ -51,6 +51,7 @@ public final class QuorumRead {
   /** When each voter last answered any round, even one that had ended. */
   private final Int2LongOpenHashMap answeredMicros = new Int2LongOpenHashMap();
 
+  /** The tasks that came after the last round began, so that no open round can serve them. */
   private List<Runnable> waitingForNext = new ArrayList<>();
 
   /** The voters whose answers made the last majority. Only they are asked at first. */
@@ -61,10 +62,22 @@ public final class QuorumRead {
   /** The last round that was put to every voter. */
   private long roundAskedOfAll;
 
+  /**
+   * The last round's number. It starts at random, so that answers to an earlier incarnation match
+   * no round.
+   */
   private long lastRound;
+
+  /** When the last round began, on the monotonic clock. */
   private long startMicros = Long.MIN_VALUE;
+
+  /** When every voter is asked again, if a round is still open. */
   private long retryMicros;
+
+  /** The least time between the starts of two open rounds: a moving average of half a round. */
   private long overlapMicros = MIN_OVERLAP_MICROS;
+
+  /** The worst lag that the last round's majority reported. */
   private long lagMicros;
 
   public QuorumRead(CoreContext context, Raft raft) {

@@ -73,23 +73,40 @@ public final class Raft {
   private final ElectionBackoff backoff;
   private final Waiters applyWaiters = new Waiters();
   private final SnapshotAssembler replayedPieces = new SnapshotAssembler();
+
+  /** This incarnation's random id. */
   private final long boot;
 
   /** Keeps terms from repeating when every disk has been rolled back. */
   private final long reformingJump;
 
+  /** At most one of this, {@link #following} and {@link #election} is set. */
   private @Nullable Leader leading;
+
   private @Nullable Follower following;
   private @Nullable Election election;
+
+  /** Whether this incarnation has yet to count in majorities. */
   private boolean rejoining = true;
 
   /** While it leads, as of the last tick. */
   private boolean hearsMajority;
 
+  /**
+   * The highest index known to be committed. {@code appliedIndex <= commitIndex <=
+   * log.lastIndex()}.
+   */
   private long commitIndex;
+
+  /** The index of the last entry that the state machine has applied. */
   private long appliedIndex;
+
+  /** The last index that the leader must be told of promptly, even by a learner. */
   private long awaitedIndex;
+
   private int foreignNode;
+
+  /** How many changes of the voters are known to be committed. A log with fewer is outdated. */
   private VoterNote known;
 
   /** An operator has vouched for this disk, and it has not caught up with a leader since. */
@@ -104,8 +121,10 @@ public final class Raft {
    */
   private long countedIn;
 
-  // On the clock of the backoff.
+  /** When it next stands for election, on the backoff's clock. */
   private long campaignMicros;
+
+  /** Until when it refuses uninvited candidates because it has a leader, on the backoff's clock. */
   private long stickyUntilMicros = Long.MIN_VALUE;
 
   /** Whether it has put off its own campaign for another's, since it last heard a leader. */

@@ -23,14 +23,25 @@ final class RaftLog {
   /** The first slot stands for everything up to {@code baseIndex}. */
   private final ArrayList<Slot> slots = new ArrayList<>();
 
+  /** The last index that only a snapshot covers. {@code baseIndex <= lastIndex()}. */
   private long baseIndex;
+
+  /**
+   * How far the log is known to be on disk. {@code durableIndex <= lastIndex()}. It falls when
+   * entries are replaced.
+   */
   private long durableIndex;
 
   /** The weight that applied entries have shed. The slots after this index still count it. */
   private long shedWeight;
 
+  /** The last applied entry, up to which entries have shed what need not be kept. */
   private long shedIndex;
+
+  /** The highest term that this node has seen. */
   private long term;
+
+  /** The highest term on disk. {@code durableTerm <= term}. */
   private long durableTerm;
 
   RaftLog(CoreContext context) {

@@ -25,12 +25,17 @@ final class SnapshotSender {
 
   private static final class Transfer {
     final LogSnapshot snapshot;
+
+    /** The bytes that the node has received. It falls if the node restarts. */
     int confirmed;
 
     /** The offset of the next piece to send, or -1 after the last. */
     int next;
 
+    /** When {@link #confirmed} last changed, or the transfer began. */
     long progressMicros;
+
+    /** When the pieces after {@link #confirmed} are sent again. */
     long resendMicros;
 
     Transfer(LogSnapshot snapshot, long now) {

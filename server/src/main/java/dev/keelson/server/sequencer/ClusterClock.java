@@ -70,6 +70,7 @@ public final class ClusterClock {
   /** The agreed time less {@link #wallMillis}, as of {@link #countedMicros}. */
   private OptionalLong agreedOffsetMillis = OptionalLong.empty();
 
+  /** When the clocks were last compared, on the monotonic clock. */
   private long countedMicros;
 
   /** Commits wait until then, unless a time is agreed. It is set only as a time is lost. */

@@ -18,6 +18,7 @@ final class EntryPace {
   /** When the last entry was proposed, less the time that idleness has saved up. */
   private long lastMicros = Long.MIN_VALUE / 2;
 
+  /** The least time between two entries that are not urgent. It is no shorter than an fsync. */
   private long intervalMicros;
 
   /** A moving average of the answers in an entry, beyond the first. */

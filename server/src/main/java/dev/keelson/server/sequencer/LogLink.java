@@ -14,7 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class LogLink {
   private final Mailbox<LogRequest> core;
   private final Ticker ticks = new Ticker();
+
+  /** The core's latest word on the Raft group. Its term never changes. */
   private LogEvent.Leading group;
+
+  /**
+   * The changes to the group asked for in this term. {@code group.changesHandled() <=
+   * changesAsked}.
+   */
   private long changesAsked;
 
   LogLink(Mailbox<LogRequest> core, LogEvent.Leading group) {

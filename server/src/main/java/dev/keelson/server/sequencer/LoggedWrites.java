@@ -40,6 +40,7 @@ final class LoggedWrites {
   /** When the kept writes so far are paid for. Up to a second's worth may be owed. */
   private long paidMicros = Long.MIN_VALUE;
 
+  /** The size of the unstaged writes in the commits that wait for reservations. */
   private long waitingBytes;
 
   LoggedWrites(AgentContext context, LogLink log, SpeculativeState speculative) {

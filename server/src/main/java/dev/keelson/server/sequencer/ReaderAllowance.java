@@ -14,6 +14,7 @@ final class ReaderAllowance {
   private static final double LEAST = 0.2;
   private static final double MOST = 2;
 
+  /** The factor on the time that a reader asks for. {@code LEAST <= share <= MOST}. */
   private double share = 1;
 
   long limitFor(Reservation request, long askedMicros) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerAgent implements Agent, PeerReceiver {
   private final SequencerContext context;
   private final Mailbox<LogRequest> core;
+
+  /** Null while this node does not lead. */
   private @Nullable Term term;
 
   public SequencerAgent(SequencerContext context, Mailbox<LogRequest> core) {
@@ -91,8 +93,14 @@ public final class SequencerAgent implements Agent, PeerReceiver {
   private final class Term {
     final ClusterClock clock = new ClusterClock(context);
     final LogLink log;
+
+    /** The state that the term starts from, once the core has sent it. */
     LogEvent.@Nullable Established start;
+
+    /** Null until there is a {@link #start} and the wait for the clocks is over. */
     private @Nullable Sequencer sequencer;
+
+    /** Whether the core has reported on the group since the sequencer last ticked. */
     private boolean tickIsDue;
 
     Term(LogEvent.Leading group) {

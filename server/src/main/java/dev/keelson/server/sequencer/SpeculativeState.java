@@ -50,13 +50,29 @@ final class SpeculativeState {
   private final List<Command> commands = new ArrayList<>();
   private final Output scratch = new Output();
   private final EntryPace pace = new EntryPace();
+
+  /** The answers that leave once the batch being filled is committed. */
   private List<LogRequest.Answer> answers = new ArrayList<>();
+
+  /** The core's applied index, as last heard. */
   private long appliedIndex;
+
+  /** The sum of the sizes of the entries in {@link #proposed}. */
   private long backlogBytes;
+
+  /** The last commit number that is durable. {@code committedNumber <= ledger.commitNumber()}. */
   private long committedNumber;
+
+  /** The last committed batch, or 0. {@code committedBatch + proposed.size() + 1 == batch}. */
   private long committedBatch;
+
+  /** When a batch was last committed, on the monotonic clock. */
   private long committedMicros;
+
+  /** The number of the batch being filled. */
   private long batch = 1;
+
+  /** Whether that batch will be an entry of the log. {@code open || commands.isEmpty()}. */
   private boolean open;
 
   /** Whether the open batch holds more than plain commits, and so leaves with this step. */
@@ -65,14 +81,22 @@ final class SpeculativeState {
   /** Whether the open batch was begun in an earlier step. */
   private boolean hasGathered;
 
+  /** The written objects, and the locked or claimed pages, that it names. */
   private int batchIds;
+
+  /** The size of its writes and messages. */
   private long batchBytes;
+
+  /** The time on the monotonic clock up to which the log's clock has been advanced. */
   private long clockMicros;
 
   /** The last batch with writes that are safe only if the present voters commit it, or 0. */
   private long batchForTheseVoters;
 
+  /** The voters last asked for, which may not be in force yet. */
   private List<Integer> wantedVoters;
+
+  /** Whether the last word to the operator was that commits are undated. */
   private boolean announcedUndated;
 
   SpeculativeState(

@@ -29,7 +29,13 @@ final class StagingQuorums {
     /** Each is a shard and a node. */
     final LongArrayList copies = new LongArrayList(3);
 
+    /** The node that sent {@link #request}. */
     int gateway;
+
+    /**
+     * The request that waits for the quorums. It is null before it arrives, and once it is passed
+     * on.
+     */
     @Nullable Decide request;
 
     Tally(long sinceMicros) {

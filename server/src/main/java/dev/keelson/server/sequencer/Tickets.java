@@ -38,6 +38,7 @@ final class Tickets {
   /** By subject, the only client whose change is let through for now. It may have lapsed. */
   private final Map<Integer, Turn> turns = new HashMap<>();
 
+  /** How many ticketed changes this sequencer has decided. */
   private long changes;
 
   Tickets(long sequencer) {
