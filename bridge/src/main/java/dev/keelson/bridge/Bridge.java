@@ -60,7 +60,7 @@ public final class Bridge {
   /** Serves until the input ends or says so, and then aborts what is open and disconnects. */
   void serve() {
     try {
-      for (Call call = pipe.read();
+      for (ProgramCall call = pipe.read();
           call != null && !call.op().equals("close");
           call = pipe.read()) {
         try {
@@ -79,7 +79,7 @@ public final class Bridge {
     }
   }
 
-  private void dispatch(Call call) {
+  private void dispatch(ProgramCall call) {
     if (call.op().equals("connect")) {
       pipe.send(call, connect(call));
     } else if (connection == null) {
@@ -92,7 +92,7 @@ public final class Bridge {
     }
   }
 
-  private void dispatch(Call call, Keelson db) {
+  private void dispatch(ProgramCall call, Keelson db) {
     switch (call.op()) {
       case "read", "update" -> {
         if (call.op().equals("update") && call.has("at")) {
@@ -141,7 +141,7 @@ public final class Bridge {
   }
 
   /** A transaction or a watch goes by the id of the call that began it. */
-  private <T> void open(Map<Long, T> all, Call call, T opened, Runnable work) {
+  private <T> void open(Map<Long, T> all, ProgramCall call, T opened, Runnable work) {
     if (all.putIfAbsent(call.id(), opened) != null) {
       throw new IllegalArgumentException("The id " + call.id() + " is still in use");
     }
@@ -153,16 +153,16 @@ public final class Bridge {
     }
   }
 
-  private void openWatch(Call call, Function<PolledWatch, ObjectNode> start) {
+  private void openWatch(ProgramCall call, Function<PolledWatch, ObjectNode> start) {
     PolledWatch watch = new PolledWatch(() -> watches.remove(call.id()));
     open(watches, call, watch, () -> answer(call, () -> start.apply(watch)));
   }
 
-  private void answerLater(Call call, Supplier<ObjectNode> work) {
+  private void answerLater(ProgramCall call, Supplier<ObjectNode> work) {
     threads.execute(() -> answer(call, work));
   }
 
-  private void answer(Call call, Supplier<ObjectNode> work) {
+  private void answer(ProgramCall call, Supplier<ObjectNode> work) {
     ObjectNode answer;
     try {
       answer = work.get();
@@ -172,7 +172,7 @@ public final class Bridge {
     pipe.send(call, answer);
   }
 
-  private PolledWatch watchOf(Call call) {
+  private PolledWatch watchOf(ProgramCall call) {
     PolledWatch watch = watches.get(call.number("watch"));
     if (watch == null) {
       throw new IllegalArgumentException("There is no such watch, or it has ended");
@@ -180,7 +180,7 @@ public final class Bridge {
     return watch;
   }
 
-  private ObjectNode connect(Call call) {
+  private ObjectNode connect(ProgramCall call) {
     if (connection != null) {
       throw new IllegalArgumentException("This bridge is connected already");
     } else if (call.number("version") != VERSION) {
@@ -192,7 +192,7 @@ public final class Bridge {
     return Json.object().put("version", VERSION).put("release", ReleaseNumber.CURRENT.toString());
   }
 
-  private static ClientOptions options(Call call) {
+  private static ClientOptions options(ProgramCall call) {
     ClientOptions usual = ClientOptions.of(call.texts("addresses").toArray(String[]::new));
     return new ClientOptions(
         usual.addresses(),

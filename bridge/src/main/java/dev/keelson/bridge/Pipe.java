@@ -33,7 +33,7 @@ final class Pipe {
   }
 
   /** The next call, or null at the end. A line that is no call is answered with an error. */
-  @Nullable Call read() {
+  @Nullable ProgramCall read() {
     try {
       for (byte[] line = readLine(); line != null; line = readLine()) {
         try {
@@ -48,13 +48,13 @@ final class Pipe {
     }
   }
 
-  private static Call parse(byte[] line) {
+  private static ProgramCall parse(byte[] line) {
     if (line.length > LINE_BYTES) {
       throw new LimitExceededException("A call may have at most " + LINE_BYTES + " bytes");
     }
     try {
       var text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(line));
-      return Call.of(Json.MAPPER.readTree(text.toString()));
+      return ProgramCall.of(Json.MAPPER.readTree(text.toString()));
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException("The line is not UTF-8", e);
     } catch (JsonProcessingException e) {
@@ -94,8 +94,8 @@ final class Pipe {
     return null;
   }
 
-  void send(Call call, ObjectNode answer) {
-    if (!call.equals(Call.ABANDON)) {
+  void send(ProgramCall call, ObjectNode answer) {
+    if (!call.equals(ProgramCall.ABANDON)) {
       send(call.id(), answer);
     }
   }

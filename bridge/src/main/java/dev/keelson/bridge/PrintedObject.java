@@ -26,7 +26,7 @@ record PrintedObject(long stamp, String text) {
     ObjectNode object = Json.object();
     try {
       Document document = Documents.read(bytes);
-      object.put("type", document.type()).set("value", Values.toJson(document.fields()));
+      object.put("type", document.type()).set("value", JsonValues.toJson(document.fields()));
     } catch (WrongTypeException e) {
       object.put("bytes", bytes).put("why", e.getMessage());
     }

@@ -27,10 +27,10 @@ final class RemoteBody {
 
   private final Pipe pipe;
   private final Runnable onEnd;
-  private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ProgramCall> calls = new LinkedBlockingQueue<>();
 
   /** The call that was taken last. Only the transaction's thread uses it. */
-  private Call current;
+  private ProgramCall current;
 
   private int runs;
   private boolean hasEnded;
@@ -38,7 +38,7 @@ final class RemoteBody {
   /** Whether the program has had its answer, and may make the next call. */
   private final AtomicBoolean isProgramsTurn = new AtomicBoolean();
 
-  RemoteBody(Pipe pipe, Call begin, Runnable onEnd) {
+  RemoteBody(Pipe pipe, ProgramCall begin, Runnable onEnd) {
     this.pipe = pipe;
     this.onEnd = onEnd;
     current = begin;
@@ -54,7 +54,7 @@ final class RemoteBody {
    * sooner might belong to a run that has been thrown away, and a commit among those would commit a
    * part of the next run.
    */
-  synchronized boolean offer(Call call) {
+  synchronized boolean offer(ProgramCall call) {
     return !hasEnded
         && (isProgramsTurn.getAndSet(false) || call.op().equals(CANCEL))
         && calls.add(call);
@@ -62,7 +62,7 @@ final class RemoteBody {
 
   /** Ends the transaction of a program that has gone. A commit that it had asked for goes on. */
   void abandon() {
-    calls.add(Call.ABANDON);
+    calls.add(ProgramCall.ABANDON);
   }
 
   void run(Keelson db) {
@@ -115,7 +115,7 @@ final class RemoteBody {
 
   private ObjectNode perform(ObjectView view, TableQueries queries) {
     try {
-      return Reads.perform(view, queries, current);
+      return ReadCalls.perform(view, queries, current);
     } catch (RuntimeException e) {
       if (Errors.isRefusal(e) && !current.op().equals(Writes.CREATE_ALL)) {
         return Errors.answer(e);

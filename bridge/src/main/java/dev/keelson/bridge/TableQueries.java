@@ -29,7 +29,7 @@ final class TableQueries {
   }
 
   /** The query that a call's arguments describe. */
-  static Function<ObjectView, Stream<Ref<Document>>> parse(Call call) {
+  static Function<ObjectView, Stream<Ref<Document>>> parse(ProgramCall call) {
     DocumentTable table = call.table();
     boolean descending = call.flag("descending");
     boolean isRange = call.has("from") || call.has("to") || descending;
@@ -52,7 +52,7 @@ final class TableQueries {
     return view -> table.range(view, fields, from, to, descending);
   }
 
-  ObjectNode begin(Call call) {
+  ObjectNode begin(ProgramCall call) {
     long cursor = call.number("cursor");
     int limit = call.limit();
     cursors.remove(cursor);
@@ -63,7 +63,7 @@ final class TableQueries {
     return take(cursor, parse(call).apply(view).iterator(), limit);
   }
 
-  ObjectNode resume(Call call) {
+  ObjectNode resume(ProgramCall call) {
     long cursor = call.number("cursor");
     int limit = call.limit();
     Iterator<Ref<Document>> members = cursors.remove(cursor);

@@ -16,7 +16,7 @@ final class Writes {
 
   private Writes() {}
 
-  static ObjectNode perform(ObjectTransaction tx, Call call) {
+  static ObjectNode perform(ObjectTransaction tx, ProgramCall call) {
     return switch (call.op()) {
       case "create" -> created(create(tx, call, call.document()));
       case CREATE_ALL -> {
@@ -35,7 +35,7 @@ final class Writes {
     };
   }
 
-  private static long create(ObjectTransaction tx, Call call, Document value) {
+  private static long create(ObjectTransaction tx, ProgramCall call, Document value) {
     Handle near = call.has("near") ? call.ref("near") : null;
     return call.has("table")
         ? call.table().createMember(tx, value, near).id()
@@ -46,7 +46,7 @@ final class Writes {
     return Json.object().put("object", id);
   }
 
-  private static void change(ObjectTransaction tx, Call call) {
+  private static void change(ObjectTransaction tx, ProgramCall call) {
     switch (call.op()) {
       case "put" -> {
         if (call.flag("force")) {
@@ -65,9 +65,9 @@ final class Writes {
       case "rootPut" -> tx.raw().setRoot(call.text("name"), call.ref("object").id());
       case "rootRemove" -> tx.raw().removeRoot(call.text("name"));
       case "message" -> tx.setMessage(call.text("text"));
-      case "indexPut" -> Reads.index(tx, call).putAll(tx, call.entries("entries"));
-      case "indexRemove" -> Reads.index(tx, call).remove(tx, call.value("key"));
-      case "indexDelete" -> Reads.index(tx, call).delete(tx);
+      case "indexPut" -> ReadCalls.index(tx, call).putAll(tx, call.entries("entries"));
+      case "indexRemove" -> ReadCalls.index(tx, call).remove(tx, call.value("key"));
+      case "indexDelete" -> ReadCalls.index(tx, call).delete(tx);
       case "tableAdd" -> call.table().add(tx, call.ref("member"));
       case "tableRemove" -> call.table().remove(tx, call.ref("member"));
       case "setAdd" -> Documents.set(call.number("set")).add(tx, call.ref("member"));

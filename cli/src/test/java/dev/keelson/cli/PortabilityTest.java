@@ -10,7 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
-import dev.keelson.cli.commands.cluster.Site;
+import dev.keelson.cli.commands.cluster.NodeLocation;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.local.LocalCluster;
@@ -50,7 +50,7 @@ class PortabilityTest {
       Path settings = root.resolve(ClusterFolder.CONFIG);
       PrivateFiles.write(
           settings,
-          new Site("db1:7400", "").config(1, windows.getPath("ship", "data"), 1).toToml());
+          new NodeLocation("db1:7400", "").config(1, windows.getPath("ship", "data"), 1).toToml());
       PrivateFiles.syncFolderOf(settings);
 
       assertThat(cluster.hasIssued(cluster.admin())).isTrue();

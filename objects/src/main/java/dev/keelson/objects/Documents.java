@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * program changes only what it reads whole.
  */
 public final class Documents {
-  static final ObjectCodec<Document> ANY = Codecs.of(Document.class);
+  static final ObjectCodec<Document> ANY = ObjectCodecs.of(Document.class);
 
   private Documents() {}
 

@@ -101,7 +101,7 @@ public final class ObjectHistory {
    * consumed. See {@link History#between(long, long)}.
    */
   public <T> Stream<Difference<T>> between(long from, long to, Class<T> type) {
-    ObjectCodec<T> codec = Codecs.of(type);
+    ObjectCodec<T> codec = ObjectCodecs.of(type);
     return history
         .between(from, to)
         .filter(raw -> isOfType(codec, raw))
@@ -144,7 +144,7 @@ public final class ObjectHistory {
    * History#changes(long) too large to hold} is fetched and decoded as it is read.
    */
   public <T> List<Difference<T>> changes(long commit, Class<T> type) {
-    ObjectCodec<T> codec = Codecs.of(type);
+    ObjectCodec<T> codec = ObjectCodecs.of(type);
 
     List<History.Change> changes = history.changes(commit, raw -> isOfType(codec, raw));
     List<Difference<T>> differences =

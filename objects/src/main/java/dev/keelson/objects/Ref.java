@@ -29,7 +29,7 @@ public final class Ref<T> implements Handle {
     if (!Ids.isValid(id)) {
       throw new IllegalArgumentException(id + " is not an object id");
     }
-    return new Ref<>(Codecs.of(type), id);
+    return new Ref<>(ObjectCodecs.of(type), id);
   }
 
   /** The same object as another type, such as its sealed interface or one of that one's records. */

@@ -20,7 +20,7 @@ public final class Root<H extends Handle> {
 
   /** The name of an object. */
   public static <T> Root<Ref<T>> of(String name, Class<T> type) {
-    ObjectCodec<T> codec = Codecs.of(type);
+    ObjectCodec<T> codec = ObjectCodecs.of(type);
     return new Root<>(name, id -> new Ref<>(codec, id));
   }
 
@@ -28,19 +28,19 @@ public final class Root<H extends Handle> {
   public static <K extends Comparable<? super K>, V> Root<Index<K, V>> ofIndex(
       String name, Class<K> keyType, Class<V> valueType) {
     NodeCodec nodes = NodeCodec.of(keyType);
-    ObjectCodec<V> values = Codecs.of(valueType);
+    ObjectCodec<V> values = ObjectCodecs.of(valueType);
     return new Root<>(name, id -> new Index<>(nodes, values, id));
   }
 
   /** The name of a set. */
   public static <T> Root<RefSet<T>> ofSet(String name, Class<T> memberType) {
-    ObjectCodec<T> members = Codecs.of(memberType);
+    ObjectCodec<T> members = ObjectCodecs.of(memberType);
     return new Root<>(name, id -> new RefSet<>(members, id));
   }
 
   /** The name of a table. */
   public static <T> Root<Table<T>> ofTable(String name, Class<T> memberType) {
-    ObjectCodec<T> members = Codecs.of(memberType);
+    ObjectCodec<T> members = ObjectCodecs.of(memberType);
     return new Root<>(name, id -> new Table<>(members, id));
   }
 

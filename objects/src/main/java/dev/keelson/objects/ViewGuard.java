@@ -1,6 +1,6 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.internal.session.Headroom;
+import dev.keelson.client.internal.session.StackHeadroom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -24,7 +24,7 @@ final class ViewGuard {
   /** Takes the view's lock, for a try-with-resources. */
   @SuppressWarnings("LockNotBeforeTry")
   Held lock() {
-    Headroom.checkForUnlock();
+    StackHeadroom.checkForUnlock();
     lock.lock();
     return unlock;
   }

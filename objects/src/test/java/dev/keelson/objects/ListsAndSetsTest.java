@@ -217,7 +217,7 @@ class ListsAndSetsTest extends SharedObjects {
     byte[] stored =
         new Document("Scan", fields.put("image", new byte[Limits.OBJECT_BYTES - overhead]))
             .encode();
-    var codec = Codecs.of(Scan.class);
+    var codec = ObjectCodecs.of(Scan.class);
     byte[] next = codec.encodeOver(codec.write(codec.decode(stored)), stored);
     assertThat(Arrays.mismatch(next, stored)).isEqualTo(-1);
     assertThat(next.length).isEqualTo(Limits.OBJECT_BYTES);

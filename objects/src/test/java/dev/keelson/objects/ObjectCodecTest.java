@@ -77,11 +77,11 @@ class ObjectCodecTest {
 
   @SuppressWarnings("unchecked")
   static <T> byte[] encode(T value) {
-    return Codecs.of((Class<T>) value.getClass()).encode(value);
+    return ObjectCodecs.of((Class<T>) value.getClass()).encode(value);
   }
 
   static <T> T decode(Class<T> type, byte[] bytes) {
-    return Codecs.of(type).decode(bytes);
+    return ObjectCodecs.of(type).decode(bytes);
   }
 
   @Test

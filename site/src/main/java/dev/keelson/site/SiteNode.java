@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>It has no threads, clock or I/O of its own, so the simulation runs it. The session's lock
  * guards all of it.
  */
-public final class SiteNode implements Session.Tenant {
+public final class SiteNode implements Session.Participant {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
   private static final int FOLLOW_AGAIN_TICKS = 16;
   private static final long CONNECTING_NANOS = 5_000_000_000L;
@@ -78,7 +78,7 @@ public final class SiteNode implements Session.Tenant {
 
   /** Connects to the cluster, and goes on trying for as long as it takes. */
   public void start() {
-    session.addTenant(this);
+    session.addParticipant(this);
     session.neverUseSite();
     session.submit(null, Request.Heartbeat.PING, null);
     timers.after(CONNECTING_NANOS, this::keepConnecting);

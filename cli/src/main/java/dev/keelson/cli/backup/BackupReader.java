@@ -23,7 +23,7 @@ public final class BackupReader implements AutoCloseable {
 
   private final Path file;
   private final InputStream in;
-  private final Frames frames;
+  private final FrameReader frames;
   private final Meter meter;
   private final Preamble preamble;
   private final Tally tally = new Tally();
@@ -68,7 +68,7 @@ public final class BackupReader implements AutoCloseable {
           "%s has backup format %d, and this version reads formats up to %d"
               .formatted(file, format, Section.FORMAT));
     }
-    frames = new Frames(file, in, (long) magic.length + Integer.BYTES);
+    frames = new FrameReader(file, in, (long) magic.length + Integer.BYTES);
     index = new BackupIndex(file);
     if (!(frames.next() instanceof Section.Header first)) {
       throw damaged("it has no header");

@@ -4,8 +4,8 @@ import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
-import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,22 +33,22 @@ public final class Survey implements AutoCloseable {
    */
   public Health take() {
     List<AccessDeniedException> refusals = Collections.synchronizedList(new ArrayList<>());
-    List<Answer> answers = poll.take(address -> ask(address, refusals));
-    if (!refusals.isEmpty() && answers.stream().allMatch(Answer.None.class::isInstance)) {
+    List<PollAnswer> answers = poll.take(address -> ask(address, refusals));
+    if (!refusals.isEmpty() && answers.stream().allMatch(PollAnswer.None.class::isInstance)) {
       throw refusals.getFirst();
     }
     return Health.of(answers);
   }
 
-  private Answer ask(String address, List<AccessDeniedException> refusals) {
+  private PollAnswer ask(String address, List<AccessDeniedException> refusals) {
     try {
-      return new Answer.Given(address, admin.status(address));
+      return new PollAnswer.Given(address, admin.status(address));
     } catch (KeelsonException e) {
       if (e instanceof AccessDeniedException refusal) {
         refusals.add(refusal);
       }
       String reason = String.valueOf(e.getMessage()).replace(address + ": ", "");
-      return new Answer.None(address, reason);
+      return new PollAnswer.None(address, reason);
     }
   }
 

@@ -4,7 +4,7 @@ import dev.keelson.client.History.Change;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.CommitLog;
+import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.protocol.CommitRecord;
 import dev.keelson.protocol.Limits;
@@ -55,7 +55,7 @@ record ChangeBatch(long first, List<long[]> changed, List<Version> versions) {
   static Asked ask(PastReads reads, long first, int most, int maxBytes) {
     List<long[]> changed = new ArrayList<>();
     List<Version> wanted = new ArrayList<>();
-    for (CommitRecord record : new CommitLog(reads).records(first, most)) {
+    for (CommitRecord record : new CommitLogReader(reads).records(first, most)) {
       long[] ids =
           LongStream.concat(Arrays.stream(record.written()), Arrays.stream(record.deleted()))
               .filter(BaseView::isObject)

@@ -28,13 +28,13 @@ import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
-import dev.keelson.client.internal.session.Headroom;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.session.StackHeadroom;
 import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Bodies;
+import dev.keelson.client.internal.txn.Checkouts;
 import dev.keelson.client.internal.txn.Doubt;
-import dev.keelson.client.internal.txn.Locks;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
@@ -78,7 +78,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   final long timeoutNanos;
 
   private final History history = new ClientHistory(this);
-  private final Locks locks;
+  private final Checkouts locks;
   private final Watches watches;
   private final KeptSessions keptSessions;
   private final Revalidator revalidator;
@@ -103,10 +103,10 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     keptSessions = new KeptSessions(transactions, this::history);
     bodies = transactions.bodies;
     runner = transactions.runner;
-    session.addTenant(locks);
-    session.addTenant(watches);
-    session.addTenant(revalidator);
-    session.addTenant(refiller);
+    session.addParticipant(locks);
+    session.addParticipant(watches);
+    session.addParticipant(revalidator);
+    session.addParticipant(refiller);
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
     cacheFile = path == null ? null : CacheFile.open(path, session);
@@ -340,7 +340,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   /** Does some work, and starts it afresh if the database turns out to have been replaced. */
   <T extends @Nullable Object> T inOneHistory(Function<Cache, T> work) {
-    Headroom.checkForCall();
+    StackHeadroom.checkForCall();
     while (true) {
       Cache cache = cache();
       try {

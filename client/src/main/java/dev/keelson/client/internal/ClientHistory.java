@@ -7,7 +7,7 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.CommitLog;
+import dev.keelson.client.internal.view.CommitLogReader;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
@@ -51,7 +51,7 @@ final class ClientHistory implements History {
 
   @Override
   public long oldest() {
-    return new CommitLog(reads()).oldest();
+    return new CommitLogReader(reads()).oldest();
   }
 
   @Override
@@ -91,17 +91,17 @@ final class ClientHistory implements History {
 
   @Override
   public Commit commit(long number) {
-    return new CommitLog(reads()).commit(number);
+    return new CommitLogReader(reads()).commit(number);
   }
 
   @Override
   public Stream<Commit> commitsAfter(long number) {
-    return new CommitLog(reads()).after(number);
+    return new CommitLogReader(reads()).after(number);
   }
 
   @Override
   public Follower follow(long after) {
-    return new CommitLog(reads()).follow(after);
+    return new CommitLogReader(reads()).follow(after);
   }
 
   @Override
@@ -118,7 +118,7 @@ final class ClientHistory implements History {
     }
     return ChangeList.of(
         (ids, each) -> forEachChange(reads, commit, ids, (id, value) -> value, each),
-        changedBy(new CommitLog(reads).record(commit)),
+        changedBy(new CommitLogReader(reads).record(commit)),
         listed,
         reads.cache().budget.changesBytes);
   }
@@ -136,7 +136,7 @@ final class ClientHistory implements History {
           "There is no commit 0 to undo. A write or save returns 0 if it wrote nothing.");
     }
     PastReads reads = reads();
-    CommitRecord record = new CommitLog(reads).record(commit);
+    CommitRecord record = new CommitLogReader(reads).record(commit);
     Undo undo = new Undo(commit, record.message(), changesToUndo(reads, commit, changedBy(record)));
     return client.runner.update(reads.cache(), undo).commitNumber();
   }

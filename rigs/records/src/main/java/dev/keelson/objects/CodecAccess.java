@@ -7,7 +7,7 @@ public final class CodecAccess<T> {
   private final ObjectCodec<T> codec;
 
   public CodecAccess(Class<T> type) {
-    codec = Codecs.of(type);
+    codec = ObjectCodecs.of(type);
   }
 
   /** As {@link Ref#of}, without its checks and its search for the type. */

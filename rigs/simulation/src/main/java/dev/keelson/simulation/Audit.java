@@ -10,8 +10,8 @@ import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.simulation.oracle.History;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.world.Cluster;
@@ -85,7 +85,7 @@ final class Audit {
   Health status() {
     return Health.of(
         cluster.running().stream()
-            .<Answer>map(machine -> new Answer.Given(machine.address(), machine.status()))
+            .<PollAnswer>map(machine -> new PollAnswer.Given(machine.address(), machine.status()))
             .toList());
   }
 

@@ -52,7 +52,7 @@ final class Gateways implements LedgerView.Listener {
   private final LocalAdmin localAdmin;
   private final Supplier<NodeStatus> status;
   private final List<Link> links = new ArrayList<>();
-  private final Contention contention = new Contention();
+  private final ContentionCounts contention = new ContentionCounts();
   private final Period fading = new Period(FADE_MICROS);
 
   /** For each decision of the batch that is being applied, its writes that are at hand. */

@@ -4,7 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
-import dev.keelson.server.sequencer.Layout;
+import dev.keelson.server.sequencer.ReplicaLayout;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogSnapshot;
 import dev.keelson.server.wire.Topology;
@@ -20,7 +20,7 @@ public final class Genesis {
   private Genesis() {}
 
   public static int defaultShards(int nodes) {
-    return Layout.shardsFor(nodes);
+    return ReplicaLayout.shardsFor(nodes);
   }
 
   /**
@@ -45,10 +45,12 @@ public final class Genesis {
       topology = topology.withFixedCopies();
     }
     List<Integer> voters =
-        Objects.requireNonNull(new Layout(topology, _ -> true).choose(Layout.votersFor(topology)));
+        Objects.requireNonNull(
+            new ReplicaLayout(topology, _ -> true).choose(ReplicaLayout.votersFor(topology)));
     for (int shard = 0; shard < shards; shard++) {
       topology =
-          topology.with(shard, Objects.requireNonNull(new Layout(topology, _ -> true).newShard()));
+          topology.with(
+              shard, Objects.requireNonNull(new ReplicaLayout(topology, _ -> true).newShard()));
     }
     Ledger ledger = new Ledger(Ledger.Image.founded(identity, topology));
     Arrays.stream(opening).forEach(ledger::apply);

@@ -66,7 +66,7 @@ public final class NodeCore implements NodeLogic {
   private final Checkpointer checkpointer;
   private final Outliers outliers;
   private final Homes homes;
-  private final RollCall rollCall;
+  private final Reachability reachability;
   private final Soundings soundings;
   private final Readmission readmission;
   private final LedgerDigests digests;
@@ -174,7 +174,7 @@ public final class NodeCore implements NodeLogic {
     feed.subscribe(digests);
     feed.subscribe(new VersionFollower(host, feed));
     homes = new Homes(context, feed);
-    rollCall = new RollCall(context, feed, gateways::publish);
+    reachability = new Reachability(context, feed, gateways::publish);
     soundings = new Soundings(context, gateways::publish);
     readmission = new Readmission(context, raft, feed, shards::onPresent);
   }
@@ -197,7 +197,7 @@ public final class NodeCore implements NodeLogic {
       case PeerMessage.ToQuorumRead toRead -> quorumRead.onMessage(from, toRead);
       case PeerMessage.ToOutliers toOutliers -> outliers.onMessage(from, toOutliers);
       case PeerMessage.ToShards toShards -> shards.onMessage(from, toShards);
-      case PeerMessage.Here here -> rollCall.onHere(from, here);
+      case PeerMessage.Here here -> reachability.onHere(from, here);
       case PeerMessage.AskTime ask -> context.send(from, ClusterClock.answer(context, ask));
       case PeerMessage.LeaseStamp stamp -> {
         if (from == raft.leader()) {
@@ -375,7 +375,7 @@ public final class NodeCore implements NodeLogic {
             .filter(replica -> !replica.ready())
             .map(PeerMessage.ReplicaReport::shard)
             .toList();
-    return new NodeStatus.Standing(raft.isRejoining(), behind, rollCall.unheard());
+    return new NodeStatus.Standing(raft.isRejoining(), behind, reachability.unheard());
   }
 
   private boolean isRevoked(int node) {
@@ -433,7 +433,7 @@ public final class NodeCore implements NodeLogic {
     raft.tick();
 
     readmission.tick();
-    rollCall.tick();
+    reachability.tick();
     homes.tick(isLeader());
     soundings.tick();
     outliers.tick();

@@ -226,14 +226,14 @@ final class Backfill {
         fetches.get(want.shard()) instanceof Fetch fetch
             && fetch.want().equals(want)
             && fetch.wasOffered();
-    return ((arriving && !last.withdrawn) || hasRoomAgain(want)) ? State.NEEDED : last.state;
+    return ((arriving && !last.withdrawn) || hasFreeSpaceAgain(want)) ? State.NEEDED : last.state;
   }
 
   private long retryMicros(Want want) {
-    return hasRoomAgain(want) ? attempt(want).sinceMicros : attempt(want).retryMicros;
+    return hasFreeSpaceAgain(want) ? attempt(want).sinceMicros : attempt(want).retryMicros;
   }
 
-  private boolean hasRoomAgain(Want want) {
+  private boolean hasFreeSpaceAgain(Want want) {
     return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(neededBytes(want));
   }
 

@@ -138,7 +138,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
     retry = () -> ask(query, onAnswer, onTooOld);
     if (!setting.history.has(shard) || !isWanted(setting.pins.get())) {
       abandon(End.FAILED);
-    } else if (!wasOffered || hasRoom()) {
+    } else if (!wasOffered || hasFreeSpace()) {
       hasBegun = wasOffered;
       List<Integer> left = new ArrayList<>(unasked);
       if (!want.isCompaction()) {
@@ -185,11 +185,11 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
     then.accept(end);
   }
 
-  private boolean hasRoom() {
+  private boolean hasFreeSpace() {
     Retention retention = setting.retention;
     return mayUseReserve()
         || (want.displacesOlder()
-            ? retention.hasRoom()
+            ? retention.hasFreeSpace()
             : retention.hasPlentyFor(hasBegun ? 0 : neededBytes));
   }
 

@@ -157,10 +157,10 @@ final class Retention {
   /** Not on a disk that would be full even so, unless the node has no room left to work in. */
   boolean mustMakeRoom() {
     DiskSpace space = context.host().diskSpace();
-    return space.isFull() ? space.overdrawn() : !hasRoom();
+    return space.isFull() ? space.overdrawn() : !hasFreeSpace();
   }
 
-  boolean hasRoom() {
+  boolean hasFreeSpace() {
     return !context.host().diskSpace().isShort()
         && context.host().history().budget().spareBytes() >= 0;
   }
@@ -168,7 +168,7 @@ final class Retention {
   /** Whether so many more bytes would leave slack. */
   boolean hasPlentyFor(long bytes) {
     HistoryStore.Budget budget = context.host().history().budget();
-    return hasRoom() && budget.spareBytes() - bytes >= slackBytes();
+    return hasFreeSpace() && budget.spareBytes() - bytes >= slackBytes();
   }
 
   long slackBytes() {

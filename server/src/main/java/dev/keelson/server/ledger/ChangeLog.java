@@ -38,17 +38,17 @@ public final class ChangeLog {
   private final long[] buckets;
 
   private long nextPosition = 1;
-  private long floor;
+  private long completeAfter;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
   private long loaded;
 
-  /** A log of this many changes, a power of two, that knows all changes after the floor. */
-  public ChangeLog(int capacity, long floor) {
+  /** A log of this many changes, a power of two, that knows all changes after a commit. */
+  public ChangeLog(int capacity, long completeAfter) {
     this.capacity = capacity;
     this.ring = new long[CHANGE_LONGS * capacity];
     this.buckets = new long[2 * Math.clamp(capacity / 4, 1, MAX_BUCKETS)];
-    this.floor = floor;
+    this.completeAfter = completeAfter;
   }
 
   private ChangeLog(ChangeLog original) {
@@ -56,7 +56,7 @@ public final class ChangeLog {
     ring = original.ring.clone();
     buckets = original.buckets.clone();
     nextPosition = original.nextPosition;
-    floor = original.floor;
+    completeAfter = original.completeAfter;
   }
 
   /** A log with the same changes, which shares nothing with this one. */
@@ -65,13 +65,13 @@ public final class ChangeLog {
   }
 
   /** Every change after this commit number is known. */
-  public long floor() {
-    return floor;
+  public long completeAfter() {
+    return completeAfter;
   }
 
   /** Notes that changes up to this number have been missed. */
   public void skipTo(long number) {
-    floor = Math.max(floor, number);
+    completeAfter = Math.max(completeAfter, number);
   }
 
   /** Makes it quicker to add these ids next, with loads that do not wait for one another. */
@@ -103,7 +103,7 @@ public final class ChangeLog {
    */
   public long newest(long page, long mask, long after, long through, List<Version> out) {
     int bucket = bucketOf(page);
-    long oldest = Math.max(after, floor);
+    long oldest = Math.max(after, completeAfter);
     if (buckets[bucket] <= oldest) {
       return 0;
     }
@@ -203,7 +203,7 @@ public final class ChangeLog {
 
   /** A number, no lower than {@code after}, past which none of these objects has changed. */
   public long lastChange(ObjectSet objects, long after) {
-    long last = Math.max(after, floor);
+    long last = Math.max(after, completeAfter);
     for (int i = 0; i < objects.pageCount(); i++) {
       last = lastChange(objects.page(i), objects.mask(i), last);
     }
@@ -212,7 +212,7 @@ public final class ChangeLog {
 
   /** The same for some slots of one page. */
   public long lastChange(long page, long mask, long after) {
-    long last = Math.max(after, floor);
+    long last = Math.max(after, completeAfter);
     int bucket = bucketOf(page);
     long position = buckets[bucket + 1];
     while (buckets[bucket] > last && nextPosition - position <= capacity) {
@@ -232,7 +232,7 @@ public final class ChangeLog {
     int at = placeOf(nextPosition);
     int bucket = bucketOf(page);
     long step = nextPosition - buckets[bucket + 1];
-    floor = Math.max(floor, ring[at + NUMBER]);
+    completeAfter = Math.max(completeAfter, ring[at + NUMBER]);
     ring[at + ID] = markedId;
     ring[at + NUMBER] = number;
     ring[at + STEP] = buckets[bucket + 1] == 0 || step >= capacity ? 0 : step;

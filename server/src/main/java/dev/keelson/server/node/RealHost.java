@@ -24,7 +24,7 @@ import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.web.ClusterHealth;
-import dev.keelson.server.node.web.Site;
+import dev.keelson.server.node.web.HttpConnection;
 import dev.keelson.server.node.web.WebSession;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
@@ -378,7 +378,7 @@ final class RealHost implements Host, Closeable {
   }
 
   private void serveWeb(Channel channel, Principal principal) {
-    Site.serve(
+    HttpConnection.serve(
         channel,
         usesTls,
         () -> new WebSession(scheduler.runner(1), logic().gateways().getFirst(), principal),

@@ -130,7 +130,7 @@ final class DeferredCommits {
       long id = read.id();
       if (numbered.get(read.key()) instanceof Numbered(ObjectSet writes, long number)
           && writes.contains(id)
-          && number >= speculative.changes().floor()) {
+          && number >= speculative.changes().completeAfter()) {
         speculative.changes().newest(Ids.page(id), Ids.bit(id), number, Long.MAX_VALUE, newer);
       } else if (!(deferred.get(read.key()) instanceof Deferred one && one.writes.contains(id))) {
         return new Reply.Conflict(newer);

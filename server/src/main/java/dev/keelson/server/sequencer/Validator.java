@@ -114,7 +114,7 @@ final class Validator {
     long after = request.checkedThrough();
     ObjectSet reads = Request.DeferredRead.removeAll(request.deferredReads(), request.reads());
     List<Version> newer = speculative.changes().conflicts(reads, request.blind(), after);
-    if (newer.isEmpty() && after < speculative.changes().floor()) {
+    if (newer.isEmpty() && after < speculative.changes().completeAfter()) {
       return new Refused(Reason.TOO_OLD, "The sequencer cannot check that far back");
     }
     return newer.isEmpty() ? null : new Reply.Conflict(newer);

@@ -96,7 +96,7 @@ final class PageRepairs {
     long shardEndId = Ids.firstOf(replica.shard() + 1);
     ChangeLog changes = feed.changes();
     if (result.status() != Status.OK
-        || range.snapshot() < changes.floor()
+        || range.snapshot() < changes.completeAfter()
         || !replica.equals(replicas.apply(replica.shard()))
         || !replica.isReady()) {
       retryMicros = context.now() + RETRY_MICROS;

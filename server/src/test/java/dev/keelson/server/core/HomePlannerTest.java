@@ -3,7 +3,7 @@ package dev.keelson.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.server.sequencer.Layout;
+import dev.keelson.server.sequencer.ReplicaLayout;
 import dev.keelson.server.wire.HomeTable;
 import dev.keelson.server.wire.Topology;
 import dev.keelson.server.wire.WriterLoad;
@@ -105,7 +105,7 @@ class HomePlannerTest {
             List.of(),
             3);
     for (int shard = 0; shard < 2 * nodes; shard++) {
-      topology = topology.with(shard, new Layout(topology, _ -> true).newShard());
+      topology = topology.with(shard, new ReplicaLayout(topology, _ -> true).newShard());
     }
     return topology;
   }

@@ -36,7 +36,7 @@ class ChangeLogTest {
 
       long page = random.nextLong(50);
       long mask = random.nextLong(1, 16);
-      long after = random.nextLong(log.floor(), number + 1);
+      long after = random.nextLong(log.completeAfter(), number + 1);
       long through = random.nextLong(after, number + 1);
       Map<Long, Version> expected = new HashMap<>();
       all.stream()
@@ -51,7 +51,7 @@ class ChangeLogTest {
       log.newest(page, mask, after, through, found);
       assertThat(found).containsExactlyInAnyOrderElementsOf(expected.values());
     }
-    assertThat(log.floor()).isBetween(2900L, 2990L);
+    assertThat(log.completeAfter()).isBetween(2900L, 2990L);
   }
 
   @Test

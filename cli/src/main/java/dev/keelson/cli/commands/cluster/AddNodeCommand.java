@@ -26,18 +26,18 @@ public final class AddNodeCommand extends Subcommand {
 
   @Parameters(
       arity = "0..1",
-      paramLabel = Site.LABEL,
-      converter = Site.Converter.class,
+      paramLabel = NodeLocation.LABEL,
+      converter = NodeLocation.Converter.class,
       description = "Where it will run. Leave it out to add a process to the local cluster.")
-  @Nullable Site site;
+  @Nullable NodeLocation location;
 
   @Option(names = "--no-wait", description = "Return as soon as it is a member.")
   boolean noWait;
 
   @Override
   public Integer call() throws IOException {
-    Membership membership = new Membership(connection, folder, this);
-    int node = membership.enrol(site, null);
+    MembershipChanges membership = new MembershipChanges(connection, folder, this);
+    int node = membership.enrol(location, null);
     if (!noWait) {
       membership.awaitUp(node);
       membership.awaitBalance();

@@ -30,7 +30,7 @@ public final class DrainNodeCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Membership membership = new Membership(connection, folder, this);
+    MembershipChanges membership = new MembershipChanges(connection, folder, this);
     if (membership.finishLeaving(node)) {
       return 0;
     }

@@ -38,10 +38,10 @@ public final class InitCommand extends Subcommand {
 
   @Parameters(
       arity = "1..*",
-      paramLabel = Site.LABEL,
-      converter = Site.Converter.class,
+      paramLabel = NodeLocation.LABEL,
+      converter = NodeLocation.Converter.class,
       description = "The nodes. Replicas are kept in different zones where there are enough.")
-  List<Site> sites;
+  List<NodeLocation> locations;
 
   @Option(names = "--folder", description = "The folder to make. Default: ${DEFAULT-VALUE}.")
   Path folder = FolderOption.DEFAULT;
@@ -90,8 +90,8 @@ public final class InitCommand extends Subcommand {
         earlier == null ? begin(cluster) : succeed(new ClusterFolder(earlier), cluster);
     long identity = ClusterFolder.newIdentity();
     cluster.noteDatabase(identity);
-    for (int i = 0; i < sites.size(); i++) {
-      cluster.addNode(sites.get(i).config(ticket.nodes().get(i).id(), data, identity));
+    for (int i = 0; i < locations.size(); i++) {
+      cluster.addNode(locations.get(i).config(ticket.nodes().get(i).id(), data, identity));
     }
     cluster.addTicket(ticket);
     explain(cluster, ticket);
@@ -121,15 +121,16 @@ public final class InitCommand extends Subcommand {
     FoundingTicket ticket = ticket(first).succeeding(predecessor.revoked(), !empty);
     PrivateFiles.newFolder(folder);
     predecessor.noteNodesTaken(ticket.nodes().getLast().id());
-    predecessor.noteKinAt(sites.stream().map(Site::address).toList());
+    predecessor.noteKinAt(locations.stream().map(NodeLocation::address).toList());
     cluster.secureLike(predecessor, first);
     return ticket;
   }
 
   private FoundingTicket ticket(int first) {
     List<Topology.Node> nodes = new ArrayList<>();
-    for (Site site : sites) {
-      nodes.add(new Topology.Node(first + nodes.size(), site.address(), site.zone(), false));
+    for (NodeLocation location : locations) {
+      nodes.add(
+          new Topology.Node(first + nodes.size(), location.address(), location.zone(), false));
     }
     return FoundingTicket.of(
         nodes,
@@ -153,7 +154,7 @@ public final class InitCommand extends Subcommand {
     out()
         .printf(
             "3. Check: keelson status --wait --cluster %s --credentials %s%n",
-            sites.getFirst().address(), cluster.admin());
+            locations.getFirst().address(), cluster.admin());
     if (ticket.awaitsRestore()) {
       out()
           .println(

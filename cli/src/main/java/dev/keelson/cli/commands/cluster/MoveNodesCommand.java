@@ -56,21 +56,23 @@ public final class MoveNodesCommand extends Subcommand {
   @Parameters(
       arity = "1..*",
       paramLabel = "HOST:PORT",
-      converter = Site.Converter.class,
+      converter = NodeLocation.Converter.class,
       description = "The new addresses, in any order.")
-  List<Site> sites;
+  List<NodeLocation> locations;
 
   @Override
   public Integer call() throws IOException {
-    if (sites.stream().anyMatch(site -> !site.zone().isEmpty())) {
+    if (locations.stream().anyMatch(location -> !location.zone().isEmpty())) {
       throw misuse("A node keeps its zone. To change that, use add-node afterwards");
     }
-    ClientOptions options = connection.clientOptionsFor(sites.stream().map(Site::address).toList());
+    ClientOptions options =
+        connection.clientOptionsFor(locations.stream().map(NodeLocation::address).toList());
     List<Address> moved;
     try (AdminClient nodes = AdminClient.connect(Survey.impatient(options));
         AdminClient cluster = AdminClient.connect(options)) {
       Map<String, Identity> found = new LinkedHashMap<>();
-      sites.forEach(site -> found.put(site.address(), nodes.identify(site.address())));
+      locations.forEach(
+          location -> found.put(location.address(), nodes.identify(location.address())));
       moved = addressesOf(found);
       found.putAll(unmoved(found, nodes));
       List<Address> all = addressesOf(found);
@@ -167,10 +169,10 @@ public final class MoveNodesCommand extends Subcommand {
       return;
     }
     NodeConfig old = copies.config(node.node());
-    Site site = new Site(node.address(), "");
-    if (!site.isAt(old.advertise())) {
-      boolean isUsual = old.listen().equals(new Site(old.advertise(), "").listen());
-      copies.readdress(node.node(), isUsual ? site.listen() : old.listen(), site.address());
+    NodeLocation location = new NodeLocation(node.address(), "");
+    if (!location.isAt(old.advertise())) {
+      boolean isUsual = old.listen().equals(new NodeLocation(old.advertise(), "").listen());
+      copies.readdress(node.node(), isUsual ? location.listen() : old.listen(), location.address());
       out().printf("Updated %s.%n", copies.configFile(node.node()));
     }
   }

@@ -25,29 +25,29 @@ public final class ReplaceNodeCommand extends Subcommand {
   @Parameters(
       index = "1",
       arity = "0..1",
-      paramLabel = Site.LABEL,
-      converter = Site.Converter.class,
+      paramLabel = NodeLocation.LABEL,
+      converter = NodeLocation.Converter.class,
       description =
           "Where the new one will run, by default in the same zone. Leave it out for the local cluster.")
-  @Nullable Site site;
+  @Nullable NodeLocation location;
 
   @Override
   public Integer call() throws IOException {
-    Membership membership = new Membership(connection, folder, this);
+    MembershipChanges membership = new MembershipChanges(connection, folder, this);
     if (!membership.finishLeaving(old)) {
       replace(membership);
-    } else if (site != null && !membership.hasMemberAt(site)) {
+    } else if (location != null && !membership.hasMemberAt(location)) {
       throw new CommandException(
-          "Node %d has left already. Use `add-node` for %s.".formatted(old, site.address()));
+          "Node %d has left already. Use `add-node` for %s.".formatted(old, location.address()));
     }
     membership.awaitBalance();
     membership.finish(old);
     return 0;
   }
 
-  private void replace(Membership membership) throws IOException {
+  private void replace(MembershipChanges membership) throws IOException {
     Health.Member outgoing = membership.member(old);
-    if (site != null && site.isAt(outgoing.address())) {
+    if (location != null && location.isAt(outgoing.address())) {
       if (membership.isRevoked(old)) {
         throw new CommandException(
             "Node %d is revoked, so its successor needs another address. Another port will do."
@@ -60,7 +60,7 @@ public final class ReplaceNodeCommand extends Subcommand {
       membership.sayHowToStart(old);
       membership.awaitUp(old);
     } else {
-      membership.awaitUp(membership.enrol(site, outgoing));
+      membership.awaitUp(membership.enrol(location, outgoing));
       membership.drain(old);
       membership.awaitGone(old);
     }

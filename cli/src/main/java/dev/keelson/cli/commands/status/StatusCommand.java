@@ -13,8 +13,8 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Expiry;
 import dev.keelson.server.node.health.Health;
-import dev.keelson.server.node.health.Releases;
 import dev.keelson.server.node.health.SiteStatus;
+import dev.keelson.server.node.health.UpgradeProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -160,7 +160,7 @@ public final class StatusCommand extends Subcommand {
                     figures.get("pinned_snapshots")));
   }
 
-  private static void print(Releases releases, PrintWriter out) {
+  private static void print(UpgradeProgress releases, PrintWriter out) {
     out.printf(
         "%nCluster version %s.%s%s%n",
         releases.clusterVersion(),

@@ -16,17 +16,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses what a client will read next. It {@linkplain Follower follows references}, continues
- * {@link Runs} of pages, pulls together the pages that were last read together, and takes up those
- * that the gateway sees many others miss. Each way is split into {@linkplain Source sources} that
- * are judged apart, so no rule needs to know the workload.
+ * Guesses what a client will read next. It {@linkplain ReferenceFollower follows references},
+ * continues {@link Runs} of pages, pulls together the pages that were last read together, and takes
+ * up those that the gateway sees many others miss. Each way is split into {@linkplain Source
+ * sources} that are judged apart, so no rule needs to know the workload.
  *
  * <p>A guess only fills the cache. It is in no read set, and so causes no conflict. Guesses leave
  * in the same socket write as the next request, unless there are enough to be worth their own.
  *
  * <p>The client's lock guards all of this package.
  */
-public final class ReadAhead implements Session.Tenant {
+public final class ReadAhead implements Session.Participant {
   /** Near the cluster, fewer guesses than this wait for a request to go with. */
   private static final int WORTH_A_REQUEST = 8;
 
@@ -38,7 +38,7 @@ public final class ReadAhead implements Session.Tenant {
   private final Session session;
   private final Distance distance = new Distance();
   private final Guesses guesses = new Guesses();
-  private final Follower follower = new Follower(distance);
+  private final ReferenceFollower follower = new ReferenceFollower(distance);
   private final Runs runs = new Runs(distance);
   private final Source popular = new Source(distance);
   private final Source readTogether = Source.trusted(distance);

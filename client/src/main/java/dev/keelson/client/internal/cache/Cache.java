@@ -1,7 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.client.internal.heap.Budget;
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -673,7 +673,7 @@ public final class Cache {
   }
 
   /** Whether a page of the cache file would displace nothing but decoded values. */
-  public boolean hasRoomForSaved(long bytes) {
+  public boolean savedPageFits(long bytes) {
     return bytes() - eviction.decodedBytes() + pool.bytes() + bytes <= budget.room();
   }
 
@@ -707,7 +707,7 @@ public final class Cache {
   private void count(PageImage image, boolean isNewPage) {
     long bytes = isNewPage ? Page.OVERHEAD_BYTES : 0;
     for (Version version : image.versions()) {
-      long size = Layout.bytes(version.bytes().length);
+      long size = ObjectSizes.bytes(version.bytes().length);
       bytes += size;
       if (version.bytes().length > Limits.SMALL_OBJECT_BYTES) {
         lastLargeBytes = size;

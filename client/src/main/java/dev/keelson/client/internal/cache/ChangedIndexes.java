@@ -279,7 +279,7 @@ public final class ChangedIndexes {
   private boolean findsRoom(long id, Copy parent) {
     long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
     if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE
-        || !cache.hasRoomForSaved(awaitedBytes + bytes)) {
+        || !cache.savedPageFits(awaitedBytes + bytes)) {
       return false;
     }
     added.put(id, bytes);

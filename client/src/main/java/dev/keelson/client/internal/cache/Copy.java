@@ -1,6 +1,6 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Difference;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Version;
@@ -89,7 +89,7 @@ public record Copy(
 
   public long weight() {
     return OVERHEAD_BYTES
-        + (value == null ? 0 : Layout.bytes(value.length))
+        + (value == null ? 0 : ObjectSizes.bytes(value.length))
         + (base == null ? 0 : base.weight());
   }
 

@@ -1,6 +1,6 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -26,7 +26,7 @@ final class DecodedSlots {
   private static final int MAX_LAYERS = 6;
 
   static final long LAYER_BYTES =
-      Layout.references(NEXT + 1) + Layout.bytes((long) Integer.BYTES * Ids.SLOTS);
+      ObjectSizes.references(NEXT + 1) + ObjectSizes.bytes((long) Integer.BYTES * Ids.SLOTS);
 
   private DecodedSlots() {}
 

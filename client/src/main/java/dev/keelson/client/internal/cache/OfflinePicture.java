@@ -95,7 +95,7 @@ public final class OfflinePicture {
    * The earliest commit that a new offline view may show. Without a picture pages go cold, and stay
    * readable as they were.
    */
-  public long floor() {
+  public long earliestView() {
     return isKept ? ownCommit : 0;
   }
 

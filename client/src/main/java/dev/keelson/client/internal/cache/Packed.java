@@ -1,6 +1,6 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.lang.invoke.MethodHandles;
@@ -116,7 +116,7 @@ public final class Packed {
   }
 
   long weight() {
-    return Layout.bytes(bytes.length) + (long) entries.length * Long.BYTES;
+    return ObjectSizes.bytes(bytes.length) + (long) entries.length * Long.BYTES;
   }
 
   void markLoose(int slot) {

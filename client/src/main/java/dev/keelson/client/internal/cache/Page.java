@@ -1,6 +1,6 @@
 package dev.keelson.client.internal.cache;
 
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -33,7 +33,7 @@ public final class Page {
   /** The page, the headers of its parts, and its places in the table and in eviction's queues. */
   static final int OVERHEAD_BYTES = 360;
 
-  private static final long SLOT_ARRAY_BYTES = Layout.references(Ids.SLOTS);
+  private static final long SLOT_ARRAY_BYTES = ObjectSizes.references(Ids.SLOTS);
 
   /** A page that changes gets a quarter again, to take further changes in place. */
   private static final int SPARE_PERCENT = 25;

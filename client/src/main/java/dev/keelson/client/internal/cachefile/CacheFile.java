@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A large file is loaded in the background, and a page that is needed sooner by whoever needs
  * it. A client that is told of its revocation erases the file, and saves no more.
  */
-public final class CacheFile implements Session.Tenant {
+public final class CacheFile implements Session.Participant {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
   private static final String THREAD = "keelson-cache-file";
   private static final long PERIOD_NANOS = 2_000_000_000;
@@ -58,7 +58,7 @@ public final class CacheFile implements Session.Tenant {
   private int clearingsSeen;
 
   /** The last of the client's own commits that the file's last checkpoint covers. */
-  private long savedFloor;
+  private long savedEarliestView;
 
   private boolean isFailing;
   private volatile boolean revoked;
@@ -70,7 +70,7 @@ public final class CacheFile implements Session.Tenant {
     this.claim = claim;
     this.saving = session.cache();
     this.log = new PageLog(path, saving.budget);
-    this.savedFloor = log.floor();
+    this.savedEarliestView = log.earliestView();
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -144,7 +144,7 @@ public final class CacheFile implements Session.Tenant {
     } catch (IOException | MalformedException e) {
       session.counters.onFailedCacheSave();
       String message = "Cannot save the cache file " + path + ": " + e + ". No commit is lost.";
-      if (session.callInOrder(() -> session.cache().picture.floor()) > savedFloor) {
+      if (session.callInOrder(() -> session.cache().picture.earliestView()) > savedEarliestView) {
         try {
           log.erase();
           message += " The file lacked this client's commits, so it was erased.";
@@ -165,7 +165,7 @@ public final class CacheFile implements Session.Tenant {
       opened.abandon();
       throw e;
     }
-    session.addTenant(opened);
+    session.addParticipant(opened);
     return opened;
   }
 
@@ -178,7 +178,7 @@ public final class CacheFile implements Session.Tenant {
 
   private void load() {
     saving.picture.keepFrom(log.picture());
-    saving.picture.onOwnCommit(log.floor());
+    saving.picture.onOwnCommit(log.earliestView());
     for (SavedPages.Branch branch : log.branches()) {
       List<Long> children = Arrays.stream(branch.children()).boxed().toList();
       saving.picture.indexes.compareLater(
@@ -221,7 +221,7 @@ public final class CacheFile implements Session.Tenant {
         return false;
       }
       long bytes = log.bytesOf(id);
-      fits = session.callInOrder(() -> cache.hasRoomForSaved(bytes));
+      fits = session.callInOrder(() -> cache.savedPageFits(bytes));
       saved = fits ? log.read(id) : null;
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot read the cache file " + path, e);
@@ -273,7 +273,7 @@ public final class CacheFile implements Session.Tenant {
       session.runInOrder(() -> cache.pages().forEach(page -> page.saved = false));
       clearingsSeen = log.clearings();
       holdsWholePicture = false;
-      savedFloor = 0;
+      savedEarliestView = 0;
     }
     if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, forced)) instanceof Save save) {
       try {
@@ -319,9 +319,9 @@ public final class CacheFile implements Session.Tenant {
       append(save, page);
     }
     SavedPages.Index index = save.index();
-    log.appendCheckpoint(index, save.picture, save.floor, save.branches);
+    log.appendCheckpoint(index, save.picture, save.earliestView, save.branches);
     holdsWholePicture = save.isWhole;
-    savedFloor = save.floor;
+    savedEarliestView = save.earliestView;
     roundsSinceSave = 0;
     periodNanos =
         Math.clamp(index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, LONGEST_PERIOD_NANOS);

@@ -68,7 +68,7 @@ final class PageLog implements AutoCloseable {
   /** The commit as of which the pages were last saved. */
   private long picture;
 
-  private long floor;
+  private long earliestView;
   private List<SavedPages.Branch> branches = List.of();
 
   /** Values that could not be read, and must be written again when they have been fetched. */
@@ -111,8 +111,8 @@ final class PageLog implements AutoCloseable {
     return picture;
   }
 
-  long floor() {
-    return floor;
+  long earliestView() {
+    return earliestView;
   }
 
   List<SavedPages.Branch> branches() {
@@ -168,10 +168,10 @@ final class PageLog implements AutoCloseable {
 
   /** Ends a save. The file keeps the pages in memory, and as many others as its capacity allows. */
   void appendCheckpoint(
-      SavedPages.Index inMemory, long picture, long floor, List<SavedPages.Branch> branches)
+      SavedPages.Index inMemory, long picture, long earliestView, List<SavedPages.Branch> branches)
       throws IOException {
     this.branches = branches;
-    this.floor = floor;
+    this.earliestView = earliestView;
     this.picture = picture;
     stamp = stampOf(inMemory);
     promote(inMemory, file.size());
@@ -319,7 +319,7 @@ final class PageLog implements AutoCloseable {
   private boolean adopt(SavedPages record) {
     if (record instanceof SavedPages.Checkpoint checkpoint) {
       adopt(checkpoint.directory(), checkpoint.picture());
-      floor = checkpoint.floor();
+      earliestView = checkpoint.earliestView();
       branches = checkpoint.branches();
       return true;
     } else if (record instanceof SavedPages.Directory directory) {
@@ -439,7 +439,7 @@ final class PageLog implements AutoCloseable {
   }
 
   private byte[] checkpoint(SequencedMap<Long, Located> of) {
-    return CODEC.encode(new SavedPages.Checkpoint(picture, floor, branches, directory(of)));
+    return CODEC.encode(new SavedPages.Checkpoint(picture, earliestView, branches, directory(of)));
   }
 
   private SavedPages.Directory directory(SequencedMap<Long, Located> of) {

@@ -19,7 +19,7 @@ final class Save {
   private record Entry(long page, long lastUsed, long fingerprint, long verified) {}
 
   final long picture;
-  final long floor;
+  final long earliestView;
   final boolean isWhole;
   final List<Page> changed;
   final List<SavedPages.Branch> branches = new ArrayList<>();
@@ -38,7 +38,7 @@ final class Save {
     this.cache = cache;
     stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
     picture = cache.picture.number();
-    floor = Math.min(cache.picture.floor(), picture);
+    earliestView = Math.min(cache.picture.earliestView(), picture);
     isWhole = cache.picture.reaches(picture);
     long agreed = picture == lastPicture ? Long.MAX_VALUE : Math.min(picture, lastPicture);
     changed = cache.pages().stream().filter(page -> !page.saved || page.newest() > agreed).toList();

@@ -169,11 +169,12 @@ public sealed interface SavedPages {
    * Ends each save, since format 4. Records after the last one are of a save that was cut short.
    *
    * @param picture the commit as of which the pages were saved
-   * @param floor no offline view may show an earlier commit, which would hide the client's own
+   * @param earliestView no offline view may show an earlier commit, which would hide the client's
+   *     own
    * @param branches those whose keys have moved to nodes that may not have come yet
    */
   @Tag(CHECKPOINT_TAG)
-  record Checkpoint(long picture, long floor, List<Branch> branches, Directory directory)
+  record Checkpoint(long picture, long earliestView, List<Branch> branches, Directory directory)
       implements SavedPages {
     @Override
     public long identity() {

@@ -32,7 +32,7 @@ final class Drafter {
   }
 
   static void checkRoom(Cache cache, long bytes) {
-    if (!cache.budget.edits.hasRoom(bytes)) {
+    if (!cache.budget.edits.fitsAfterCollecting(bytes)) {
       throw noRoom();
     }
   }

@@ -6,7 +6,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.heap.Holdings;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Deadline;
-import dev.keelson.client.internal.session.Headroom;
+import dev.keelson.client.internal.session.StackHeadroom;
 import dev.keelson.client.internal.txn.Transactions;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -91,7 +91,7 @@ final class SessionLock {
   }
 
   private void lock() {
-    Headroom.checkForCall();
+    StackHeadroom.checkForCall();
     try {
       lock.lockInterruptibly();
     } catch (InterruptedException e) {

@@ -29,7 +29,7 @@ public final class Account {
   }
 
   /** Whether {@link #tryTake} would succeed once these others had been taken. */
-  public boolean hasRoom(long others, long bytes) {
+  public boolean fitsAfter(long others, long bytes) {
     return fits(used() + others, bytes);
   }
 

@@ -92,7 +92,7 @@ public final class HeapMeter {
     if (isShared(type)) {
       return new Shape(0, new Link[0], false);
     }
-    long bytes = Layout.instance(type);
+    long bytes = ObjectSizes.instance(type);
     List<Link> links = new ArrayList<>();
     boolean hidden = false;
     for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
@@ -151,7 +151,7 @@ public final class HeapMeter {
 
     void reach(@Nullable Object value, int depth) {
       if (value instanceof String text) {
-        bytes += Layout.string(text);
+        bytes += ObjectSizes.string(text);
       } else if (value != null && !cutShort) {
         cutShort = depth > TREE_DEPTH || ++objects > MOST_OBJECTS;
         add(value, VARIES, depth + 1);
@@ -161,7 +161,7 @@ public final class HeapMeter {
     final void add(Object value, long elementBytes, int depth) {
       Class<?> type = value.getClass();
       if (type.isArray()) {
-        bytes += Layout.array(type.getComponentType(), Array.getLength(value));
+        bytes += ObjectSizes.array(type.getComponentType(), Array.getLength(value));
         for (int i = 0; value instanceof Object[] all && i < all.length; i++) {
           reach(all[i], depth);
         }
@@ -185,14 +185,14 @@ public final class HeapMeter {
     @SuppressWarnings("IfChainToSwitch") // A switch on interfaces is several times slower.
     private void addHidden(Object value, long elementBytes, int depth) {
       if (value instanceof Collection<?> values) {
-        bytes += Layout.collection(values);
+        bytes += ObjectSizes.collection(values);
         if (elementBytes != VARIES) {
           bytes += values.size() * elementBytes;
         } else {
           values.forEach(element -> reach(element, depth));
         }
       } else if (value instanceof Map<?, ?> entries) {
-        bytes += Layout.map(entries);
+        bytes += ObjectSizes.map(entries);
         entries.forEach(
             (key, element) -> {
               reach(key, depth);
@@ -224,7 +224,7 @@ public final class HeapMeter {
     @Override
     void reach(@Nullable Object value, int depth) {
       if (value instanceof String text) {
-        bytes += Layout.string(text);
+        bytes += ObjectSizes.string(text);
       } else if (value != null && seen.size() < MOST_OBJECTS && seen.add(value)) {
         due.add(value);
       }
@@ -233,11 +233,11 @@ public final class HeapMeter {
 
   private static long hiddenArrayBytes(Object value) {
     return switch (value) {
-      case BigInteger number -> Layout.bytes(number.bitLength() / Byte.SIZE + Integer.BYTES);
-      case BitSet bits -> Layout.bytes(bits.size() / Byte.SIZE);
-      case ByteBuffer buffer -> Layout.bytes(buffer.capacity());
-      case Buffer buffer -> Layout.bytes((long) buffer.capacity() * Long.BYTES);
-      case CharSequence text -> Layout.bytes(2L * text.length());
+      case BigInteger number -> ObjectSizes.bytes(number.bitLength() / Byte.SIZE + Integer.BYTES);
+      case BitSet bits -> ObjectSizes.bytes(bits.size() / Byte.SIZE);
+      case ByteBuffer buffer -> ObjectSizes.bytes(buffer.capacity());
+      case Buffer buffer -> ObjectSizes.bytes((long) buffer.capacity() * Long.BYTES);
+      case CharSequence text -> ObjectSizes.bytes(2L * text.length());
       default -> 0;
     };
   }

@@ -52,7 +52,7 @@ public final class Holdings {
   }
 
   /** Before it says no, it runs the collector, since garbage may be what takes the room. */
-  public boolean hasRoom(long bytes) {
+  public boolean fitsAfterCollecting(long bytes) {
     if (fits(bytes)) {
       return true;
     }
@@ -80,7 +80,7 @@ public final class Holdings {
 
   private boolean fits(long bytes) {
     Runtime heap = Runtime.getRuntime();
-    return account.hasRoom(0, bytes)
+    return account.fitsAfter(0, bytes)
         && (account.used() < account.limit() / HARMLESS_SHARE
             || heap.totalMemory() - heap.freeMemory()
                 < heap.maxMemory() - heap.maxMemory() / FREE_SHARE);

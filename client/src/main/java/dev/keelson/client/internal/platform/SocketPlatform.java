@@ -24,7 +24,7 @@ public final class SocketPlatform implements Platform {
   private static final Semaphore LISTENER_THREADS = new Semaphore(256);
 
   private final @Nullable ClientTls tls;
-  private final Waiters waiters = new Waiters();
+  private final ParkedCallers waiters = new ParkedCallers();
 
   /** Sets this client apart from one in another process that started at the same instant. */
   private final long salt = SEEDS.nextLong();

@@ -23,7 +23,7 @@ public final class ClientLock implements AutoCloseable {
   /** Takes the lock, for a try-with-resources. An interrupt stays set. */
   public ClientLock acquire() {
     if (!lock.isHeldByCurrentThread()) {
-      Headroom.checkForLock();
+      StackHeadroom.checkForLock();
     }
     if (!lock.tryLock()) {
       await();

@@ -8,21 +8,21 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 
 /**
- * A connection that asks one address which database it holds, and tells {@link Succession}. Many
+ * A connection that asks one address which database it holds, and tells {@link IdentityCheck}. Many
  * run at once, so the time to connect does not grow with a list of outdated addresses.
  *
  * <p>The client's lock guards it.
  */
 final class IdentityProbe implements Platform.Listener {
   private final Session session;
-  private final Succession succession;
+  private final IdentityCheck identityCheck;
   private final String address;
   private final Platform.Link link;
   private boolean closed;
 
-  IdentityProbe(Session session, Succession succession, Hello.Client hello, String address) {
+  IdentityProbe(Session session, IdentityCheck identityCheck, Hello.Client hello, String address) {
     this.session = session;
-    this.succession = succession;
+    this.identityCheck = identityCheck;
     this.address = address;
     this.link = session.platform.connect(address, hello, this);
     link.send(new Call(session.takeCallId(), new Request.Admin.Status()));
@@ -52,8 +52,8 @@ final class IdentityProbe implements Platform.Listener {
         () -> {
           if (!closed) {
             close();
-            succession.onIdentified(address, identity);
-            succession.onTried(address);
+            identityCheck.onIdentified(address, identity);
+            identityCheck.onTried(address);
             session.onProbed();
           }
         });

@@ -22,7 +22,7 @@ final class ParallelDials {
 
   private final Session session;
   private final Hello.Client hello;
-  private final Gateways gateways;
+  private final KnownGateways gateways;
   private final List<Standby> dials = new ArrayList<>();
   private final Set<String> excluded = new HashSet<>();
 
@@ -31,7 +31,7 @@ final class ParallelDials {
 
   private long nextDialTicks = FIRST_DIAL_TICKS;
 
-  ParallelDials(Session session, Hello.Client hello, Gateways gateways) {
+  ParallelDials(Session session, Hello.Client hello, KnownGateways gateways) {
     this.session = session;
     this.hello = hello;
     this.gateways = gateways;

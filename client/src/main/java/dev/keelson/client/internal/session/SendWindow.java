@@ -84,7 +84,7 @@ final class SendWindow {
 
   /** The next call that may be sent. It is held until it is removed. */
   @Nullable Exchange next(long now) {
-    if (!calls.held.isEmpty() && hasRoom(now)) {
+    if (!calls.held.isEmpty() && maySend(now)) {
       return calls.next(now);
     }
     return !credits.held.isEmpty() && bulkBytes < BURST_BULK_BYTES + bulkPassed.lately(now)
@@ -164,13 +164,13 @@ final class SendWindow {
     return Stream.of(calls, credits).flatMap(line -> line.held.keySet().stream());
   }
 
-  private boolean hasRoom(long now) {
+  private boolean maySend(long now) {
     wary &= now - fullNanos < WARY_NANOS;
-    boolean hasRoom = onLink.size() + 1 <= (wary ? 1 : BURST_CALLS) + callsPassed.lately(now);
-    if (!hasRoom) {
+    boolean maySend = onLink.size() + 1 <= (wary ? 1 : BURST_CALLS) + callsPassed.lately(now);
+    if (!maySend) {
       fullNanos = now;
     }
-    return hasRoom;
+    return maySend;
   }
 
   private @Nullable Line lineOf(Exchange exchange) {

@@ -73,7 +73,7 @@ public final class Session {
   private static final long OUTDATED_NANOS = 60_000_000_000L;
 
   /** A part of the client with business of its own. Called under the lock; it may post. */
-  public interface Tenant {
+  public interface Participant {
     default void onOpened() {}
 
     /** The open session has ended. */
@@ -100,15 +100,15 @@ public final class Session {
 
   private final ClientLock lock = new ClientLock();
   private final Hello.Client hello;
-  private final Gateways gateways;
-  private final Succession succession;
+  private final KnownGateways gateways;
+  private final IdentityCheck identityCheck;
   private final List<IdentityProbe> probes = new ArrayList<>();
   private final UsageMeter usage;
   private final Liveness liveness = new Liveness();
-  private final Lifeline lifeline;
+  private final LockKeepAlive lockKeepAlive;
   private final ParallelDials dials;
   private final SiteFinder sites;
-  private final List<Tenant> tenants = new ArrayList<>();
+  private final List<Participant> participants = new ArrayList<>();
   private final Set<Exchange> queued = new LinkedHashSet<>();
   private final SendWindow window = new SendWindow();
   private final Map<Long, Exchange> sent = new LinkedHashMap<>();
@@ -154,11 +154,11 @@ public final class Session {
     this.platform = platform;
     usage = new UsageMeter(counters, platform.nanoTime());
     this.hello = new Hello.Client(options.name());
-    this.gateways = new Gateways(platform, options.addresses());
-    this.lifeline = new Lifeline(this, hello, gateways);
+    this.gateways = new KnownGateways(platform, options.addresses());
+    this.lockKeepAlive = new LockKeepAlive(this, hello, gateways);
     this.dials = new ParallelDials(this, hello, gateways);
     this.sites = new SiteFinder(this, hello);
-    this.succession = new Succession(options.addresses());
+    this.identityCheck = new IdentityCheck(options.addresses());
     this.cache = cache;
     this.wanted = options.rehearsal() ? Wanted.REHEARSAL : Wanted.LIVE;
   }
@@ -197,9 +197,9 @@ public final class Session {
     }
   }
 
-  public void addTenant(Tenant tenant) {
+  public void addParticipant(Participant participant) {
     try (var held = lock()) {
-      tenants.add(tenant);
+      participants.add(participant);
     }
   }
 
@@ -289,7 +289,7 @@ public final class Session {
     }
     trouble = "the client ran out of memory or stack";
     cache.mend();
-    tenants.forEach(Tenant::onLost);
+    participants.forEach(Participant::onLost);
     loseSent();
     failed = false;
     connect();
@@ -367,8 +367,9 @@ public final class Session {
       outdated = null;
       connect();
     } else if (connection == null
-        && connectDueNanos - platform.nanoTime() > Gateways.LONGEST_PAUSE_NANOS) {
-      connectAfter(Gateways.LONGEST_PAUSE_NANOS); // A caller does not wait out a denial's backoff.
+        && connectDueNanos - platform.nanoTime() > KnownGateways.LONGEST_PAUSE_NANOS) {
+      connectAfter(
+          KnownGateways.LONGEST_PAUSE_NANOS); // A caller does not wait out a denial's backoff.
     }
     if (!window.hold(exchange, platform.nanoTime())) {
       queued.add(exchange);
@@ -379,7 +380,7 @@ public final class Session {
       sendForget();
     }
     sendQueued();
-    tenants.forEach(Tenant::onRequest);
+    participants.forEach(Participant::onRequest);
     unflushed = false;
   }
 
@@ -397,7 +398,7 @@ public final class Session {
 
   /**
    * Sends a call that nobody waits for, if a session is open. It needs a {@link #flush} afterwards
-   * unless the caller is a tenant being called.
+   * unless the caller is a participant being called.
    *
    * @param onReply is not told if the session ends first
    */
@@ -478,7 +479,7 @@ public final class Session {
       closeStandby();
       closeProbes();
       dials.reset();
-      lifeline.rest();
+      lockKeepAlive.rest();
       sites.endSearch();
       Connection current = connection;
       if (current != null) {
@@ -625,11 +626,11 @@ public final class Session {
   private void askToOpen(Connection fresh) {
     connection = fresh;
     liveness.onConnecting();
-    if (succession.wantsIdentities()) {
+    if (identityCheck.wantsIdentities()) {
       Consumer<Reply> identify =
           reply -> {
             if (reply instanceof Reply.Status answer) {
-              succession.onIdentified(fresh.address, answer.status().identity());
+              identityCheck.onIdentified(fresh.address, answer.status().identity());
             }
           };
       send(new Exchange(new Request.Admin.Status(), null, identify, null));
@@ -779,7 +780,7 @@ public final class Session {
     } else if (reply instanceof Reply.Sites listed && usesSites) {
       sites.onListed(listed.sites());
     } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {
-      lifeline.onQuorum();
+      lockKeepAlive.onQuorum();
     }
     if (changes != null && from.open) {
       cache.advance(changes);
@@ -796,9 +797,9 @@ public final class Session {
       exchange.reply = reply;
     }
     cache.trim();
-    for (Tenant tenant : tenants) {
-      tenant.onNews(answer);
-      tenant.onAnswer();
+    for (Participant participant : participants) {
+      participant.onNews(answer);
+      participant.onAnswer();
     }
     sent.remove(answer.id());
     sendQueued();
@@ -833,17 +834,17 @@ public final class Session {
       throw new MalformedException("a session was opened with " + reply);
     }
     String objection =
-        succession.objection(
+        identityCheck.objection(
             cache.identity(),
             from.address,
             welcome.identity(),
             welcome.gateways(),
             changes.through());
     if (objection != null) {
-      if (probes.isEmpty() && succession.wantsIdentities()) {
-        succession
+      if (probes.isEmpty() && identityCheck.wantsIdentities()) {
+        identityCheck
             .untried()
-            .forEach(at -> probes.add(new IdentityProbe(this, succession, hello, at)));
+            .forEach(at -> probes.add(new IdentityProbe(this, identityCheck, hello, at)));
         if (!probes.isEmpty() && cache.identity() == 0) {
           gateways.turnTo(from.address); // Asking again while they run saves a round trip.
           dials.reset(); // An earlier dial that took over would cost one.
@@ -871,24 +872,24 @@ public final class Session {
     counters.onSession();
     LOG.log(Level.DEBUG, "{0} has a session with {1}", hello.name(), from.address);
     learn(from, welcome.gateways());
-    tenants.forEach(Tenant::onOpened);
+    participants.forEach(Participant::onOpened);
     if (counters.sessions() > 1) {
       postHeartbeat();
-      lifeline.onQuorum();
+      lockKeepAlive.onQuorum();
     }
     sendQueued();
   }
 
   private void learn(Connection from, List<String> members) {
     gateways.onOpened(from.address, members);
-    succession.onOpened(members);
+    identityCheck.onOpened(members);
     closeProbes();
   }
 
   /** Goes straight back to a node that serves. A round of those that do not may outlast a call. */
   void onProbed() {
     Connection current = connection;
-    if (succession.unrivalledOffer() instanceof String address
+    if (identityCheck.unrivalledOffer() instanceof String address
         && (current == null || !current.address.equals(address))) {
       gateways.turnTo(address);
       if (current != null) {
@@ -914,9 +915,9 @@ public final class Session {
     }
     if (gone.open) {
       cache.onGap();
-      tenants.forEach(Tenant::onLost);
+      participants.forEach(Participant::onLost);
     } else {
-      succession.onTried(gone.address);
+      identityCheck.onTried(gone.address);
     }
     loseSent();
     if (closed) {
@@ -1087,7 +1088,7 @@ public final class Session {
   }
 
   private boolean isRelying() {
-    return tenants.stream().anyMatch(Tenant::isRelying);
+    return participants.stream().anyMatch(Participant::isRelying);
   }
 
   private void tick() {
@@ -1097,10 +1098,10 @@ public final class Session {
     cache.dropUnneededCopies();
     cache.budget.edits.releaseCollected();
     if (outdated != null) {
-      lifeline.rest();
+      lockKeepAlive.rest();
       return;
     }
-    lifeline.tick();
+    lockKeepAlive.tick();
     Connection current = connection;
     if (current == null) {
       if (platform.nanoTime() - connectDueNanos > OVERDUE_NANOS) {
@@ -1161,7 +1162,7 @@ public final class Session {
         send(probe);
       }
       sendForget();
-      tenants.forEach(Tenant::onTick);
+      participants.forEach(Participant::onTick);
     }
     flushLater();
   }

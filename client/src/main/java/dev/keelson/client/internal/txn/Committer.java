@@ -32,11 +32,11 @@ public final class Committer {
 
   private final Session session;
   private final Registrar registrar;
-  private final Locks locks;
+  private final Checkouts locks;
   private final long timeoutNanos;
   private final Doubts doubts = new Doubts();
 
-  Committer(Session session, Registrar registrar, Locks locks, long timeoutNanos) {
+  Committer(Session session, Registrar registrar, Checkouts locks, long timeoutNanos) {
     this.session = session;
     this.registrar = registrar;
     this.locks = locks;
@@ -107,7 +107,7 @@ public final class Committer {
         };
     while (true) {
       Incarnation incarnation = registrar.incarnation(tx.cache, caller);
-      Locks.Credentials credentials =
+      Checkouts.Credentials credentials =
           locks.credentials(incarnation, tx.allReads(), tx.writes.ids());
       credit.await(caller);
       caller.checkTime();

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * another, keep nobody out for long. There is no lock, for the flood to queue at, and so the limit
  * may be passed by a few.
  */
-final class ConcurrencyLimiter implements Session.Tenant {
+final class ConcurrencyLimiter implements Session.Participant {
   static final int PLACES = 64;
 
   /** With fewer, one update that waits for a hot object would hold up the whole workstation. */
@@ -105,7 +105,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
   Permit enter(Deadline deadline) {
     Permit permit = new Permit();
     backlog.onArrival(inside.size(), !waiting.isEmpty(), session.platform.nanoTime());
-    if (waiting.isEmpty() && hasRoom()) {
+    if (waiting.isEmpty() && isBelowLimit()) {
       permit.takePlace();
       return permit;
     } else if (!waiting.isEmpty()
@@ -161,7 +161,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
     return false;
   }
 
-  private boolean hasRoom() {
+  private boolean isBelowLimit() {
     return inside.size() < (int) places
         && !(crowding.get() instanceof Crowded news && inside.size() >= shareOf(news));
   }
@@ -178,7 +178,7 @@ final class ConcurrencyLimiter implements Session.Tenant {
    * queue that is longer than the timeout every call would get in too late to finish.
    */
   private void admit() {
-    while (hasRoom() && waiting.peekFirst() instanceof Waiter oldest) {
+    while (isBelowLimit() && waiting.peekFirst() instanceof Waiter oldest) {
       boolean late = session.platform.nanoTime() - oldest.halfTimeNanos > 0;
       if ((late ? waiting.pollLast() : waiting.pollFirst()) instanceof Waiter next) {
         next.permit.takePlace();

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the gateway has lately said of how many updates this client should run. */
-final class Crowding implements Session.Tenant {
+final class Crowding implements Session.Participant {
   private record Heard(Reply.Crowded news, long untilNanos) {}
 
   private final Platform platform;

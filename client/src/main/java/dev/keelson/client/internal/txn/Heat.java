@@ -13,7 +13,7 @@ import java.util.SequencedMap;
  * The objects that the gateway has lately called hot. One matters to a transaction only if it is
  * likely to change between two of this client's reads, or while an update runs.
  */
-final class Heat implements Session.Tenant {
+final class Heat implements Session.Participant {
   private static final int MAX_OBJECTS = 256;
 
   /** A client that has heard nothing for half of this asks before it begins, and so hears again. */

@@ -30,17 +30,17 @@ final class Placement {
       this.wasEmpty = wasEmpty;
     }
 
-    boolean hasRoom(int more) {
+    boolean fits(int more) {
       return takenSlots != Ids.ALL_SLOTS && bytes + more <= Limits.PAGE_FILL_BYTES;
     }
   }
 
   private final Tx tx;
-  private final Space space;
+  private final AllocatedPages space;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Map<Long, Target> overflow = new LinkedHashMap<>();
 
-  Placement(Tx tx, Space space) {
+  Placement(Tx tx, AllocatedPages space) {
     this.tx = tx;
     this.space = space;
   }
@@ -75,7 +75,7 @@ final class Placement {
 
   /** Returns the pages that have room left. */
   void end(boolean committed) {
-    targets.values().removeIf(target -> !target.hasRoom(1) || (target.wasEmpty && !committed));
+    targets.values().removeIf(target -> !target.fits(1) || (target.wasEmpty && !committed));
     targets.values().forEach(target -> space.giveBack(target.page, target.takenSlots));
     overflow.forEach(
         (home, target) -> {
@@ -117,7 +117,7 @@ final class Placement {
 
   /** Takes a slot and reads it as absent (I4), or returns 0 if there is no room. */
   private long claim(@Nullable Target target, int bytes) {
-    while (target != null && target.hasRoom(bytes)) {
+    while (target != null && target.fits(bytes)) {
       int slot = Long.numberOfTrailingZeros(~target.takenSlots);
       long id = Ids.of(target.page, slot);
       target.takenSlots |= 1L << slot;

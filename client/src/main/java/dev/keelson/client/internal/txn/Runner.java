@@ -66,10 +66,10 @@ public final class Runner {
     beginLimiter = new ConcurrencyLimiter(session);
     underWay = new CommitsUnderWay(session.platform, shared.hotUsage);
 
-    session.addTenant(crowding);
-    session.addTenant(readLimiter);
-    session.addTenant(updateLimiter);
-    session.addTenant(beginLimiter);
+    session.addParticipant(crowding);
+    session.addParticipant(readLimiter);
+    session.addParticipant(updateLimiter);
+    session.addParticipant(beginLimiter);
   }
 
   /**

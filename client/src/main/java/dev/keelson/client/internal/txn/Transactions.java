@@ -18,25 +18,25 @@ public final class Transactions {
   final HotObjectUsage hotUsage;
   public final Fetcher fetcher;
   public final Refiller refiller;
-  public final Locks locks;
-  public final Claims claims;
+  public final Checkouts locks;
+  public final ClientClaims claims;
   public final Committer committer;
   public final Bodies bodies;
   public final Runner runner;
   private final long timeoutNanos;
-  private @Nullable Space space;
+  private @Nullable AllocatedPages space;
 
   public Transactions(Session session, Fetcher fetcher, Refiller refiller, long timeoutNanos) {
     this.session = session;
     heat = new Heat(session.platform);
-    session.addTenant(heat);
+    session.addParticipant(heat);
     hotUsage = new HotObjectUsage(session.roundTrips);
     this.fetcher = fetcher;
     this.refiller = refiller;
     this.timeoutNanos = timeoutNanos;
     Registrar registrar = new Registrar(session);
-    locks = new Locks(session, registrar, timeoutNanos);
-    claims = new Claims(session, registrar, timeoutNanos);
+    locks = new Checkouts(session, registrar, timeoutNanos);
+    claims = new ClientClaims(session, registrar, timeoutNanos);
     committer = new Committer(session, registrar, locks, timeoutNanos);
     bodies = new Bodies(session.platform);
     runner = new Runner(this);
@@ -62,11 +62,11 @@ public final class Transactions {
     return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant());
   }
 
-  synchronized Space spaceIn(Cache cache) {
+  synchronized AllocatedPages spaceIn(Cache cache) {
     if (cache.isVoid()) {
       throw new DatabaseReplacedException();
     } else if (space == null || space.isVoid()) {
-      space = new Space(session, cache, timeoutNanos);
+      space = new AllocatedPages(session, cache, timeoutNanos);
     }
     return space;
   }

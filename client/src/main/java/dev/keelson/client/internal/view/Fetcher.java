@@ -57,7 +57,7 @@ public final class Fetcher {
     this.session = session;
     this.timeoutNanos = timeoutNanos;
     this.readAhead = new ReadAhead(session, new GuessFetching());
-    session.addTenant(readAhead);
+    session.addParticipant(readAhead);
   }
 
   public Deadline newDeadline() {
@@ -108,17 +108,17 @@ public final class Fetcher {
     Exchange index = session.submitUnflushed(cache, new Request.Sync(List.of(), afterCall), null);
     readAhead.onMiss(cache, id, view.trail, view.readSet());
     long through = cache.through();
-    List<Ask> asks =
+    List<Ask> missQueries =
         session.callInOrder(
             () ->
                 cache.page(Ids.page(id)) instanceof Page page && page.isPulled()
-                    ? List.of(Asks.check(page, through))
+                    ? List.of(MissQueries.check(page, through))
                     : List.of());
-    if (asks.isEmpty()) {
+    if (missQueries.isEmpty()) {
       session.flush();
     } else {
       // If it is refused, the page stays as it was, and the read is an ordinary miss.
-      caller.finish(submit(cache, request(through, asks, true), asks, () -> {}));
+      caller.finish(submit(cache, request(through, missQueries, true), missQueries, () -> {}));
     }
     Caller.expect(caller.finish(index), Reply.Synced.class);
     return cache.through();
@@ -128,21 +128,23 @@ public final class Fetcher {
   public long pullWithReadIndex(
       Cache cache, PageMasks reads, long wanted, long afterCall, Deadline deadline) {
     long through = cache.through();
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     session.runInOrder(
         () -> {
-          for (int i = 0; i < reads.pageCount() && asks.size() < Limits.FETCH_PAGES; i++) {
+          for (int i = 0; i < reads.pageCount() && missQueries.size() < Limits.FETCH_PAGES; i++) {
             if (cache.page(reads.page(i)) instanceof Page page && page.isPulled()) {
-              asks.add(Asks.check(page, through));
+              missQueries.add(MissQueries.check(page, through));
             }
           }
         });
-    if (asks.isEmpty()) {
+    if (missQueries.isEmpty()) {
       return readIndex(cache, wanted, afterCall, deadline);
     }
     Exchange pull =
         session.submitUnflushed(
-            cache, request(through, asks, true), reply -> install(cache, asks, reply));
+            cache,
+            request(through, missQueries, true),
+            reply -> install(cache, missQueries, reply));
     long present = readIndex(cache, wanted, afterCall, deadline);
     // If it is refused, the pages stay as they were, and are asked about again.
     new Caller(session, deadline).finish(pull);
@@ -167,7 +169,7 @@ public final class Fetcher {
     @Nullable Found[] latest = {null};
     for (boolean first = true; ; first = false) {
       long snapshot = view.snapshot();
-      List<Ask> asks = new ArrayList<>();
+      List<Ask> missQueries = new ArrayList<>();
       boolean hasWaited = waited || !first;
       Found found =
           session.<@Nullable Found>callInOrder(
@@ -180,7 +182,8 @@ public final class Fetcher {
                   }
                   return known;
                 }
-                asks.addAll(Asks.forObject(cache, snapshot, id, known != null, withValue));
+                missQueries.addAll(
+                    MissQueries.forObject(cache, snapshot, id, known != null, withValue));
                 return null;
               });
       if (found != null) {
@@ -188,20 +191,21 @@ public final class Fetcher {
       }
       session.counters.onFetchWaits(1);
       caller.checkTime();
-      boolean outOfDate = Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) == 0;
+      boolean outOfDate = MissQueries.unknown(cache.page(Ids.page(id)), Ids.bit(id)) == 0;
       long sentNanos = session.platform.nanoTime();
       Runnable onInstalled =
           () -> {
             latest[0] = look(cache, snapshot, id, true);
-            forEachPage(cache, asks, onArrival);
+            forEachPage(cache, missQueries, onArrival);
           };
-      boolean orLater = first && asks.getFirst().query().track() && view.mayAdvance();
-      Exchange exchange = submit(cache, request(snapshot, asks, orLater), asks, onInstalled);
+      boolean orLater = first && missQueries.getFirst().query().track() && view.mayAdvance();
+      Exchange exchange =
+          submit(cache, request(snapshot, missQueries, orLater), missQueries, onInstalled);
       if (outOfDate) {
         refreshOthers(cache, Ids.page(id));
       }
       Caller.expect(finishTimed(caller, exchange, sentNanos), Reply.Pages.class);
-      readAhead.onLoaded(cache, id, asks.getLast().query().mask());
+      readAhead.onLoaded(cache, id, missQueries.getLast().query().mask());
       if (orLater && latest[0] == null) {
         view.advanceIfReplaced(id);
       }
@@ -225,7 +229,7 @@ public final class Fetcher {
       Supplier<Deadline> deadlines) {
     cache.unloaded.loadAll(wanted);
     PageMasks missed = new PageMasks();
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     session.runInOrder(
         () -> {
           cache.expect(wanted.pageCount(), wanted::page);
@@ -234,22 +238,23 @@ public final class Fetcher {
             long slots = wanted.mask(i);
             if (page != null && page.verified() >= snapshot) {
               slots =
-                  Asks.unknown(page, slots)
-                      | Asks.withoutValues(cache, page, snapshot, slots, true);
+                  MissQueries.unknown(page, slots)
+                      | MissQueries.withoutValues(cache, page, snapshot, slots, true);
             }
             if (slots != 0) {
               missed.addAt(missed.indexOf(wanted.page(i)), slots);
               readAhead.onPrefetch(wanted.page(i));
             }
           }
-          asks.addAll(Asks.forObjects(cache, snapshot, missed));
+          missQueries.addAll(MissQueries.forObjects(cache, snapshot, missed));
         });
     if (missed.pageCount() == 0) {
       return missed;
     }
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS, deadlines, onArrival, image -> {});
+    fetchAll(
+        cache, snapshot, missQueries, FetchBatching.OBJECTS, deadlines, onArrival, image -> {});
     List<Ask> together = missingValues(cache, snapshot, wanted, false);
-    fetchAll(cache, snapshot, together, Batching.PARTS, deadlines, onArrival, image -> {});
+    fetchAll(cache, snapshot, together, FetchBatching.PARTS, deadlines, onArrival, image -> {});
     List<Ask> alone = missingValues(cache, snapshot, wanted, true);
     while (!alone.isEmpty()) {
       int count = largeValues.applyAsInt(alone.size());
@@ -264,26 +269,33 @@ public final class Fetcher {
     for (int i = 0; i < objects.pageCount(); i++) {
       cache.unloaded.load(objects.page(i));
     }
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     session.runInOrder(
         () -> {
           for (int i = 0; i < objects.pageCount(); i++) {
             Page page = cache.page(objects.page(i));
-            long unknown = Asks.unknown(page, objects.mask(i));
-            Asks.addTracking(objects.page(i), page, unknown, snapshot, asks);
+            long unknown = MissQueries.unknown(page, objects.mask(i));
+            MissQueries.addTracking(objects.page(i), page, unknown, snapshot, missQueries);
           }
         });
-    fetchAll(cache, snapshot, asks, Batching.OBJECTS, this::newDeadline, page -> {}, image -> {});
+    fetchAll(
+        cache,
+        snapshot,
+        missQueries,
+        FetchBatching.OBJECTS,
+        this::newDeadline,
+        page -> {},
+        image -> {});
   }
 
   /** Brings pages up to where the cache stands, without waiting. Like {@link Session#post}. */
   void verifyLater(Cache cache, List<Page> pages, Consumer<Reply> then) {
     long snapshot = cache.through();
-    List<Ask> asks = pages.stream().map(page -> Asks.check(page, snapshot)).toList();
+    List<Ask> missQueries = pages.stream().map(page -> MissQueries.check(page, snapshot)).toList();
     session.post(
-        request(snapshot, asks),
+        request(snapshot, missQueries),
         reply -> {
-          install(cache, asks, reply);
+          install(cache, missQueries, reply);
           then.accept(reply);
         });
   }
@@ -298,20 +310,21 @@ public final class Fetcher {
       PageMasks objects,
       Supplier<Deadline> deadlines,
       Consumer<Version> told) {
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     session.runInOrder(
         () -> {
           for (int i = 0; i < objects.pageCount(); i++) {
-            Asks.addChanges(cache, objects.page(i), objects.mask(i), since, asks);
+            MissQueries.addChanges(cache, objects.page(i), objects.mask(i), since, missQueries);
           }
         });
-    int round = Batching.CHECKS.queries() * Batching.CHECKS.calls();
+    int round = FetchBatching.CHECKS.queries() * FetchBatching.CHECKS.calls();
     Consumer<PageImage> tell = image -> image.versions().forEach(told);
-    for (int from = 0; from < asks.size(); from += round) {
-      List<Ask> some = asks.subList(from, Math.min(from + round, asks.size()));
+    for (int from = 0; from < missQueries.size(); from += round) {
+      List<Ask> some = missQueries.subList(from, Math.min(from + round, missQueries.size()));
       persist(
           () ->
-              fetchAll(cache, cache.through(), some, Batching.CHECKS, deadlines, page -> {}, tell),
+              fetchAll(
+                  cache, cache.through(), some, FetchBatching.CHECKS, deadlines, page -> {}, tell),
           deadlines,
           () -> {
             readIndex(cache, deadlines.get());
@@ -408,7 +421,7 @@ public final class Fetcher {
   }
 
   private List<Ask> missingValues(Cache cache, long snapshot, PageMasks wanted, boolean alone) {
-    return session.callInOrder(() -> Asks.forValues(cache, snapshot, wanted, alone));
+    return session.callInOrder(() -> MissQueries.forValues(cache, snapshot, wanted, alone));
   }
 
   /**
@@ -425,23 +438,23 @@ public final class Fetcher {
       return;
     }
     long snapshot = cache.through();
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     for (Page page : cache.takeStale(PAGES_TAKEN_ALONG)) {
-      long stale = Asks.withoutValues(cache, page, snapshot, Ids.ALL_SLOTS, false);
+      long stale = MissQueries.withoutValues(cache, page, snapshot, Ids.ALL_SLOTS, false);
       if (stale != 0) {
-        asks.add(Asks.smallValues(page, stale, snapshot));
+        missQueries.add(MissQueries.smallValues(page, stale, snapshot));
       }
     }
-    asks.removeIf(ask -> ask.query().page() == except);
-    if (asks.isEmpty()) {
+    missQueries.removeIf(ask -> ask.query().page() == except);
+    if (missQueries.isEmpty()) {
       return;
     }
     refreshingIn = session.counters.sessions();
     session.post(
-        request(snapshot, asks),
+        request(snapshot, missQueries),
         reply -> {
           refreshingIn = 0;
-          install(cache, asks, reply);
+          install(cache, missQueries, reply);
         });
   }
 
@@ -449,7 +462,7 @@ public final class Fetcher {
   private void fetchEach(
       Cache cache,
       long snapshot,
-      List<Ask> asks,
+      List<Ask> missQueries,
       Supplier<Deadline> deadlines,
       Consumer<Page> onArrival) {
     Set<Long> withheld = new HashSet<>();
@@ -458,8 +471,8 @@ public final class Fetcher {
             image.versions().stream()
                 .filter(version -> version.kind() == Version.Kind.WITHHELD)
                 .forEach(version -> withheld.add(version.id()));
-    for (List<Ask> left = asks; !left.isEmpty(); withheld.clear()) {
-      fetchAll(cache, snapshot, left, Batching.LARGE_OBJECTS, deadlines, onArrival, note);
+    for (List<Ask> left = missQueries; !left.isEmpty(); withheld.clear()) {
+      fetchAll(cache, snapshot, left, FetchBatching.LARGE_OBJECTS, deadlines, onArrival, note);
       left =
           withheld.size() == left.size()
               ? List.of()
@@ -474,12 +487,12 @@ public final class Fetcher {
   private void fetchAll(
       Cache cache,
       long snapshot,
-      List<Ask> asks,
-      Batching batching,
+      List<Ask> missQueries,
+      FetchBatching batching,
       Supplier<Deadline> deadlines,
       Consumer<Page> onArrival,
       Consumer<PageImage> told) {
-    List<List<Ask>> calls = batching.split(asks);
+    List<List<Ask>> calls = batching.split(missQueries);
     session.counters.onFetchWaits(Math.ceilDiv(calls.size(), batching.calls()));
     ArrayDeque<Exchange> ahead = new ArrayDeque<>();
     for (int next = 0; next < calls.size() || !ahead.isEmpty(); ) {
@@ -494,40 +507,43 @@ public final class Fetcher {
     }
   }
 
-  private static void forEachPage(Cache cache, List<Ask> asks, Consumer<Page> action) {
-    for (Ask ask : asks) {
+  private static void forEachPage(Cache cache, List<Ask> missQueries, Consumer<Page> action) {
+    for (Ask ask : missQueries) {
       if (cache.page(ask.query().page()) instanceof Page page) {
         action.accept(page);
       }
     }
   }
 
-  private Exchange submit(Cache cache, Request request, List<Ask> asks, Runnable onInstalled) {
+  private Exchange submit(
+      Cache cache, Request request, List<Ask> missQueries, Runnable onInstalled) {
     return session.submit(
         cache,
         request,
         reply -> {
-          install(cache, asks, reply);
+          install(cache, missQueries, reply);
           onInstalled.run();
         });
   }
 
-  static Request request(long snapshot, List<Ask> asks) {
-    return request(snapshot, asks, false);
+  static Request request(long snapshot, List<Ask> missQueries) {
+    return request(snapshot, missQueries, false);
   }
 
-  private static Request request(long snapshot, List<Ask> asks, boolean orLater) {
-    return new Request.Fetch(snapshot, asks.stream().map(Ask::query).toList(), false, orLater);
+  private static Request request(long snapshot, List<Ask> missQueries, boolean orLater) {
+    return new Request.Fetch(
+        snapshot, missQueries.stream().map(Ask::query).toList(), false, orLater);
   }
 
-  static void install(Cache cache, List<Ask> asks, Reply reply) {
+  static void install(Cache cache, List<Ask> missQueries, Reply reply) {
     if (reply instanceof Reply.Pages(long snapshot, List<PageImage> images)) {
-      cache.expectToChange(asks.size(), i -> asks.get(i).query().page());
-      for (int i = 0; i < asks.size(); i++) {
-        if (images.size() != asks.size() || images.get(i).page() != asks.get(i).query().page()) {
+      cache.expectToChange(missQueries.size(), i -> missQueries.get(i).query().page());
+      for (int i = 0; i < missQueries.size(); i++) {
+        if (images.size() != missQueries.size()
+            || images.get(i).page() != missQueries.get(i).query().page()) {
           throw new MalformedException("the pages that came are not those asked for");
         }
-        cache.install(snapshot, asks.get(i), images.get(i));
+        cache.install(snapshot, missQueries.get(i), images.get(i));
       }
     }
   }

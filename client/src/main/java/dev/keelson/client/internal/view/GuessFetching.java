@@ -13,13 +13,14 @@ final class GuessFetching implements Fetching {
   @Override
   public List<Ask> asksFor(Cache cache, long page, long slots) {
     Page cached = cache.page(page);
-    List<Ask> asks = new ArrayList<>(2);
-    Asks.addTracking(page, cached, Asks.unknown(cached, slots), cache.through(), asks);
-    return asks;
+    List<Ask> missQueries = new ArrayList<>(2);
+    MissQueries.addTracking(
+        page, cached, MissQueries.unknown(cached, slots), cache.through(), missQueries);
+    return missQueries;
   }
 
   @Override
-  public void install(Cache cache, List<Ask> asks, Reply reply) {
-    Fetcher.install(cache, asks, reply);
+  public void install(Cache cache, List<Ask> missQueries, Reply reply) {
+    Fetcher.install(cache, missQueries, reply);
   }
 }

@@ -23,7 +23,7 @@ public final class OfflineView extends BaseView {
 
   /**
    * @param earliest the view refuses what it could show only as of an earlier commit, or of one
-   *     before the picture's floor
+   *     before the picture's earliest view
    * @param checkCaller throws if the calling thread may not read offline
    */
   public OfflineView(Session session, Cache cache, long earliest, Runnable checkCaller) {
@@ -76,7 +76,7 @@ public final class OfflineView extends BaseView {
   }
 
   private void pinStart() {
-    earliest = Math.max(earliest, cache.picture.floor());
+    earliest = Math.max(earliest, cache.picture.earliestView());
     latest = cache.picture.numberForView(session.isOpen());
     cache.offlinePins.renew(latest);
   }

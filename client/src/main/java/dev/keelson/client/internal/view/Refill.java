@@ -35,7 +35,8 @@ final class Refill {
   final Cache cache;
   final long number;
 
-  private final Batching batching = new Batching(Limits.FETCH_PAGES, CALL_KIB, 1, this::likelyKib);
+  private final FetchBatching batching =
+      new FetchBatching(Limits.FETCH_PAGES, CALL_KIB, 1, this::likelyKib);
   private final ArrayDeque<Step> steps = new ArrayDeque<>(List.of(Step.values()));
   private final ArrayDeque<List<Ask>> calls = new ArrayDeque<>();
 
@@ -95,21 +96,23 @@ final class Refill {
   }
 
   private List<Ask> plan() {
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     for (Page page : cache.picture.unfinishedPages()) {
       long wanted = page.wantedSlots();
       if (step == Step.VERSIONS) {
-        Asks.addTracking(page.id, page, Asks.unknown(page, wanted), number, asks);
+        MissQueries.addTracking(
+            page.id, page, MissQueries.unknown(page, wanted), number, missQueries);
       } else if (page.verified() >= number) {
-        long slots = Asks.withoutValues(cache, page, number, wanted, step == Step.LARGE_VALUES);
+        long slots =
+            MissQueries.withoutValues(cache, page, number, wanted, step == Step.LARGE_VALUES);
         if (step == Step.LARGE_VALUES) {
-          Asks.addEachValue(page, slots, number, asks);
+          MissQueries.addEachValue(page, slots, number, missQueries);
         } else if (slots != 0) {
-          asks.add(Asks.smallValues(page, slots, number));
+          missQueries.add(MissQueries.smallValues(page, slots, number));
         }
       }
     }
-    return asks;
+    return missQueries;
   }
 
   private List<Ask> planIndexNodes() {
@@ -120,21 +123,23 @@ final class Refill {
     boolean wantsMore = false;
     for (long id : cache.picture.indexes.needed(number)) {
       wantsMore |= cache.picture.needNode(id);
-      if (Asks.unknown(cache.page(Ids.page(id)), Ids.bit(id)) != 0 && !askedNodes.contains(id)) {
+      if (MissQueries.unknown(cache.page(Ids.page(id)), Ids.bit(id)) != 0
+          && !askedNodes.contains(id)) {
         unknown.add(id);
       }
     }
     askedNodes.addAll(unknown);
-    List<Ask> asks = new ArrayList<>();
+    List<Ask> missQueries = new ArrayList<>();
     for (int i = 0; i < unknown.pageCount(); i++) {
-      Asks.addTracking(unknown.page(i), cache.page(unknown.page(i)), unknown.mask(i), number, asks);
+      MissQueries.addTracking(
+          unknown.page(i), cache.page(unknown.page(i)), unknown.mask(i), number, missQueries);
     }
-    if (wantsMore || !asks.isEmpty()) {
+    if (wantsMore || !missQueries.isEmpty()) {
       steps.addAll(List.of(Step.values()));
     } else if (!wasRefused) {
       cache.picture.indexes.onFollowedTo(number);
     }
-    return asks;
+    return missQueries;
   }
 
   /** The page may have been evicted since the step was planned, or fetched by a transaction. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * flight, which has no timeout, so a slow link never carries a value twice. After each refill it
  * rests for as long as that took.
  */
-public final class Refiller implements Session.Tenant {
+public final class Refiller implements Session.Participant {
   /** An object that keeps changing is fetched about this often. */
   private static final long LEAST_REST_NANOS = 1_000_000_000;
 
@@ -123,7 +123,7 @@ public final class Refiller implements Session.Tenant {
     OfflinePicture picture = session.cache().picture;
     long patienceNanos = deadlineNanos - session.platform.nanoTime();
     if (patienceNanos > 0
-        && session.callInOrder(() -> picture.floor() > 0 && !picture.reaches(0))) {
+        && session.callInOrder(() -> picture.earliestView() > 0 && !picture.reaches(0))) {
       revalidator.await(patienceNanos);
     }
   }

@@ -33,7 +33,7 @@ final class Reports {
     long promised = 0;
     for (var all = waiting.entrySet().iterator(); all.hasNext(); all.remove()) {
       Map.Entry<Watcher, Long> next = all.next();
-      if (!account.hasRoom(promised, next.getValue())) {
+      if (!account.fitsAfter(promised, next.getValue())) {
         return;
       }
       promised += next.getKey().resume() ? next.getValue() : 0;

@@ -20,7 +20,7 @@ import java.util.Map;
  * shows that the link or the gateway is busy, as when every workstation comes back at once. The
  * next is then smaller, and starts after a pause.
  */
-public final class Revalidator implements Session.Tenant {
+public final class Revalidator implements Session.Participant {
   private static final int FIRST_CALLS = 2;
   private static final int MAX_CALLS = 32;
   private static final int GROWTH = 4;

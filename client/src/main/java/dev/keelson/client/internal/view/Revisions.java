@@ -52,7 +52,7 @@ public final class Revisions {
     }
     if (commits.isEmpty()) {
       commits.addAll(
-          new CommitLog(reads).some(versions.stream().mapToLong(Copy::number).toArray()));
+          new CommitLogReader(reads).some(versions.stream().mapToLong(Copy::number).toArray()));
     }
     versions.remove();
     return Optional.of(

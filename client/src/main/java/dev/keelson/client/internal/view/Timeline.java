@@ -52,14 +52,14 @@ public record Timeline(PastReads reads) {
 
   public long commitAt(Instant asked) {
     Instant time = asked.truncatedTo(ChronoUnit.MILLIS);
-    Reply.Earliest earliest = new CommitLog(reads).earliest();
+    Reply.Earliest earliest = new CommitLogReader(reads).earliest();
     while (true) {
       try {
         return commitAt(time, earliest);
       } catch (SnapshotTooOldException e) {
         // What the search began with may have been dropped under it.
         long before = earliest.number();
-        earliest = new CommitLog(reads).earliest();
+        earliest = new CommitLogReader(reads).earliest();
         if (earliest.number() <= before) {
           throw e;
         }
@@ -266,7 +266,7 @@ public record Timeline(PastReads reads) {
     long high = run.last;
     for (long reach = 1; low < high; reach = Math.min(reach * REACH_FACTOR, run.last)) {
       long middle = Math.max((low + high + 1) >>> 1, run.last + 1 - reach);
-      Commit commit = new CommitLog(reads).commit(middle);
+      Commit commit = new CommitLogReader(reads).commit(middle);
       if (!commit.isDated()) {
         throw amongUndated(time, middle, middle); // Its epoch has been forgotten.
       } else if (commit.time().isAfter(time)) {
@@ -296,7 +296,7 @@ public record Timeline(PastReads reads) {
   }
 
   private Map<Long, Long> timesOf(long[] numbers) {
-    CommitLog log = new CommitLog(reads);
+    CommitLogReader log = new CommitLogReader(reads);
     Map<Long, Long> times = new HashMap<>();
     while (times.size() < numbers.length) {
       long[] rest = Arrays.copyOfRange(numbers, times.size(), numbers.length);

@@ -3,7 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.heap.Account;
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.protocol.Ids;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class ViewValues {
     }
     long bytes =
         ENTRY_BYTES
-            + Layout.bytes(at.length)
+            + ObjectSizes.bytes(at.length)
             + decoder.heapBytes(value)
             + decoder.extraBytes(value);
     entries = entries == null ? new LinkedHashMap<>(16, 0.75f, true) : entries;

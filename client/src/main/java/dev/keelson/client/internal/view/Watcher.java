@@ -5,7 +5,7 @@ import dev.keelson.client.Watch.Change;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -296,7 +296,8 @@ final class Watcher {
   }
 
   private static long bytesOf(Change change) {
-    return CHANGE_BYTES + (change.value() instanceof byte[] value ? Layout.bytes(value.length) : 0);
+    return CHANGE_BYTES
+        + (change.value() instanceof byte[] value ? ObjectSizes.bytes(value.length) : 0);
   }
 
   private PageMasks takeSuspects() {
@@ -317,7 +318,7 @@ final class Watcher {
     for (int i = 0; i < wanted.pageCount(); i++) {
       Page page = cache.page(wanted.page(i));
       boolean followed =
-          page != null && page.isTracked() && Asks.unknown(page, wanted.mask(i)) == 0;
+          page != null && page.isTracked() && MissQueries.unknown(page, wanted.mask(i)) == 0;
       allTracked &= followed;
       for (long rest = wanted.mask(i); rest != 0; rest &= rest - 1) {
         int slot = Long.numberOfTrailingZeros(rest);
@@ -325,7 +326,9 @@ final class Watcher {
         if (page == null || !followed || new Place(page.number(slot), id).compareTo(reported) > 0) {
           candidates.add(id);
         }
-        if (page != null && Asks.unknown(page, 1L << slot) == 0 && page.number(slot) > snapshot) {
+        if (page != null
+            && MissQueries.unknown(page, 1L << slot) == 0
+            && page.number(slot) > snapshot) {
           suspect(page.id, 1L << slot);
         }
       }

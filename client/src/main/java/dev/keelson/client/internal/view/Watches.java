@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
  * objects that changed. This class hands each to the {@link Watcher}s that it concerns, and tells
  * the gateway what is watched.
  */
-public final class Watches implements Session.Tenant {
+public final class Watches implements Session.Participant {
   private static final System.Logger LOG = System.getLogger(Watches.class.getName());
 
   /** Up to this many watches fetch for themselves, so that none waits for another's shard. */

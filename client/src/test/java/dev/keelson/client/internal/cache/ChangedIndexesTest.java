@@ -79,7 +79,7 @@ class ChangedIndexesTest {
   }
 
   private void leaveRoom(int bytes) {
-    while (cache.hasRoomForSaved(bytes)) {
+    while (cache.savedPageFits(bytes)) {
       put(nextId(), new byte[10_000]);
     }
   }

@@ -112,7 +112,7 @@ class HeapMeterTest {
       last = new Family(last, null);
     }
     assertThat(HeapMeter.OF_CLIENT.measure(last))
-        .isEqualTo(100_000 * Layout.instance(Family.class));
+        .isEqualTo(100_000 * ObjectSizes.instance(Family.class));
   }
 
   private static Part part(int n) {

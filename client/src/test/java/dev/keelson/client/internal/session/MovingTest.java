@@ -122,7 +122,7 @@ class MovingTest {
   @Test
   void aClientThatKeepsBeingReferredStaysLongerEachTimeUpToAMinute() {
     ManualPlatform clock = new ManualPlatform();
-    Gateways gateways = new Gateways(clock, NODES);
+    KnownGateways gateways = new KnownGateways(clock, NODES);
     List<Integer> movedAtSeconds = new ArrayList<>();
     for (int second = 0; second < 200; second++) {
       if (gateways.takesReferral(false)) {

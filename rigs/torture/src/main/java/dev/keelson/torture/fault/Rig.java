@@ -6,8 +6,8 @@ import dev.keelson.cli.local.LocalSite;
 import dev.keelson.client.Admin;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.torture.history.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,12 +168,13 @@ public final class Rig implements AutoCloseable {
 
   /** What {@code status} would complain of, or say is under way. */
   List<String> complaints() {
-    List<Answer> answers = new ArrayList<>();
+    List<PollAnswer> answers = new ArrayList<>();
     for (int node : members) {
       if (!cluster.isRunning(node)) {
         throw new StuckException("Node " + node + " died unasked; see " + cluster.logFile(node));
       }
-      status(node).ifPresent(given -> answers.add(new Answer.Given(cluster.address(node), given)));
+      status(node)
+          .ifPresent(given -> answers.add(new PollAnswer.Given(cluster.address(node), given)));
     }
     Health health = Health.of(answers);
     boolean isWhole =

@@ -1,7 +1,7 @@
 package dev.keelson.torture.fault;
 
 import dev.keelson.cli.local.LocalCluster;
-import dev.keelson.server.node.disk.wal.Brake;
+import dev.keelson.server.node.disk.wal.FsyncDelay;
 import dev.keelson.torture.fault.Network.Effect;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ public enum Slowdown {
 
   /** What a cluster's nodes must be started with for their disks to be slowed. */
   public static String jvmOption(Path clusterFolder) {
-    return "-D" + Brake.PROPERTY + "=" + clusterFolder.toAbsolutePath();
+    return "-D" + FsyncDelay.PROPERTY + "=" + clusterFolder.toAbsolutePath();
   }
 
   /** Whether the nodes must be behind a {@link Network}'s proxies. */

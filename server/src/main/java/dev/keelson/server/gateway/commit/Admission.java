@@ -22,7 +22,7 @@ import java.util.function.IntSupplier;
 public final class Admission {
   private static final long ADAPT_MICROS = 50_000;
 
-  /** Until the cluster is overloaded, the limit is at least this many times its floor. */
+  /** Until the cluster is overloaded, the limit is at least this many times its minimum. */
   private static final int BURST = 8;
 
   private record Waiter(long call, long arrivedMicros, Runnable start) {}
@@ -104,7 +104,7 @@ public final class Admission {
   }
 
   public void step() {
-    while (waiting > 0 && hasRoom()) {
+    while (waiting > 0 && isBelowLimit()) {
 
       startNext();
     }
@@ -145,10 +145,10 @@ public final class Admission {
   }
 
   private boolean isCrowded() {
-    return waiting > 0 || !hasRoom();
+    return waiting > 0 || !isBelowLimit();
   }
 
-  private boolean hasRoom() {
+  private boolean isBelowLimit() {
     return inFlight.getAsInt() < limit;
   }
 }

@@ -61,13 +61,13 @@ final class BulkStager {
 
   private final AgentContext context;
   private final LedgerView feed;
-  private final StagePatience patience;
+  private final StagingTimeout patience;
   private final Set<Upload> uploads = new LinkedHashSet<>();
 
   /** By node, when it will count as silent unless it answers. Later commits need not wait again. */
   private final Map<Integer, Long> silentAfter = new HashMap<>();
 
-  BulkStager(AgentContext context, LedgerView feed, StagePatience patience) {
+  BulkStager(AgentContext context, LedgerView feed, StagingTimeout patience) {
     this.patience = patience;
     this.context = context;
     this.feed = feed;

@@ -417,7 +417,7 @@ final class Commit {
         giveUp(conflict);
       } else {
         checkedThrough =
-            request.snapshot() < feed.changes().floor()
+            request.snapshot() < feed.changes().completeAfter()
                 ? checkedThrough
                 : feed.ledger().commitNumber();
         ask();
@@ -579,7 +579,7 @@ final class Commit {
     if (!newer.isEmpty()) {
       return new Reply.Conflict(newer);
     }
-    return request.snapshot() < feed.changes().floor()
+    return request.snapshot() < feed.changes().completeAfter()
         ? new Refused(Reason.TOO_OLD, "The gateway cannot check that far back")
         : null;
   }

@@ -14,6 +14,6 @@ record CommitPath(
     CommitRoute route,
     Stager stager,
     BulkStager bulkStager,
-    StagePatience patience,
+    StagingTimeout patience,
     Affinity affinity,
     Conflicts conflicts) {}

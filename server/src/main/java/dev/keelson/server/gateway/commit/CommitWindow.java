@@ -94,7 +94,7 @@ final class CommitWindow {
   void leave(Place place, boolean wasSent, Runnable answer) {
     Writer writer = place.writer;
     size.onEnded(place.sample, context.now() - place.arrivedMicros, wasSent);
-    if (held.isEmpty() && hasRoom()) {
+    if (held.isEmpty() && isBelowLimit()) {
       release(writer, answer);
     } else {
       context.count(Counter.UPDATES_DEFERRED);
@@ -104,7 +104,7 @@ final class CommitWindow {
 
   void step() {
     while (held.peek() instanceof Held first
-        && (hasRoom() || context.now() > first.sinceMicros + GatewayLimits.MAX_HOLD_MICROS)) {
+        && (isBelowLimit() || context.now() > first.sinceMicros + GatewayLimits.MAX_HOLD_MICROS)) {
       held.remove();
       release(first.writer, first.answer);
     }
@@ -155,7 +155,7 @@ final class CommitWindow {
     return state != State.OPEN && context.now() < heldMicros + SETTLE_MICROS;
   }
 
-  private boolean hasRoom() {
+  private boolean isBelowLimit() {
     return state == State.OPEN || size.inFlight() + expected < size.commits();
   }
 }

@@ -28,7 +28,7 @@ public final class Commits {
 
     this.context = context;
     this.log = log;
-    StagePatience patience = new StagePatience(context);
+    StagingTimeout patience = new StagingTimeout(context);
     path =
         new CommitPath(
             context,

@@ -48,13 +48,13 @@ final class StageOutbox {
   }
 
   /** Whether it may be sent more, rather than be passed over. */
-  boolean hasRoom() {
+  boolean isWithinWindow() {
     return unanswered.bytes() < GatewayLimits.STAGE_WINDOW_BYTES;
   }
 
   /** Whether more would only queue for its link or its disk. */
   boolean isFull(long now) {
-    return !hasRoom() || unanswered.isFull(now);
+    return !isWithinWindow() || unanswered.isFull(now);
   }
 
   /** Whether it is so slow to answer that nobody should wait for it. */

@@ -144,7 +144,7 @@ final class Stager {
       int busy = 0;
       for (int node : replicas) {
         StageOutbox outbox = outbox(node);
-        if (isUrgent ? outbox.hasRoom() : !outbox.isFull(now)) {
+        if (isUrgent ? outbox.isWithinWindow() : !outbox.isFull(now)) {
           withRoom += context.avoids(node) ? 0 : 1;
         } else {
           busy += context.avoids(node) && outbox.isSilent(now) ? 0 : 1;
@@ -212,7 +212,7 @@ final class Stager {
 
     private boolean send(int node) {
       StageOutbox outbox = outbox(node);
-      boolean hasRoom = outbox.hasRoom();
+      boolean hasRoom = outbox.isWithinWindow();
       if (hasRoom) {
         outbox.add(identity, staged, weight, context.now());
         hasUnsent = true;

@@ -8,7 +8,7 @@ import java.util.LongSummaryStatistics;
  * Measures how many commits a gateway needs in flight to keep the cluster busy. By Little's law
  * that is
  *
- * <pre>floor + best rate * target time</pre>
+ * <pre>minimum + best rate * target time</pre>
  *
  * where the target is at least twice the usual time of a commit: the median of recent samples,
  * since uneven delays make their least far too short. While answers are held, the best rate does
@@ -46,7 +46,7 @@ final class WindowSize {
   /** About how often a commit waits for a thread. */
   private static final int THREAD_HOPS = 8;
 
-  private final int floor;
+  private final int minimum;
 
   // Of the last samples: commits a microsecond, and their mean time.
   private final double[] rates = new double[20];
@@ -80,13 +80,13 @@ final class WindowSize {
 
   private LongSummaryStatistics lagMicros = new LongSummaryStatistics();
 
-  WindowSize(int floor, long now) {
-    this.floor = floor;
+  WindowSize(int minimum, long now) {
+    this.minimum = minimum;
     sampleMicros = now;
   }
 
   int commits() {
-    return (int) Math.max(floor + bestRate * targetMicros, breakEven);
+    return (int) Math.max(minimum + bestRate * targetMicros, breakEven);
   }
 
   /** Those that arrived before the last sample are stuck, and must not keep others out (I8). */
@@ -132,7 +132,7 @@ final class WindowSize {
         lagMicros.getAverage() > GatewayLimits.TARGET_LAG_MICROS
             ? batchingMicros / 2
             : Math.min(batchingMicros + 1000, BATCHING_MICROS);
-    if (ended >= Math.min(FEW, floor)) {
+    if (ended >= Math.min(FEW, minimum)) {
       resize((double) ended / (now - sampleMicros), totalMicros / ended, holdsAnswers);
     }
     lagMicros = new LongSummaryStatistics();

@@ -311,7 +311,7 @@ public final class Fetches {
       if (query.since() >= snapshot || !feed.ledger().isInUse(query.page())) {
         return List.of();
       }
-      boolean remembered = query.since() > 0 && query.since() >= feed.changes().floor();
+      boolean remembered = query.since() > 0 && query.since() >= feed.changes().completeAfter();
       if (!remembered && Long.bitCount(query.mask()) > FROM_MEMORY_OBJECTS) {
         return null;
       }
@@ -508,7 +508,7 @@ public final class Fetches {
     }
 
     private List<PageImage> trackAndShow() {
-      boolean mayTrack = snapshot >= feed.changes().floor();
+      boolean mayTrack = snapshot >= feed.changes().completeAfter();
       boolean[] changedLater = new boolean[queries.size()];
       for (int i = 0; i < queries.size() && snapshot < feed.ledger().commitNumber(); i++) {
         changedLater[i] = feed.changes().mayHaveChanged(queries.get(i).page(), snapshot);

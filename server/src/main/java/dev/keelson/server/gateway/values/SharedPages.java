@@ -149,12 +149,12 @@ public final class SharedPages {
     ChangeLog changes = feed.changes();
     long earlier = Math.min(copy.snapshot, snapshot);
     long later = Math.max(copy.snapshot, snapshot);
-    return earlier >= changes.floor()
+    return earlier >= changes.completeAfter()
         && changes.newest(page, slots, earlier, later, new ArrayList<>()) == 0;
   }
 
   private @Nullable Copy broughtUp(long page, Copy old, long snapshot) {
-    if (old.snapshot > snapshot || old.snapshot < feed.changes().floor()) {
+    if (old.snapshot > snapshot || old.snapshot < feed.changes().completeAfter()) {
       return null;
     }
     List<Version> newer = new ArrayList<>();

@@ -286,7 +286,7 @@ public final class Values {
 
   private @Nullable Version predecessorOf(Change change) {
     if (change.previous instanceof Change previous
-        && previous.number >= feed.changes().floor()
+        && previous.number >= feed.changes().completeAfter()
         && newestChange(change.id, previous.number, change.number - 1) == null
         && valueOf(previous) instanceof byte[] value) {
       return Version.value(change.id, previous.number, value);

@@ -27,7 +27,7 @@ final class HistoryCursor {
       (16 << 10) + PLAIN_HEADER_BYTES + HistoryFile.CHECKSUM_BYTES;
 
   private final HistoryFile file;
-  private final TableReader table;
+  private final TableValueReader table;
   private ByteBuffer leaf = NOTHING;
 
   /** Its position is after the version at hand. */
@@ -60,7 +60,7 @@ final class HistoryCursor {
 
   HistoryCursor(HistoryFile file) {
     this.file = file;
-    table = new TableReader(file);
+    table = new TableValueReader(file);
   }
 
   /**

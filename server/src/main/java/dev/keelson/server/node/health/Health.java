@@ -38,7 +38,7 @@ public record Health(
     List<NodeStatus.Shard> shards,
     List<String> problems,
     List<String> activity,
-    Releases releases) {
+    UpgradeProgress releases) {
 
   private static final long FOUNDING_TERM = 1;
 
@@ -156,12 +156,12 @@ public record Health(
     return Stream.concat(problems.stream(), activity.stream()).collect(Collectors.joining(" "));
   }
 
-  public static Health of(List<Answer> answers) {
+  public static Health of(List<PollAnswer> answers) {
     return newestView(answers).map(view -> of(view, answers)).orElseGet(() -> unformed(answers));
   }
 
   /** The most advanced view of the database that most nodes belong to. */
-  static Optional<NodeStatus> newestView(List<Answer> answers) {
+  static Optional<NodeStatus> newestView(List<PollAnswer> answers) {
     List<NodeStatus> joined =
         statuses(answers).filter(one -> one.identity() != 0 && !one.members().isEmpty()).toList();
     Map<Long, Long> following =
@@ -174,20 +174,20 @@ public record Health(
                 .thenComparingLong(NodeStatus::commitNumber));
   }
 
-  private static Stream<NodeStatus> statuses(List<Answer> answers) {
+  private static Stream<NodeStatus> statuses(List<PollAnswer> answers) {
     return answers.stream()
         .flatMap(
-            one -> one instanceof Answer.Given given ? Stream.of(given.status()) : Stream.of());
+            one -> one instanceof PollAnswer.Given given ? Stream.of(given.status()) : Stream.of());
   }
 
-  private static Health unformed(List<Answer> answers) {
+  private static Health unformed(List<PollAnswer> answers) {
     List<String> problems = new ArrayList<>();
-    for (Answer answer : answers) {
+    for (PollAnswer answer : answers) {
       problems.add(
           switch (answer) {
-            case Answer.None none ->
+            case PollAnswer.None none ->
                 sentence(none.address() + " does not answer: " + none.reason());
-            case Answer.Given(_, NodeStatus status) ->
+            case PollAnswer.Given(_, NodeStatus status) ->
                 String.join(" ", says(status.node(), status.waiting()));
           });
     }
@@ -201,10 +201,10 @@ public record Health(
         List.of(),
         problems,
         List.of(),
-        Releases.UNKNOWN);
+        UpgradeProgress.UNKNOWN);
   }
 
-  private static Health of(NodeStatus view, List<Answer> answers) {
+  private static Health of(NodeStatus view, List<PollAnswer> answers) {
     List<String> problems = new ArrayList<>();
     List<Member> nodes = new ArrayList<>();
     for (NodeStatus.Member member : view.members()) {
@@ -269,7 +269,7 @@ public record Health(
         view.shards(),
         problems,
         activity(nodes, view.shards()),
-        Releases.of(
+        UpgradeProgress.of(
             view,
             statuses(answers)
                 .filter(one -> one.identity() == view.identity())
@@ -308,25 +308,25 @@ public record Health(
   }
 
   private static Member examine(
-      NodeStatus.Member member, NodeStatus view, List<Answer> answers, List<String> problems) {
+      NodeStatus.Member member, NodeStatus view, List<PollAnswer> answers, List<String> problems) {
     int id = member.node();
-    Answer answer =
+    PollAnswer answer =
         answers.stream()
             .filter(one -> one.address().equals(member.address()))
             .findFirst()
-            .orElse(new Answer.None(member.address(), "it was not asked"));
+            .orElse(new PollAnswer.None(member.address(), "it was not asked"));
     String who = "Node %d at %s".formatted(id, member.address());
     NodeStatus own = null;
     switch (answer) {
-      case Answer.None none ->
+      case PollAnswer.None none ->
           problems.add(
               sentence(who + " does not answer: " + none.reason()) + elsewhere(id, view, answers));
-      case Answer.Given(_, NodeStatus other) when other.node() != id ->
+      case PollAnswer.Given(_, NodeStatus other) when other.node() != id ->
           problems.add(who + " is missing: node " + other.node() + " answers there.");
-      case Answer.Given(_, NodeStatus other)
+      case PollAnswer.Given(_, NodeStatus other)
           when other.identity() != 0 && other.identity() != view.identity() ->
           problems.add(who + " belongs to another database.");
-      case Answer.Given(_, NodeStatus status) -> own = status;
+      case PollAnswer.Given(_, NodeStatus status) -> own = status;
     }
     Map<String, Long> measures = new TreeMap<>();
     Map<String, List<Long>> latencies = new TreeMap<>();
@@ -380,9 +380,9 @@ public record Health(
         latencies);
   }
 
-  private static String elsewhere(int node, NodeStatus view, List<Answer> answers) {
-    for (Answer answer : answers) {
-      if (answer instanceof Answer.Given(String address, NodeStatus status)
+  private static String elsewhere(int node, NodeStatus view, List<PollAnswer> answers) {
+    for (PollAnswer answer : answers) {
+      if (answer instanceof PollAnswer.Given(String address, NodeStatus status)
           && status.node() == node
           && status.identity() == view.identity()) {
         return " It answers at %s. If that is its new `advertise`, run `keelson move-nodes` with the new addresses."

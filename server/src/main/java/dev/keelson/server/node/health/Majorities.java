@@ -18,13 +18,13 @@ final class Majorities {
   private final NodeStatus view;
   private final Map<Integer, Up> up = new TreeMap<>();
 
-  Majorities(NodeStatus view, List<Health.Member> members, List<Answer> answers) {
+  Majorities(NodeStatus view, List<Health.Member> members, List<PollAnswer> answers) {
     this.view = view;
     for (Health.Member member : members) {
-      for (Answer answer : answers) {
+      for (PollAnswer answer : answers) {
         if (member.up()
             && member.measures().getOrDefault("disk_hung", 0L) == 0
-            && answer instanceof Answer.Given(String address, NodeStatus own)
+            && answer instanceof PollAnswer.Given(String address, NodeStatus own)
             && address.equals(member.address())) {
           // A node with an empty disk knows of no shard, so it does not say that any is behind.
           Set<Integer> ready = new HashSet<>();

@@ -25,8 +25,8 @@ public final class StatusPoll {
   }
 
   /** Calls {@code ask} for each address, on several threads, and remembers the members it finds. */
-  public List<Answer> take(Function<String, Answer> ask) {
-    List<Answer> answers = new ArrayList<>(askAll(known.stream(), ask));
+  public List<PollAnswer> take(Function<String, PollAnswer> ask) {
+    List<PollAnswer> answers = new ArrayList<>(askAll(known.stream(), ask));
     List<String> members =
         Health.newestView(answers).stream()
             .flatMap(view -> view.members().stream())

@@ -72,7 +72,7 @@ final class Acceptor implements AutoCloseable {
 
   private final Network.Settings settings;
 
-  private final Complaints complaints;
+  private final ConnectionFaults connectionFaults;
   private final ConnectionLimit limit;
 
   /** Accepts every connection, and greets the nodes. */
@@ -85,11 +85,11 @@ final class Acceptor implements AutoCloseable {
   private volatile long database;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
-  Acceptor(Network.Settings settings, Complaints complaints, ConnectionLimit limit) {
+  Acceptor(Network.Settings settings, ConnectionFaults connectionFaults, ConnectionLimit limit) {
     this.limit = limit;
     this.settings = settings;
 
-    this.complaints = complaints;
+    this.connectionFaults = connectionFaults;
     int cores = Runtime.getRuntime().availableProcessors();
     threads = newThreads("keelson-acceptor", 1);
     clientThreads =
@@ -275,7 +275,7 @@ final class Acceptor implements AutoCloseable {
     private final Offer offer = Offer.ofNodeAt(clusterVersion);
 
     Answering(Inside inside) {
-      super(complaints, CALLER_PATIENCE);
+      super(connectionFaults, CALLER_PATIENCE);
       this.inside = inside;
     }
 
@@ -284,12 +284,12 @@ final class Acceptor implements AutoCloseable {
       String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
-        Tls.onExpiry(context.channel(), why -> complaints.close(context.channel(), why));
+        Tls.onExpiry(context.channel(), why -> connectionFaults.close(context.channel(), why));
         context.pipeline().remove(this);
         context.fireChannelRead(received);
         return false;
       } else if (start.equals(OldCaller.MAGIC)) {
-        context.pipeline().replace(this, null, new OldCaller(complaints, CALLER_PATIENCE));
+        context.pipeline().replace(this, null, new OldCaller(connectionFaults, CALLER_PATIENCE));
         context.fireChannelRead(received);
         return false;
       }
@@ -306,7 +306,7 @@ final class Acceptor implements AutoCloseable {
           if (other.node() == settings.node()
               && other.database() == database
               && other.run() != run) {
-            complaints.note(channel, "it is a copy of this node, and has been told to stop");
+            connectionFaults.note(channel, "it is a copy of this node, and has been told to stop");
           }
           yield null;
         }
@@ -343,7 +343,7 @@ final class Acceptor implements AutoCloseable {
     private final Hello own;
 
     Calling(Hello own) {
-      super(complaints, DIALER_PATIENCE);
+      super(connectionFaults, DIALER_PATIENCE);
       this.own = own;
     }
 

@@ -114,7 +114,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
 
   /** Closes the connection for the other side's fault. */
   final void drop(String why) {
-    traffic.complaints.close(channel, why);
+    traffic.connectionFaults.close(channel, why);
     end();
   }
 
@@ -126,7 +126,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
     changeBacklog(-backlogBytes);
     ended = true;
     gathered = null;
-    Complaints.abort(channel);
+    ConnectionFaults.abort(channel);
     onEnd();
   }
 
@@ -170,7 +170,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Frames
   }
 
   private void fail(Throwable cause) {
-    traffic.complaints.close(channel, cause);
+    traffic.connectionFaults.close(channel, cause);
     end();
   }
 

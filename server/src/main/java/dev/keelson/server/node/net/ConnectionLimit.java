@@ -26,12 +26,12 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private final long files;
   private final int limit;
-  private final Complaints complaints;
+  private final ConnectionFaults connectionFaults;
   private final SequencedSet<Channel> ungreeted = new LinkedHashSet<>();
   private int open;
 
-  ConnectionLimit(long heapBytes, Complaints complaints) {
-    this.complaints = complaints;
+  ConnectionLimit(long heapBytes, ConnectionFaults connectionFaults) {
+    this.connectionFaults = connectionFaults;
     files =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 && unix.getMaxFileDescriptorCount() > 0
@@ -72,7 +72,8 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       listener.config().setAutoRead(false);
       if (!ungreeted.isEmpty()) {
         Channel oldest = ungreeted.removeFirst();
-        complaints.close(oldest, "there are " + limit + " connections, and it has not said hello");
+        connectionFaults.close(
+            oldest, "there are " + limit + " connections, and it has not said hello");
       }
     }
     ungreeted.add(channel);

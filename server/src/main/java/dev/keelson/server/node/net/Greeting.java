@@ -33,7 +33,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   /** The agent that takes a connection, and what makes the connection on that agent's thread. */
   record Arrival(AgentRunner agent, Supplier<Connection> connection) {}
 
-  private final Complaints complaints;
+  private final ConnectionFaults connectionFaults;
   private final Duration patience;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> deadline;
@@ -41,8 +41,8 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   private boolean heardMagic;
   private boolean heardHello;
 
-  Greeting(Complaints complaints, Duration patience) {
-    this.complaints = complaints;
+  Greeting(ConnectionFaults connectionFaults, Duration patience) {
+    this.connectionFaults = connectionFaults;
     this.patience = patience;
   }
 
@@ -64,7 +64,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
-    Runnable giveUp = () -> complaints.close(context.channel(), "no hello came in time");
+    Runnable giveUp = () -> connectionFaults.close(context.channel(), "no hello came in time");
     deadline = context.executor().schedule(giveUp, patience.toMillis(), TimeUnit.MILLISECONDS);
   }
 
@@ -99,13 +99,13 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   @Override
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
-      complaints.close(context.channel(), handshake.cause());
+      connectionFaults.close(context.channel(), handshake.cause());
     }
   }
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    complaints.close(context.channel(), cause);
+    connectionFaults.close(context.channel(), cause);
   }
 
   private void readHello(Channel channel, Offer offer) throws IOException {

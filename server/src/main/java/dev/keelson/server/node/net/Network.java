@@ -40,7 +40,7 @@ public final class Network implements AutoCloseable {
   private record Sample(long nanos, long sent, long received) {}
 
   private final Scheduler scheduler;
-  private final Complaints complaints;
+  private final ConnectionFaults connectionFaults;
   private final int node;
   private final Acceptor acceptor;
   private final List<Clients> gateways = new ArrayList<>();
@@ -57,19 +57,19 @@ public final class Network implements AutoCloseable {
   /** The logic is asked for only by events, so it need not exist yet. */
   public Network(Settings settings, Scheduler scheduler, Supplier<NodeLogic> logic) {
     this.scheduler = scheduler;
-    complaints = new Complaints(settings.node());
-    limit = new ConnectionLimit(heapBytes, complaints);
+    connectionFaults = new ConnectionFaults(settings.node());
+    limit = new ConnectionLimit(heapBytes, connectionFaults);
     node = settings.node();
-    acceptor = new Acceptor(settings, complaints, limit);
+    acceptor = new Acceptor(settings, connectionFaults, limit);
     for (AgentRunner runner : scheduler.peerRunners()) {
       PeerInbox inbox = new PeerInbox(runner, scheduler::runner, logic);
-      peers.add(new Peers(settings.node(), new Traffic(runner, complaints), inbox, acceptor));
+      peers.add(new Peers(settings.node(), new Traffic(runner, connectionFaults), inbox, acceptor));
     }
   }
 
   /** Gives a gateway its share of the clients, which must be done before listening. */
   public void addGateway(AgentRunner runner, GatewayLogic gateway, int gatewayCount) {
-    Traffic own = new Traffic(runner, complaints);
+    Traffic own = new Traffic(runner, connectionFaults);
     int maxClients = Math.max(1, limit.maxClients() / gatewayCount);
     gateways.add(new Clients(own, gateway, heapBytes / gatewayCount, maxClients));
     runner.start(gateway);
@@ -105,13 +105,13 @@ public final class Network implements AutoCloseable {
    * @param address where the cluster knows the node
    */
   public void refuseIfCopy(long database, String address) throws IOException {
-    new Namesakes(acceptor, acceptor.belongTo(database), () -> address).checkAtStart();
+    new CloneDetector(acceptor, acceptor.belongTo(database), () -> address).checkAtStart();
   }
 
   /** Like {@link #refuseIfCopy}, but goes on asking in the background once the port is open. */
   public void haltIfCopy(long database, String address, Consumer<Throwable> halt) {
     ownAddress = address;
-    new Namesakes(acceptor, acceptor.belongTo(database), () -> ownAddress).watch(halt);
+    new CloneDetector(acceptor, acceptor.belongTo(database), () -> ownAddress).watch(halt);
   }
 
   /** An agent's way to the other nodes. It must be asked for before the agent runs. */
@@ -155,7 +155,7 @@ public final class Network implements AutoCloseable {
         HostCounter.BYTES_SENT.of(total(each -> each.bytesSent)),
         HostCounter.BYTES_RECEIVED.of(total(each -> each.bytesReceived)),
         HostCounter.SOCKET_WRITES.of(total(each -> each.sends)),
-        HostCounter.CONNECTIONS_DROPPED.of(complaints.count()),
+        HostCounter.CONNECTIONS_DROPPED.of(connectionFaults.count()),
         HostCounter.PEER_MESSAGES_DROPPED.of(ofPeers(Peers::droppedMessages)));
   }
 

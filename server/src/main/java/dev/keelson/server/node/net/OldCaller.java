@@ -26,19 +26,19 @@ final class OldCaller extends ChannelInboundHandlerAdapter {
   /** An answer to call 0, with no changes, that is {@code Refused} as {@code DENIED}. */
   private static final byte[] DENIAL = {0, 0, 14, 8};
 
-  private final Complaints complaints;
+  private final ConnectionFaults connectionFaults;
   private final Duration patience;
   private long receivedBytes;
 
-  OldCaller(Complaints complaints, Duration patience) {
-    this.complaints = complaints;
+  OldCaller(ConnectionFaults connectionFaults, Duration patience) {
+    this.connectionFaults = connectionFaults;
     this.patience = patience;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     Greeting.send(context.channel(), MAGIC.getBytes(ISO_8859_1));
-    Runnable hangUp = () -> Complaints.abort(context.channel());
+    Runnable hangUp = () -> ConnectionFaults.abort(context.channel());
     var deadline = context.executor().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> deadline.cancel(false));
   }
@@ -50,7 +50,7 @@ final class OldCaller extends ChannelInboundHandlerAdapter {
     receivedBytes += bytes.readableBytes();
     if (tagAt >= 0 && tagAt < bytes.readableBytes()) {
       boolean isClient = bytes.getByte(bytes.readerIndex() + (int) tagAt) == CLIENT_TAG;
-      complaints.note(
+      connectionFaults.note(
           context.channel(),
           "it is a %s of Keelson 0.4.0, and has been told to upgrade"
               .formatted(isClient ? "client" : "node"));
@@ -65,7 +65,7 @@ final class OldCaller extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    complaints.close(context.channel(), cause);
+    connectionFaults.close(context.channel(), cause);
   }
 
   private static byte[] frame(byte[] head, String advice) {

@@ -11,7 +11,7 @@ final class Traffic {
   private static final int MAX_SPARE = 64;
 
   final AgentRunner runner;
-  final Complaints complaints;
+  final ConnectionFaults connectionFaults;
   final byte[] scratch = new byte[64 << 10];
   final Outlet.Buffers buffers = new Outlet.Buffers();
 
@@ -30,9 +30,9 @@ final class Traffic {
   private int encodedAt;
   private int encodedBytes;
 
-  Traffic(AgentRunner runner, Complaints complaints) {
+  Traffic(AgentRunner runner, ConnectionFaults connectionFaults) {
     this.runner = runner;
-    this.complaints = complaints;
+    this.connectionFaults = connectionFaults;
     runner.onFlush(this::flush);
   }
 

@@ -5,8 +5,8 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.SiteAddress;
-import dev.keelson.server.node.health.Answer;
 import dev.keelson.server.node.health.Health;
+import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.server.node.health.SiteStatus;
 import dev.keelson.server.node.health.StatusPoll;
 import dev.keelson.server.node.net.Network;
@@ -40,12 +40,12 @@ public final class ClusterHealth {
     return latest;
   }
 
-  private Answer ask(String address) {
+  private PollAnswer ask(String address) {
     try {
-      return new Answer.Given(
+      return new PollAnswer.Given(
           address, ask(address, new Request.Admin.Status(), Reply.Status.class).status());
     } catch (IOException | IllegalArgumentException e) {
-      return new Answer.None(address, reasonOf(e));
+      return new PollAnswer.None(address, reasonOf(e));
     }
   }
 

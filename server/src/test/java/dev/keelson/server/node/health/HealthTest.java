@@ -39,8 +39,9 @@ class HealthTest {
 
   @Test
   void aSlowNodeDegradesAndIsNamedInItsOwnWords() {
-    Answer leader = given(1, DATABASE, List.of(new NodeStatus.Slow(3, "silent", "is silent")));
-    Answer slow = given(3, DATABASE, List.of(new NodeStatus.Slow(3, "disk", "has a slow disk")));
+    PollAnswer leader = given(1, DATABASE, List.of(new NodeStatus.Slow(3, "silent", "is silent")));
+    PollAnswer slow =
+        given(3, DATABASE, List.of(new NodeStatus.Slow(3, "disk", "has a slow disk")));
     Health health = Health.of(List.of(leader, up(2), slow, up(4)));
     assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
     assertThat(health.problems()).containsExactly("Node 3 at host3:1 has a slow disk.");
@@ -52,7 +53,7 @@ class HealthTest {
   @Test
   void aDegradedRehearsalIsNotSaidToServe() {
     var rehearsal = List.of(new NodeStatus.Measure("rehearsal", 1));
-    Answer waiting = given(4, DATABASE, rehearsal, List.of(), List.of("has restarted"));
+    PollAnswer waiting = given(4, DATABASE, rehearsal, List.of(), List.of("has restarted"));
     assertThat(Health.of(List.of(up(1), up(2), up(3), waiting)).headline())
         .startsWith("Degraded")
         .contains("rehearsal");
@@ -61,7 +62,7 @@ class HealthTest {
   @Test
   void aNodeThatCouldNotRestartDegrades() {
     var damage = List.of(new NodeStatus.Measure("store_damaged_indexes", 1));
-    Answer damaged = given(4, DATABASE, damage, List.of(), List.of());
+    PollAnswer damaged = given(4, DATABASE, damage, List.of(), List.of());
     Health health = Health.of(List.of(up(1), up(2), up(3), damaged));
     assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
     assertThat(health.problems()).singleElement().asString().contains("Node 4", "data folder");
@@ -73,8 +74,8 @@ class HealthTest {
     var throttled = new NodeStatus.Measure("writes_throttled_percent", 60);
     var lag = new NodeStatus.Measure("store_merge_lag", 21);
     var behind = new NodeStatus.Measure("store_merges_behind", 1);
-    Answer third = given(3, DATABASE, List.of(throttled), List.of(), List.of());
-    Answer fourth = given(4, DATABASE, List.of(throttled, lag, behind), List.of(), List.of());
+    PollAnswer third = given(3, DATABASE, List.of(throttled), List.of(), List.of());
+    PollAnswer fourth = given(4, DATABASE, List.of(throttled, lag, behind), List.of(), List.of());
     Health health = Health.of(List.of(up(1), up(2), third, fourth));
     assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
     assertThat(health.problems())
@@ -85,7 +86,7 @@ class HealthTest {
 
   @Test
   void shardsThatWaitAlikeShareALine() {
-    Answer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
+    PollAnswer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
     assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
         .containsExactly(
             "On node 4, shard 1 waits (and so for 1 more).", "On node 4, shard 2 is copied.");
@@ -159,7 +160,7 @@ class HealthTest {
 
   @Test
   void aReplicaThatIsRefillingIsNoPartOfAMajority() {
-    Answer refilling = standing(4, new NodeStatus.Standing(false, List.of(1), List.of()));
+    PollAnswer refilling = standing(4, new NodeStatus.Standing(false, List.of(1), List.of()));
     Health health = Health.of(List.of(up(1), up(2), down(3), refilling));
     assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
     assertThat(health.problems().getFirst()).contains("shard 1");
@@ -167,14 +168,14 @@ class HealthTest {
 
   @Test
   void aVoterThatIsRejoiningIsNoPartOfAMajority() {
-    Answer restarted = standing(2, new NodeStatus.Standing(true, List.of(), List.of()));
+    PollAnswer restarted = standing(2, new NodeStatus.Standing(true, List.of(), List.of()));
     Health health = Health.of(List.of(up(1), restarted, down(3), up(4)));
     assertThat(health.state()).isEqualTo(Health.State.UNAVAILABLE);
   }
 
   @Test
   void aCutLinkBetweenFollowersDegrades() {
-    Answer deaf = standing(2, new NodeStatus.Standing(false, List.of(), List.of(3)));
+    PollAnswer deaf = standing(2, new NodeStatus.Standing(false, List.of(), List.of(3)));
     Health health = Health.of(List.of(up(1), deaf, up(3), up(4)));
     assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
     assertThat(health.problems()).containsExactly("Node 2 does not hear node 3.");
@@ -193,8 +194,8 @@ class HealthTest {
   @Test
   void aDiskThatRefusesWritesWithBytesToSpareCountsAsFull() {
     var refused = List.of(new NodeStatus.Measure("disk_writes_refused", 1));
-    Answer three = given(3, DATABASE, refused, List.of(), List.of());
-    Answer four = given(4, DATABASE, refused, List.of(), List.of());
+    PollAnswer three = given(3, DATABASE, refused, List.of(), List.of());
+    PollAnswer four = given(4, DATABASE, refused, List.of(), List.of());
     assertThat(Health.of(List.of(up(1), up(2), up(3), four)).state())
         .isEqualTo(Health.State.DEGRADED);
     assertThat(Health.of(List.of(up(1), up(2), three, four)).state())
@@ -204,8 +205,8 @@ class HealthTest {
   @Test
   void nodesWhoseDisksHangMakeNoMajority() {
     var hung = List.of(new NodeStatus.Measure("disk_hung", 1));
-    Answer three = given(3, DATABASE, hung, List.of(), List.of("has waited"));
-    Answer four = given(4, DATABASE, hung, List.of(), List.of("has waited"));
+    PollAnswer three = given(3, DATABASE, hung, List.of(), List.of("has waited"));
+    PollAnswer four = given(4, DATABASE, hung, List.of(), List.of("has waited"));
     assertThat(Health.of(List.of(up(1), up(2), up(3), four)).state())
         .isEqualTo(Health.State.DEGRADED);
     assertThat(Health.of(List.of(up(1), up(2), three, four)).state())
@@ -215,7 +216,7 @@ class HealthTest {
   @Test
   void aLeaderWhoseVotersDisksHangIsNotSaidToBeMissing() {
     var hung = List.of(new NodeStatus.Measure("disk_hung", 1));
-    List<Answer> answers =
+    List<PollAnswer> answers =
         IntStream.rangeClosed(1, 4)
             .mapToObj(node -> given(node, DATABASE, hung, List.of(), List.of("has waited")))
             .toList();
@@ -236,8 +237,8 @@ class HealthTest {
     assertThat(whole(zones, voters, voters, 3, noRoom).summary()).isEmpty();
   }
 
-  private static Answer standing(int node, NodeStatus.Standing standing) {
-    return new Answer.Given(
+  private static PollAnswer standing(int node, NodeStatus.Standing standing) {
+    return new PollAnswer.Given(
         address(node),
         new NodeStatus(
             node, DATABASE, 1, 5, 9, List.of(), MEMBERS, SHARDS, List.of(), List.of(), List.of(),
@@ -262,9 +263,9 @@ class HealthTest {
     var gauges = List.of(new NodeStatus.Measure("replication", replication));
     return Health.of(
         members.stream()
-            .<Answer>map(
+            .<PollAnswer>map(
                 one ->
-                    new Answer.Given(
+                    new PollAnswer.Given(
                         one.address(),
                         new NodeStatus(
                             one.node(),
@@ -285,30 +286,30 @@ class HealthTest {
             .toList());
   }
 
-  private static Answer up(int node) {
+  private static PollAnswer up(int node) {
     return given(node, DATABASE);
   }
 
-  private static Answer down(int node) {
-    return new Answer.None(address(node), "refused");
+  private static PollAnswer down(int node) {
+    return new PollAnswer.None(address(node), "refused");
   }
 
-  private static Answer given(int node, long database, String... waiting) {
+  private static PollAnswer given(int node, long database, String... waiting) {
     return given(node, database, List.of(), waiting);
   }
 
-  private static Answer given(
+  private static PollAnswer given(
       int node, long database, List<NodeStatus.Slow> slow, String... waiting) {
     return given(node, database, List.of(), slow, List.of(waiting));
   }
 
-  private static Answer given(
+  private static PollAnswer given(
       int node,
       long database,
       List<NodeStatus.Measure> counters,
       List<NodeStatus.Slow> slow,
       List<String> waiting) {
-    return new Answer.Given(
+    return new PollAnswer.Given(
         address(node),
         new NodeStatus(
             node,

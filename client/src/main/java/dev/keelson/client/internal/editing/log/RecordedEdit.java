@@ -3,7 +3,7 @@ package dev.keelson.client.internal.editing.log;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.heap.Layout;
+import dev.keelson.client.internal.heap.ObjectSizes;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
@@ -99,7 +99,7 @@ public final class RecordedEdit implements Edit {
     return EDIT_BYTES
         + 2L * (label.length() + objects.message().length())
         + Stream.concat(objects.writes().stream(), evidence.bases().stream())
-            .mapToLong(write -> WRITE_BYTES + Layout.bytes(write.value().length))
+            .mapToLong(write -> WRITE_BYTES + ObjectSizes.bytes(write.value().length))
             .sum()
         + (long) WRITE_BYTES * (added.size() + sumsRead.size())
         + indexes.values().stream().mapToLong(IndexUse::heapBytes).sum()

@@ -98,7 +98,7 @@ public final class ClockCache {
     return total;
   }
 
-  public synchronized boolean hasRoomFor(long weight) {
+  public synchronized boolean fits(long weight) {
     return total + weight <= capacity;
   }
 

@@ -365,7 +365,7 @@ public final class ObjectStore implements Closeable {
     catalog.recover(entries);
     if (!stopped) {
       for (Run run : manifest.runs().toList()) {
-        if (!run.isRetired() && run.hasRoomForIndex()) { // A start must not wait for all indexes.
+        if (!run.isRetired() && run.indexFitsInCache()) { // A start must not wait for all indexes.
           catalog.warm(List.of(run));
         }
       }

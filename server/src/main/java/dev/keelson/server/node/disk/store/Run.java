@@ -145,7 +145,7 @@ final class Run {
     if (cachedIndexOf(page) instanceof RunIndex index) {
       return index;
     } else if (summary.peek() instanceof IndexSummary known
-        && !hasRoomForIndex()
+        && !indexFitsInCache()
         && partReads++ < READS_PER_PART * (place.blocks() / IndexSummary.PART_BLOCKS)) {
       try {
         return known.read(table, place, page);
@@ -157,8 +157,8 @@ final class Run {
   }
 
   /** Whether the cache could take its index, and push out no other. */
-  boolean hasRoomForIndex() {
-    return indexes.whole().hasRoomFor(RunIndex.heapBytes(place.blocks()));
+  boolean indexFitsInCache() {
+    return indexes.whole().fits(RunIndex.heapBytes(place.blocks()));
   }
 
   /** By block, the digests that a {@link MappedReader} has made. They never displace an index. */
@@ -197,7 +197,7 @@ final class Run {
 
   /** Caches the index if there is room, and in any case its summary. */
   void warm() {
-    if (hasRoomForIndex()) {
+    if (indexFitsInCache()) {
       index();
     } else {
       readIndex();

@@ -56,7 +56,7 @@ final class SegmentWriter implements Closeable {
     put(payload, length);
     put(ZEROS, -length & 7);
     drain();
-    Brake.await();
+    FsyncDelay.await();
     channel.force(false); // Never retried: after a failure, the kernel may call lost pages clean.
     end = end.afterBatchOf(length);
   }

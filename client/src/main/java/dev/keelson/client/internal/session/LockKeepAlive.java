@@ -1,0 +1,191 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Renews the client's locks while its session cannot. A session tries one gateway at a time, and
+ * may wait longer for a few silent or cut-off ones than the lease lasts. Its heartbeats also queue
+ * behind a large call or answer. This tries the gateways side by side, on links of its own. Each
+ * carries heartbeats at once, which may get through although no session opens in time. The first
+ * that proves to reach the sequencer is kept for as long as it goes on proving that.
+ *
+ * <p>The client's lock guards it.
+ */
+final class LockKeepAlive {
+  /** A lock's holder probes its gateway every 2 s, and the lease is 7 s. */
+  private static final int DOUBT_TICKS = 20;
+
+  private static final int TICKS_BETWEEN_ATTEMPTS = 2;
+
+  /** After this a new connection is quicker than TCP's next try. */
+  private static final int PATIENCE_TICKS = 32;
+
+  private static final int PROBE_TICKS = 12;
+
+  /** A heartbeat that is unanswered for this long may be behind a large call or answer. */
+  private static final long HELD_UP_NANOS = 750_000_000;
+
+  /** The session is relied on again once no heartbeat has been held up for this long. */
+  private static final int WARY_TICKS = 32;
+
+  private final Session session;
+  private final Hello.Client hello;
+  private final KnownGateways gateways;
+  private final Map<String, Attempt> attempts = new LinkedHashMap<>();
+
+  /** The nodes in the order in which they will be tried. */
+  private final List<String> untried = new ArrayList<>();
+
+  private int ticksSinceRenewal;
+
+  /** What is left of {@link #WARY_TICKS}. */
+  private int waryTicks;
+
+  LockKeepAlive(Session session, Hello.Client hello, KnownGateways gateways) {
+    this.session = session;
+    this.hello = hello;
+    this.gateways = gateways;
+  }
+
+  /**
+   * The session's gateway has shown that it reaches the sequencer. Between two large calls that is
+   * not enough: the heartbeats that waited behind the first repeat a stamp from before it.
+   */
+  void onQuorum() {
+    if (waryTicks == 0) {
+      rest();
+    }
+  }
+
+  void rest() {
+    ticksSinceRenewal = 0;
+    untried.clear();
+    if (!attempts.isEmpty()) {
+      List.copyOf(attempts.values()).forEach(Attempt::close);
+    }
+  }
+
+  void tick() {
+    if (!session.leases.renewsLocks()) {
+      waryTicks = 0;
+      rest();
+      return;
+    }
+    boolean isHeldUp = session.heartbeatWaitNanos() >= HELD_UP_NANOS;
+    waryTicks = isHeldUp ? WARY_TICKS : Math.max(0, waryTicks - 1);
+    if (isHeldUp && attempts.isEmpty()) {
+      ticksSinceRenewal = Math.max(ticksSinceRenewal, DOUBT_TICKS - 1);
+    }
+    for (Attempt attempt : List.copyOf(attempts.values())) {
+      attempt.tick();
+    }
+    if (++ticksSinceRenewal >= DOUBT_TICKS && ticksSinceRenewal % TICKS_BETWEEN_ATTEMPTS == 0) {
+      tryAnother();
+    }
+  }
+
+  private void tryAnother() {
+    if (untried.isEmpty()) {
+      untried.addAll(gateways.all());
+      untried.removeAll(attempts.keySet());
+    }
+    if (!untried.isEmpty()) {
+      String address = untried.removeFirst();
+      attempts.put(address, new Attempt(address));
+    }
+  }
+
+  private final class Attempt implements Platform.Listener {
+    final String address;
+    final Platform.Link link;
+    final long openCall;
+    long lastCall;
+
+    /** The answer to this link's last heartbeat. Another gateway's may be older. */
+    Reply.Stamp stamp = session.leases.stamp();
+
+    boolean isAnswered;
+    boolean isOpen;
+
+    /** Since it was made, or last showed that it reaches the sequencer. */
+    int ticks;
+
+    Attempt(String address) {
+      this.address = address;
+      this.link = session.platform.connect(address, hello, this);
+      renew();
+      openCall = send(session.opening());
+    }
+
+    void tick() {
+      if (++ticks > PATIENCE_TICKS) {
+        close();
+      } else if (isAnswered && ticks % Leases.LOCKING_TICKS == 0) {
+        renew();
+        if (isOpen && ticks == PROBE_TICKS) {
+          send(Request.Sync.PLAIN);
+        }
+      }
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+      session.runInOrder(() -> take(answer));
+    }
+
+    @Override
+    public void onClosed(String reason, boolean denied) {
+      session.runInOrder(this::close);
+    }
+
+    private void take(Answer answer) {
+      if (attempts.get(address) != this) {
+        return;
+      }
+      Reply reply = answer.reply();
+      if (reply instanceof Reply.Stamp latest) {
+        stamp = latest;
+        if (!isAnswered) {
+          isAnswered = true;
+          renew();
+        }
+      } else if (answer.id() == openCall
+          && !(reply instanceof Reply.Welcome welcome && welcome.trusted())) {
+        close();
+      } else if (Liveness.showsQuorum(reply)) {
+        isOpen = true;
+        ticks = 0;
+        attempts.remove(address);
+        rest();
+        attempts.put(address, this);
+        renew();
+      }
+    }
+
+    private void renew() {
+      send(session.leases.lockRenewal(stamp));
+    }
+
+    private long send(Request request) {
+      link.send(new Call(++lastCall, request));
+      session.platform.schedule(0, link::flush);
+      return lastCall;
+    }
+
+    void close() {
+      link.close();
+      if (attempts.remove(address, this)) {
+        session.counters.retire(link);
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.keelson.client.internal.view;
+
+import dev.keelson.client.Commit;
+import dev.keelson.client.History;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the servers' record of who committed what, and when. */
+public record CommitLogReader(PastReads reads) {
+  private static final long POLL_NANOS = 50_000_000;
+  private static final Duration LONGEST_WAIT = Duration.ofDays(36_500);
+
+  public CommitRecord record(long number) {
+    return records(number, 1).getFirst();
+  }
+
+  /** Of this commit, and of some that follow it. */
+  public List<CommitRecord> records(long number, int most) {
+    reads.checkHappened(number);
+    if (number == 0) {
+      throw new IllegalArgumentException("Commits are numbered from 1");
+    }
+    return fetch(number - 1, most).stream()
+        .map(each -> CommitRecord.CODEC.decode(each.bytes()))
+        .toList();
+  }
+
+  public Commit commit(long number) {
+    return commitOf(number, record(number));
+  }
+
+  /** The first of these commits, as many as one answer holds. None if the first is not kept. */
+  List<Commit> some(long[] numbers) {
+    Request request =
+        new Request.Commits(Arrays.copyOf(numbers, Math.min(numbers.length, Limits.LOG_COMMITS)));
+    try {
+      return reads.call(numbers[0], request, Reply.Scanned.class).versions().stream()
+          .map(record -> commitOf(record.number(), CommitRecord.CODEC.decode(record.bytes())))
+          .toList();
+    } catch (SnapshotTooOldException e) {
+      return List.of();
+    }
+  }
+
+  public Stream<Commit> after(long number) {
+    reads.checkHappened(number);
+    Follower follower = new Follower(this, number);
+    long end = reads.newest();
+    return Streams.until(
+        () -> follower.position < end ? follower.next(Duration.ZERO) : Optional.empty());
+  }
+
+  public History.Follower follow(long after) {
+    reads.checkHappened(after);
+    return new Follower(this, after);
+  }
+
+  public long oldest() {
+    return earliest().number();
+  }
+
+  /** Where the history begins. */
+  public Reply.Earliest earliest() {
+    long newest = reads.newest(); // The gateway's horizon is then up to date.
+    return reads.call(newest, new Request.Earliest(), Reply.Earliest.class);
+  }
+
+  /** The next records, or none if the gateway has seen no later commit. */
+  private List<Version> fetch(long after, int most) {
+    return reads.call(after + 1, new Request.Log(after, most), Reply.Scanned.class).versions();
+  }
+
+  private static Commit commitOf(long number, CommitRecord record) {
+    List<Long> written = objectsOf(record.written());
+    return new Commit(
+        number,
+        record.millis() == CommitRecord.UNDATED ? null : Instant.ofEpochMilli(record.millis()),
+        record.author(),
+        record.message(),
+        written,
+        objectsOf(record.deleted()),
+        written.size() < record.written().length);
+  }
+
+  private static List<Long> objectsOf(long[] ids) {
+    return Arrays.stream(ids).filter(BaseView::isObject).boxed().toList();
+  }
+
+  private static final class Follower implements History.Follower {
+    private final CommitLogReader log;
+    private final ArrayDeque<Version> fetched = new ArrayDeque<>();
+    private long position;
+
+    Follower(CommitLogReader log, long position) {
+      this.log = log;
+      this.position = position;
+    }
+
+    @Override
+    public Optional<Commit> next(Duration wait) {
+      Platform platform = log.reads.session().platform;
+      long endNanos =
+          platform.nanoTime() + (wait.compareTo(LONGEST_WAIT) < 0 ? wait : LONGEST_WAIT).toNanos();
+      while (fetched.isEmpty() && !fetched.addAll(log.fetch(position, Limits.LOG_COMMITS))) {
+        long leftNanos = endNanos - platform.nanoTime();
+        // Only a quorum read shows that there is none, and that the gateway is not cut off.
+        if (log.reads.newest() <= position) {
+          if (leftNanos <= 0) {
+            return Optional.empty();
+          }
+          platform.newSignal().await(platform.nanoTime() + Math.min(leftNanos, POLL_NANOS));
+        }
+      }
+      Version next = fetched.removeFirst();
+      position = next.number();
+      return Optional.of(commitOf(position, CommitRecord.CODEC.decode(next.bytes())));
+    }
+
+    @Override
+    public long position() {
+      return position;
+    }
+  }
+}
