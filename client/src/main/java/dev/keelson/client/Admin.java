@@ -1,6 +1,7 @@
 package dev.keelson.client;
 
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.SessionList;
 import java.time.Duration;

@@ -24,7 +24,7 @@ final class PinRelay {
   private final AgentContext context;
   private final Forwarder forwarder;
 
-  /** By holder, the last word that the leader has not confirmed. */
+  /** By holder, its latest pins, until the leader has confirmed them. */
   private final SequencedMap<Long, PinHold> unconfirmed = new LinkedHashMap<>();
 
   private long nextMicros = Long.MIN_VALUE;

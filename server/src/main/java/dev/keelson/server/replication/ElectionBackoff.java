@@ -4,10 +4,10 @@ import dev.keelson.server.limits.RaftLimits;
 import dev.keelson.server.support.CoreContext;
 
 /**
- * The one clock and backoff of Raft's timeouts. They all double with each term that follows a wait
- * in vain, until they outlast whatever a round trip, an fsync or a leader's step takes. So they are
- * never more than a few times as long as a wait that has just happened. The clock leaves out this
- * node's own pauses, in which it could have heard nobody.
+ * The clock and the exponential backoff of Raft's timeouts. All of them double with each term that
+ * follows a timeout, until they outlast the slowest round trip, fsync or step of a leader. So they
+ * are never more than a few times the last wait. The clock leaves out this node's own pauses, in
+ * which it could not have heard anybody.
  */
 final class ElectionBackoff {
   /** The most that one step, or one gap between signs of a working leader, counts for. */

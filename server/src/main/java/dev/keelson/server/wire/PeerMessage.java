@@ -411,7 +411,7 @@ public sealed interface PeerMessage {
    * One replica: whether it has caught up, and up to what number it has checkpointed.
    *
    * @param failed whether it lacks writes that its disk has no room for. It is then not ready
-   * @param highestFloor how far the shard's floor may rise for its sake
+   * @param highestFloor the highest floor of the shard that this replica allows
    * @param mayWantMore whether it ran out of room for history only a moment ago, or has yet to hear
    *     whether a node has more of the commit log
    */

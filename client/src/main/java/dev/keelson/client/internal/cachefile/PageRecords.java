@@ -43,7 +43,7 @@ final class PageRecords {
     wanted = heads.lost() | slotsWithValues();
   }
 
-  /** Takes an index's word that the page is verified up to a number, if it is about this record. */
+  /** Marks the page as verified up to a number, if the index's entry is about this record. */
   void vouch(long fingerprint, long number) {
     long newest = versions.values().stream().mapToLong(Version::number).max().orElse(0);
     if (fingerprint == SavedPages.fingerprint(known, newest)) {

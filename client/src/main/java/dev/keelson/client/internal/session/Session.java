@@ -1017,7 +1017,9 @@ public final class Session {
     unflushed = true;
   }
 
-  /** A page with a fetch in flight must wait, or that fetch's word that it is tracked is false. */
+  /**
+   * Skips pages with a fetch in flight, since its answer would wrongly say that they are tracked.
+   */
   private void sendForget() {
     if (cache.forgettablePages() == 0) {
       return;

@@ -19,7 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 /**
  * A process of workstations. It answers each line of JSON from its parent with one line: a {@link
  * Setup} once connected, a number of threads with the bytes that they warmed the caches with, and
- * then each {@link Step} with its {@link Result}. It ends as soon as its parent closes the pipe.
+ * then each {@link Step} with its result. It ends as soon as its parent closes the pipe.
  */
 public final class Worker {
   /** Tells answers from what a library or a profiler prints. */

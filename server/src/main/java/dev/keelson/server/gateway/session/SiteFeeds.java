@@ -3,6 +3,7 @@ package dev.keelson.server.gateway.session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;

@@ -66,7 +66,7 @@ final class PeerInbox {
     return parcel;
   }
 
-  /** The core's goes last, so that its word of a broken link follows that link's messages. */
+  /** The core's goes last, so that its notice of a broken link follows that link's messages. */
   private void handOver() {
     isEmpty = true;
     for (int agent = parcels.length - 1; agent >= Agent.CORE; agent--) {
