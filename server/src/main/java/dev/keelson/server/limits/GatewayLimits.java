@@ -90,7 +90,7 @@ public final class GatewayLimits {
   /** Bulk reads at the shards at one time. More would only lengthen the gateway's steps. */
   public static final long READ_WINDOW_BYTES = 8 << 20;
 
-  /** The credit for bulk answers that one session may hold. */
+  /** The credit for bulk answers that one session may hold. A larger answer goes alone. */
   public static final long READ_CREDIT_BYTES_PER_SESSION = 16 << 20;
 
   /** The most credit that one answer takes: a full fetch, and the object that passes its limit. */

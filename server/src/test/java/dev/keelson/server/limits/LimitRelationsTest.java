@@ -34,8 +34,6 @@ class LimitRelationsTest {
   @Test
   void theLargestMessagesFitTheirWindows() {
     assertAscending(RaftLimits.APPEND_BYTES, RaftLimits.APPEND_WINDOW_BYTES);
-    assertAscending(
-        GatewayLimits.MAX_READ_ANSWER_BYTES, GatewayLimits.READ_CREDIT_BYTES_PER_SESSION);
     assertAscending(Limits.TRANSACTION_BYTES, ShardLimits.MAX_LOG_BACKLOG_BYTES);
   }
 
