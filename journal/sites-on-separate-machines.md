@@ -24,3 +24,8 @@ The far machines have the last slices, the administrator's credentials and the a
   So distant workstations do hold up the head office's writers, probably by their reservations. On one machine, 25 of them had not.
 - Distant clients gave up with "asks more of its link than that can carry", and one with "the site node is gone: it closed the connection". Neither was traced.
 - The figures do not tell 80 ms from 240. Start again with 80 alone, and with `--plan-share 0`.
+
+## The third try
+
+**The question.** The workstations' machines [were overloaded](the-load-was-the-bottleneck.md), and slow updates escaped their rounds. With both put right, does the head office keep its pace, at 80 ms alone and then with 240?
+80,000 a second need 40 machines for the workstations, so there are 20 sites of 150, and twelve servers as before.
