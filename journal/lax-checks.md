@@ -17,6 +17,9 @@ The 5 s were not the first choice: with none, that seed failed on a pause of 2.3
 Distant clients then failed it, since a step was allowed 12 ms. A step now also gets the client's distance, and a late probe 40 of its round trips, as it reads 30 objects one by one.
 An independent model review accepted that: nothing changes for a near client. A distant one's late probe may waste up to those round trips unseen.
 
+Seed 510022 failed it with a client 60 ms away, whose tiny cache took one call's objects 24 pages at a time. The check saw no step for over a second, though each round trip brought an answer.
+Such an answer is now a step, at the same pace, and at most once for each object. Nobody else has reviewed that yet.
+
 ## Clocks
 
 After commits could be undated, the simulation's `Clocks` timed a round trip by the leader's time of day, so a step of that clock excused its own size. It also excused undated commits at the start of each round.

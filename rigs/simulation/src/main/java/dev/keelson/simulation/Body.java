@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a random transaction body, which tells the oracle all that it sees and does. */
@@ -32,6 +33,7 @@ final class Body {
   private final Run run;
   private boolean hurried;
   private Runnable stepListener = () -> {};
+  private IntConsumer batchListener = _ -> {};
 
   Body(World world, Catalogue catalogue, Workstation workstation, Run run) {
     this.world = world;
@@ -44,6 +46,7 @@ final class Body {
   void read(View view, long... ids) {
     hurried = ids.length > 30;
     if (world.chance(0.2)) {
+      batchListener.accept(ids.length);
       List<byte @Nullable []> values = view.getMany(ids);
       for (int i = 0; i < ids.length; i++) {
         run.read(ids[i], values.get(i));
@@ -51,6 +54,7 @@ final class Body {
       return;
     }
     if (world.chance(0.1)) {
+      batchListener.accept(ids.length);
       view.prefetch(ids);
     }
     for (long id : ids) {
@@ -282,6 +286,12 @@ final class Body {
   /** Runs this after each object that the body has read or changed. */
   Body onStep(Runnable listener) {
     stepListener = listener;
+    return this;
+  }
+
+  /** Tells this how many objects the body is about to fetch in one call. */
+  Body onBatch(IntConsumer listener) {
+    batchListener = listener;
     return this;
   }
 

@@ -20,7 +20,7 @@ final class BulkLoad {
   /** How far it may fall behind that pace, as it does while it commits. */
   private static final long SLACK_MICROS = SECONDS;
 
-  /** All its pauses together. It takes no step while it commits or prefetches. */
+  /** All its pauses together. It takes no step while it commits. */
   private static final long PAUSES_MICROS = 5 * SECONDS;
 
   /** From the last write to the first read: register, credit, commit, read index and fetch. */
@@ -32,6 +32,7 @@ final class BulkLoad {
   private long steppedMicros;
   private long pausedMicros;
   private int runs;
+  private int batchStepsLeft;
 
   BulkLoad(World world, LongSupplier distanceMicros) {
     this.world = world;
@@ -40,7 +41,7 @@ final class BulkLoad {
 
   Body watch(Body body) {
     runs++;
-    return body.onStep(this::onStep);
+    return body.onStep(this::onStep).onBatch(this::onBatch);
   }
 
   /** Only pauses from now on count. */
@@ -50,6 +51,24 @@ final class BulkLoad {
   }
 
   void onStep() {
+    batchStepsLeft = 0;
+    advance();
+  }
+
+  /** A small cache takes many objects in many round trips, and the body sees none of those. */
+  void onBatch(int objects) {
+    batchStepsLeft = objects;
+  }
+
+  /** An answer with several of a batch's pages is a step, until each object has had one. */
+  void onFetched(int pages) {
+    if (pages > 1 && batchStepsLeft > 0) {
+      batchStepsLeft--;
+      advance();
+    }
+  }
+
+  private void advance() {
     pausedMicros += pauseMicros();
     steppedMicros = world.nowMicros();
     long stepMicros = STEP_MICROS + distanceMicros.getAsLong();

@@ -277,6 +277,10 @@ final class Seat {
     }
   }
 
+  void onFetched(int pages) {
+    loads.forEach(load -> load.onFetched(pages));
+  }
+
   void forgivePausesOfLoads() {
     loads.forEach(BulkLoad::forgivePauses);
   }

@@ -4,11 +4,16 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.SiteMachine;
+import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
@@ -70,6 +75,19 @@ final class Workload implements AutoCloseable {
     this.distantShare = world.chance(0.35) ? 0.7 : 0;
     this.office = distantShare > 0 && world.chance(0.6) ? Office.draw(cluster) : null;
     this.longestPauseMicros = setup.stormMicros() / world.spread(2, 20);
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public void onAnswer(Connection connection, Request request, Answer answer) {
+            if (request instanceof Request.Fetch fetch
+                && !fetch.guess()
+                && answer.reply() instanceof Reply.Pages) {
+              seats.stream()
+                  .filter(seat -> seat.workstation().equals(connection.workstation()))
+                  .forEach(seat -> seat.onFetched(fetch.queries().size()));
+            }
+          }
+        });
   }
 
   Cluster cluster() {

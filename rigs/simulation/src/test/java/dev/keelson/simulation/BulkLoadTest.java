@@ -31,4 +31,27 @@ class BulkLoadTest {
 
     assertThat(load.keepsPace()).isEqualTo(passes);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 24, 12, true",
+    "1000, 24, 14, false",
+    "1000, 1, 12, false",
+    "800, 24, 12, false"
+  })
+  void aBatchIsHeldToThatPaceAndToOneAnswerForEachObject(
+      int objects, int pages, long answerMillis, boolean passes) {
+    World world = new World(1, null);
+    BulkLoad load = new BulkLoad(world, () -> 0);
+    load.forgivePauses();
+    load.startPacing();
+    load.onBatch(objects);
+
+    for (int answer = 0; answer < 1000; answer++) {
+      world.run(answerMillis * MILLIS);
+      load.onFetched(pages);
+    }
+
+    assertThat(load.keepsPace()).isEqualTo(passes);
+  }
 }
