@@ -12,14 +12,18 @@ import dev.keelson.server.node.disk.io.Space;
  * by several margins more than the data has grown.
  */
 final class LostCapacity {
-  /** The greatest sum of capacity and data so far, and how far the sum is below that now. */
-  private long peakBytes = Long.MIN_VALUE;
+  private long peakCapacityBytes = Long.MIN_VALUE;
 
+  /** The greatest sum of capacity and data so far. */
+  private long peakSumBytes = Long.MIN_VALUE;
+
+  /** How far both are below their peaks. */
   private long lostBytes;
 
   void onMeasured(long capacityBytes, long dataBytes) {
-    peakBytes = Math.max(peakBytes, capacityBytes + dataBytes);
-    lostBytes = peakBytes - (capacityBytes + dataBytes);
+    peakCapacityBytes = Math.max(peakCapacityBytes, capacityBytes);
+    peakSumBytes = Math.max(peakSumBytes, capacityBytes + dataBytes);
+    lostBytes = Math.min(peakCapacityBytes, peakSumBytes - dataBytes) - capacityBytes;
   }
 
   /** Makes a full disk overfull, if others have filled it. */

@@ -49,6 +49,13 @@ class LostCapacityTest {
   }
 
   @Test
+  void deletedDataThatABaselineKeepsIsNotHeldAgainstOthers() {
+    lost.onMeasured(1000, 1001);
+    lost.onMeasured(1000, 100);
+    assertThat(lost.adjust(DiskSpace.FULL, MARGIN)).isEqualTo(DiskSpace.FULL);
+  }
+
+  @Test
   void roomThatWasGivenBackIsNotHeldAgainstOthers() {
     lost.onMeasured(1000, 990);
     lost.onMeasured(500, 990);
