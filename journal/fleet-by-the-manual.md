@@ -27,7 +27,7 @@ The second build was an archive of 0.6.0, packaged from the sources with the edi
 
 ## What failed
 
-48 commands and 37 Python calls were given bad input or awkward files. The rest got the right result or an error that names the cause, except that Python answers an id in place of a `Ref`, or a name in place of a `Root`, with a bare `AttributeError`.
+48 commands and 37 Python calls were given bad input or awkward files. The rest got the right result or an error that names the cause, except that Python answered an id in place of a `Ref`, or a name in place of a `Root`, with a bare `AttributeError`. It now raises a `TypeError` that says what to give.
 
 | failure | fix |
 |---|---|

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, Self, TypeVar
 
 from ._copies import Copies
-from ._handles import Query, Ref, Table
+from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
 from ._pipe import Pipe
 from ._run import Exchange, Run
@@ -66,19 +66,22 @@ class Database:
 
     def watch(self, refs: Iterable[Ref[T]]) -> Watch[T]:
         """Collects the changes to these objects after this call, also across reconnections."""
-        by_id = {ref.id: ref for ref in refs}
+        by_id = {checked(ref, Ref).id: ref for ref in refs}
         return Watch(self._pipe, by_id.__getitem__, "watch", {"objects": list(by_id)})
 
     def follow(self, query: Query[T]) -> Watch[T]:
         """Collects the whole answer, and then the members that come into it, change or leave it."""
+        checked(query, Query)
         return Watch(self._pipe, lambda id: Ref(query._target, id), "follow", query._arguments)
 
     def add_index(self, table: Table[Any], index: TableIndex) -> None:
         """Builds an index while others use the table. If it is cut short, call it again."""
+        checked(table, Table)
         self._pipe.call("tableAddIndex", table=table.id, index=index._declared_for(table.target))
 
     def drop_index(self, table: Table[Any], index: TableIndex) -> bool:
         """Tells whether the table had it. If it is cut short, call it again."""
+        checked(table, Table)
         answer = self._pipe.call("tableDropIndex", table=table.id, index=index._declaration)
         return bool(answer["dropped"])
 

@@ -103,7 +103,7 @@ class Index(Handle, Generic[K, T]):
         self.put_all(tx, {key: ref})
 
     def put_all(self, tx: Transaction, entries: Mapping[K, Ref[T]]) -> None:
-        pairs = [(self._keys.encode(key), ref.id) for key, ref in entries.items()]
+        pairs = [(self._keys.encode(key), checked(ref, Ref).id) for key, ref in entries.items()]
         self._change(tx, "indexPut", entries=pairs)
 
     def remove(self, tx: Transaction, key: K) -> None:
@@ -159,12 +159,12 @@ class Table(Handle, Generic[T]):
 
     def add(self, tx: Transaction, member: Ref[T]) -> None:
         """Makes an existing object a member, unless it is one."""
-        tx.get(Ref(self.target, member.id))  # Refuses an object of another type.
-        tx._call("tableAdd", table=self.id, member=member.id)
+        tx.get(Ref(self.target, checked(member, Ref).id))  # Refuses an object of another type.
+        tx._call("tableAdd", table=self.id, member=checked(member, Ref).id)
 
     def remove(self, tx: Transaction, member: Ref[T]) -> None:
         """Takes a member out. The object itself stays."""
-        tx._call("tableRemove", table=self.id, member=member.id)
+        tx._call("tableRemove", table=self.id, member=checked(member, Ref).id)
 
     def find(self, view: View, index: KeyIndex, key: object) -> Ref[T] | None:
         """The member with this key in a unique index."""
@@ -207,16 +207,17 @@ class RefSet(Handle, Generic[T]):
         self.target = target
 
     def contains(self, view: View, member: Ref[T]) -> bool:
-        return bool(view._call("setContains", set=self.id, member=member.id)["contains"])
+        answer = view._call("setContains", set=self.id, member=checked(member, Ref).id)
+        return bool(answer["contains"])
 
     def members(self, view: View) -> list[Ref[T]]:
         return [Ref(self.target, id) for id in view._call("setMembers", set=self.id)["objects"]]
 
     def add(self, tx: Transaction, member: Ref[T]) -> None:
-        tx._call("setAdd", set=self.id, member=member.id)
+        tx._call("setAdd", set=self.id, member=checked(member, Ref).id)
 
     def remove(self, tx: Transaction, member: Ref[T]) -> None:
-        tx._call("setRemove", set=self.id, member=member.id)
+        tx._call("setRemove", set=self.id, member=checked(member, Ref).id)
 
     def delete(self, tx: Transaction) -> None:
         """Deletes the set, but not its members."""
@@ -236,3 +237,22 @@ class Sum(Handle):
 
     def delete(self, tx: Transaction) -> None:
         tx._call("sumDelete", sum=self.id)
+
+
+_HOW_TO_MAKE: dict[type, str] = {
+    Handle: "Ref(Part, id)",
+    Ref: "Ref(Part, id)",
+    Root: 'Root("name", Ref[Part])',
+    Table: "Table(Part, id)",
+    Query: "table.where(index, key)",
+}
+
+
+def checked(given: T, kind: type) -> T:
+    """An argument, unless it is something else, such as an id in place of a `Ref`."""
+    if not isinstance(given, kind):
+        raise TypeError(
+            f"Expected a {kind.__name__}, such as {_HOW_TO_MAKE[kind]},"
+            f" but got the {type(given).__name__} {given!r:.80}"
+        )
+    return given

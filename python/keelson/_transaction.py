@@ -9,7 +9,7 @@ from ._binding import codec_of, objects_of
 from ._codec import Json
 from ._copies import Copies, Copy
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
-from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table
+from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
@@ -52,7 +52,7 @@ class View:
 
         They are read in growing batches as they are consumed, which must be inside the body.
         """
-        return query._run(self)
+        return checked(query, Query)._run(self)
 
     def root(self, root: Root[H]) -> H:
         """What has this name. Raises `NoSuchObjectError` if nothing has."""
@@ -62,7 +62,7 @@ class View:
         return found
 
     def find_root(self, root: Root[H]) -> H | None:
-        id = self._call("root", name=root.name)["object"]
+        id = self._call("root", name=checked(root, Root).name)["object"]
         return None if id is None else cast(H, codec_of(root.kind).decode({"$ref": id}, []))
 
     def roots(self) -> dict[str, Ref[Document]]:
@@ -75,7 +75,7 @@ class View:
             return next(self._new_cursors)
 
     def _fetch(self, refs: Iterable[Ref[T]]) -> Iterable[tuple[Ref[T], Copy | None]]:
-        refs = list(refs)
+        refs = [checked(ref, Ref) for ref in refs]
         copies: list[Copy | None] = []
         while len(copies) < len(refs):
             ids = [ref.id for ref in refs[len(copies) : len(copies) + _BATCH_OBJECTS]]
@@ -107,10 +107,11 @@ class Transaction(View):
         """Stores new objects, or members of a table, in few calls. A refusal aborts all."""
         written = [objects_of(target).write_object(value) for value in values]
         new = [{"type": name, "value": fields} for name, fields in written]
+        table_id = None if table is None else checked(table, Table).id
         ids: list[int] = []
         while batch := new[len(ids) : len(ids) + _NEW_OBJECTS_A_CALL]:
             try:
-                ids += self._call("createAll", values=batch, table=table and table.id)["objects"]
+                ids += self._call("createAll", values=batch, table=table_id)["objects"]
             except (LimitExceededError, ValueError):
                 self._call("cancel")  # A line that cannot be read never reaches its transaction.
                 raise
@@ -122,7 +123,7 @@ class Transaction(View):
         Raises `WrongTypeError` if the class does not read the stored object whole. With `force`,
         whatever the value does not hold is discarded instead.
         """
-        name, fields = objects_of(ref.target).write_object(value)
+        name, fields = objects_of(checked(ref, Ref).target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
 
@@ -135,7 +136,7 @@ class Transaction(View):
     def delete(self, ref: Ref[Any], *, force: bool = False) -> None:
         """Deletes an object, under the same rule as `put`. References to it stay."""
         as_read = None if force else self._as_read(ref, {})
-        self._call("delete", object=ref.id, asRead=as_read, force=force)
+        self._call("delete", object=checked(ref, Ref).id, asRead=as_read, force=force)
 
     def create_index(self, key: type[K], target: type[T]) -> Index[K, T]:
         """Makes an empty index. Java sees `int` keys as `Long`, and `float` keys as `Double`."""
@@ -160,10 +161,11 @@ class Transaction(View):
 
     def set_root(self, root: Root[H], target: H) -> None:
         """Gives a name to an object, in place of whatever had that name."""
-        self._call("rootPut", name=root.name, object=codec_of(root.kind).encode(target)["$ref"])
+        name = checked(root, Root).name
+        self._call("rootPut", name=name, object=codec_of(root.kind).encode(target)["$ref"])
 
     def remove_root(self, root: Root[Any]) -> None:
-        self._call("rootRemove", name=root.name)
+        self._call("rootRemove", name=checked(root, Root).name)
 
     def set_message(self, message: str) -> None:
         """Says why, in up to 1,000 characters, for the history."""
@@ -171,7 +173,8 @@ class Transaction(View):
 
     def _create(self, target: type[T], value: T, near: Handle | None, table: int | None) -> Ref[T]:
         name, fields = objects_of(target).write_object(value)
-        answer = self._call("create", type=name, value=fields, near=near and near.id, table=table)
+        near_id = None if near is None else checked(near, Handle).id
+        answer = self._call("create", type=name, value=fields, near=near_id, table=table)
         return Ref(target, answer["object"])
 
     def _as_read(self, ref: Ref[Any], successor: dict[str, Json]) -> Json:

@@ -32,6 +32,28 @@ class TransactionTest(unittest.TestCase):
     def value(self):
         return self.other.read(lambda view: view.get(self.ref).value)
 
+    def test_an_id_or_a_name_in_place_of_its_handle_is_refused(self):
+        id = self.ref.id
+        for wanted, call in (
+            ("Ref", lambda tx: tx.get(id)),
+            ("Ref", lambda tx: tx.find_all([self.ref, id])),
+            ("Ref", lambda tx: tx.put(id, Count(1), force=True)),
+            ("Ref", lambda tx: tx.delete(id, force=True)),
+            ("Ref", lambda tx: tx.create_set(Count).add(tx, id)),
+            ("Ref", lambda tx: tx.create_table(Count).add(tx, id)),
+            ("Ref", lambda tx: tx.create_index(str, Count).put(tx, "key", id)),
+            ("Handle", lambda tx: tx.create(Count(1), near=id)),
+            ("Table", lambda tx: tx.create_all(Count, [Count(1)], table=id)),
+            ("Query", lambda tx: tx.query(tx.create_table(Count))),
+            ("Root", lambda tx: tx.root("ship")),
+            ("Root", lambda tx: tx.set_root("ship", self.ref)),
+        ):
+            with self.assertRaisesRegex(TypeError, f"Expected a {wanted}, such as .*, but got the"):
+                self.db.write(call)
+        with self.assertRaisesRegex(TypeError, f"but got the int {id}"):
+            self.db.watch([id])
+        self.assertEqual(self.value(), 0)
+
     def test_an_update_that_read_stale_data_runs_again(self):
         seen = []
 
