@@ -64,6 +64,27 @@ class TableTest {
   }
 
   @Test
+  void aColdSearchForABoxWaitsOnceForEachLevelAndNotForEachRun() {
+    record Block(Box box) {}
+    var byBox = BoxIndex.of(Block.class, "box", Box.class);
+    Table<Block> blocks = ann.update(tx -> tx.createTable(Block.class, byBox));
+    ann.write(
+        tx -> {
+          for (int n = 0; n < 20_000; n++) {
+            int x = n / 2000;
+            int y = n / 200 % 10;
+            int z = n % 200;
+            blocks.create(tx, new Block(new Box(x, y, z, x + 0.5, y + 0.5, z + 0.5)));
+          }
+        });
+    long before = bob.stats().fetchWaits();
+    Box room = new Box(2, 2, 100, 7, 7, 101);
+    assertThat(bob.<Long>read(view -> blocks.intersecting(view, byBox, room).count()))
+        .isEqualTo(72);
+    assertThat(bob.stats().fetchWaits() - before).isLessThanOrEqualTo(6);
+  }
+
+  @Test
   void theFirstAndLastOfAllTimesSortAtTheEnds() {
     record Permit(LocalDate due, Instant until) {}
     var byDate = KeyIndex.of(Permit.class, "due", LocalDate.class);

@@ -26,6 +26,7 @@ public final class TreeScan implements Entries.Scan {
   private @Nullable Object lastKey;
   private long changesSeen;
   private long prefetchedBranch;
+  private int leavesRead;
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
     this.tree = tree;
@@ -69,6 +70,14 @@ public final class TreeScan implements Entries.Scan {
     return leafId;
   }
 
+  /**
+   * A scan that ends within its first leaf, as most short ones do, fetches nothing more. The search
+   * for a box makes many without an end, which only look into their second.
+   */
+  private boolean isLong() {
+    return leavesRead > (tree.isOfTable() && range.to().key() == null ? 1 : 0);
+  }
+
   private void nextLeaf() {
     Cut fence = ascending ? rest.to() : rest.from();
     long id = tree.root();
@@ -76,8 +85,7 @@ public final class TreeScan implements Entries.Scan {
     while (!node.isLeaf()) {
       int first = node.childAbove(rest.from());
       int last = node.childBelow(rest.to());
-      // A scan that ends within its first leaf, as most short ones do, fetches nothing more.
-      if (node.height() == 1 && leafId != 0 && id != prefetchedBranch) {
+      if (node.height() == 1 && isLong() && id != prefetchedBranch) {
         tree.prefetch(node.ids(first, last + 1));
         prefetchedBranch = id;
       }
@@ -89,6 +97,7 @@ public final class TreeScan implements Entries.Scan {
     }
     leaf = node;
     leafId = id;
+    leavesRead++;
     low = leaf.positionOf(rest.from());
     high = leaf.positionOf(rest.to());
     rest = ascending ? new KeyRange(fence, rest.to()) : new KeyRange(rest.from(), fence);

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.table;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Tree;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +93,7 @@ public final class Grid {
   /** The members whose boxes meet or touch this one. */
   static Entries.Scan search(double[] box, Function<KeyRange, Entries.Scan> scans) {
     return new Entries.Scan() {
-      private Entries.Scan scan = from(new int[] {LOWEST_LEVEL - 1, 0, 0, 0, 0, 0});
+      private Entries.Scan scan = from(firstPlace());
 
       @Override
       public @Nullable Entry next() {
@@ -112,6 +113,21 @@ public final class Grid {
         return scans.apply(KeyRange.halfOpen(key(place, SEARCH, box), null));
       }
     };
+  }
+
+  /** Fetches the leaves at which a {@link #search} will land, which it would miss one by one. */
+  static void prefetch(double[] box, Tree tree) {
+    tree.prefetchLeaves(
+        key(firstPlace(), SEARCH, box),
+        met -> {
+          int[] place = placeIn((TableKey) met);
+          return skip(place, box) ? key(place, SEARCH, box) : met;
+        });
+  }
+
+  /** It lies before all entries. */
+  private static int[] firstPlace() {
+    return new int[] {LOWEST_LEVEL - 1, 0, 0, 0, 0, 0};
   }
 
   static String describe(TableKey key) {

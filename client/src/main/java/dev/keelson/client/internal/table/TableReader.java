@@ -99,6 +99,7 @@ public record TableReader(
   public Entries.Scan meeting(long table, IndexSpec spec, double[] box) {
     StoredIndex index = ready(table, spec);
     List<IndexId> stripes = index.trees();
+    stripes.forEach(stripe -> Grid.prefetch(box, new Tree(internals, stripe)));
     return Grid.search(box, range -> scan(table, index, stripes, range, true));
   }
 
