@@ -18,8 +18,8 @@ public final class TreeWriter {
   /** How full a bulk load leaves nodes, so that the next single puts do not all split one. */
   private static final int FILL_ENTRIES = MAX_ENTRIES * 3 / 4;
 
-  /** A leaf on which writers meet is halved if it has this many, so that they meet less. */
-  private static final int CONTESTED_ENTRIES = 6;
+  /** The fewest entries in a piece of a contested leaf. */
+  private static final int CONTESTED_ENTRIES = 3;
 
   private final Tree nodes;
   private final long root;
@@ -34,11 +34,13 @@ public final class TreeWriter {
 
   /** Adds or replaces the entries of a leaf of any size. */
   void putAll(Node entries) {
-    Node top = insert(nodes.load(root), entries);
+    Node top = insert(root, entries);
     if (top == null) {
       return;
     }
-    for (int pieces = piecesOf(top, root); pieces > 1; pieces = piecesOf(top, root)) {
+    for (int pieces = piecesOf(top, root, 0, entries.key(0));
+        pieces > 1;
+        pieces = piecesFor(top.size())) {
       Node.Builder parent = new Node.Builder(top.height() + 1, 2);
       // Each level starts on a page of its own, so that branches ship with branches.
       store(top, top.key(0), parent, nodes.createApart(), pieces);
@@ -48,8 +50,9 @@ public final class TreeWriter {
   }
 
   /** The node with the entries added under it, perhaps overfull; null if it stays as it is. */
-  private @Nullable Node insert(Node node, Node entries) {
-    return node.isLeaf() ? insertInLeaf(node, entries) : insertInBranch(node, entries);
+  private @Nullable Node insert(long id, Node entries) {
+    Node node = nodes.load(id);
+    return node.isLeaf() ? insertInLeaf(node, entries) : insertInBranch(id, node, entries);
   }
 
   private static @Nullable Node insertInLeaf(Node leaf, Node entries) {
@@ -68,7 +71,7 @@ public final class TreeWriter {
     return changed ? merged.build() : null;
   }
 
-  private @Nullable Node insertInBranch(Node branch, Node entries) {
+  private @Nullable Node insertInBranch(long id, Node branch, Node entries) {
     Node.Builder grown = new Node.Builder(branch.height(), branch.size() + 1);
     int copied = 0;
     int from = 0;
@@ -78,7 +81,7 @@ public final class TreeWriter {
       if (to <= from || child < copied) {
         throw new IllegalStateException("The keys of index " + root + " are out of order");
       }
-      Node changed = insert(nodes.load(branch.id(child)), entries.slice(from, to));
+      Node changed = insert(branch.id(child), entries.slice(from, to));
       if (changed != null) {
         grown.add(branch, copied, child);
         store(
@@ -86,7 +89,7 @@ public final class TreeWriter {
             branch.key(child),
             grown,
             branch.id(child),
-            piecesOf(changed, branch.id(child)));
+            piecesOf(changed, branch.id(child), id, entries.key(from)));
         copied = child + 1;
       }
       from = to;
@@ -159,9 +162,22 @@ public final class TreeWriter {
     return rest.build();
   }
 
-  private int piecesOf(Node node, long id) {
-    boolean isHalved = node.isLeaf() && node.size() >= CONTESTED_ENTRIES && nodes.isContested(id);
-    return Math.max(piecesFor(node.size()), isHalved ? 2 : 1);
+  /**
+   * Into how many pieces a node goes that has taken in this key, among others. A leaf on which
+   * writers meet goes into small ones, so that they meet less. That is no use if they all append to
+   * it, or if they would meet on its parent instead.
+   *
+   * @param parent 0 for the root
+   */
+  private int piecesOf(Node node, long id, long parent, Object added) {
+    boolean isScattered =
+        node.isLeaf()
+            && nodes.isContested(id)
+            && node.search(added) < node.size() - 1
+            && (parent == 0 || !nodes.isContested(parent));
+    return Math.max(
+        piecesFor(node.size()),
+        isScattered ? Math.min(node.size(), MAX_ENTRIES) / CONTESTED_ENTRIES : 1);
   }
 
   private static int piecesFor(int size) {

@@ -47,7 +47,10 @@ public sealed class Tx extends Attempt
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
 
-  /** Past this, it spreads no sums and halves no leaves, which could take it over its limits. */
+  /**
+   * Past this, it spreads no sums and splits no contested leaves, which could take it over its
+   * limits.
+   */
   private static final int MOST_WRITES_TO_SPREAD = 1024;
 
   /** What the cache has heard just before a transaction begins. */
