@@ -147,6 +147,16 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
     }
   }
 
+  /** Whether two versions of a member have the same values in its fields, and so the same keys. */
+  boolean isSameIn(TableForms.Fields one, TableForms.Fields other) {
+    for (Field field : fields) {
+      if (!one.at(field.path).equals(other.at(field.path))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private List<TableKey> valuesOf(TableForms.Fields stored) {
     List<TableKey> keys = List.of(TableKey.EMPTY);
     for (Field field : fields) {

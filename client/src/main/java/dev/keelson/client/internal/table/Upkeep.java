@@ -90,29 +90,41 @@ public final class Upkeep {
   public void add(long id, byte @Nullable [] before, byte @Nullable [] after) {
     long from = Membership.tableOf(before);
     long to = Membership.tableOf(after);
-    if (before != null && from != 0) {
-      TableForms.Fields fields = TableForms.installed().fieldsOf(before);
-      for (StoredIndex index : indexesOf(from)) {
-        long removed = index.state() == TableDefinition.State.BUILDING ? from : Entry.NONE;
-        index
-            .spec()
-            .enteredKeysOf(id, fields)
-            .forEach(key -> changes.of(index.treeFor(key)).put(key, removed));
-      }
-      if (from != to) {
-        departures.add(new Departure(from, id));
-      }
-    }
-    if (after != null && to != 0) {
-      TableForms.Fields fields = TableForms.installed().fieldsOf(after);
+    TableForms.Fields old =
+        before == null || from == 0 ? null : TableForms.installed().fieldsOf(before);
+    TableForms.Fields next =
+        after == null || to == 0 ? null : TableForms.installed().fieldsOf(after);
+    if (old != null && next != null && from == to) {
       for (StoredIndex index : indexesOf(to)) {
-        for (TableKey key : index.spec().keysOf(id, fields)) {
-          if (changes.of(index.treeFor(key)).remove(key) == null) {
-            Added entry = new Added(to, index, key, id);
-            enter(entry);
-            requireTarget(entry);
-          }
+        if (index.state() != TableDefinition.State.READY || !index.spec().isSameIn(old, next)) {
+          removeKeys(id, old, from, index);
+          addKeys(id, next, to, index);
         }
+      }
+      return;
+    }
+    if (old != null) {
+      indexesOf(from).forEach(index -> removeKeys(id, old, from, index));
+      departures.add(new Departure(from, id));
+    }
+    if (next != null) {
+      indexesOf(to).forEach(index -> addKeys(id, next, to, index));
+    }
+  }
+
+  private void removeKeys(long id, TableForms.Fields fields, long table, StoredIndex index) {
+    long removed = index.state() == TableDefinition.State.BUILDING ? table : Entry.NONE;
+    for (TableKey key : index.spec().enteredKeysOf(id, fields)) {
+      changes.of(index.treeFor(key)).put(key, removed);
+    }
+  }
+
+  private void addKeys(long id, TableForms.Fields fields, long table, StoredIndex index) {
+    for (TableKey key : index.spec().keysOf(id, fields)) {
+      if (changes.of(index.treeFor(key)).remove(key) == null) {
+        Added entry = new Added(table, index, key, id);
+        enter(entry);
+        requireTarget(entry);
       }
     }
   }
