@@ -20,6 +20,10 @@ It now demands them if the body was told the same or created one pipe, and that 
 A loop over plain values reads nothing, so a source in whose lists an element has moved counts as lost too. The old value comes from the history, and counts as shifted if that has expired.
 An element that is replaced in its place is taken for the same one, edited.
 
+**Why a lost source cannot be forgiven.** A route reads the obstacles `a`, `b` and `c`, and makes two legs. Another body reads the pipes `a`, `b` and `c`, and makes tagged copies of the first two.
+When `a` goes, both read `b` and `c`, and both create two objects with new values. The library sees the same calls, yet the first should keep its ids, and in the second the copy of `b` would become that of `c`.
+So the refusal stays, as a known issue (`RedoLosesASourceAndItsIds`). Only a key that the tool gives each creation could end it.
+
 ## A session's file that is overwritten in place
 
 Each write now compares the length, the time and the last record's head with what the session left. If only the time differs, it reads the file and compares a checksum, so touching it does no harm.

@@ -85,9 +85,18 @@ class AdditionsTest {
   void aReadOfASumThatWasDeletedCanBeKept() {
     session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
     bob.write(tank.weight::delete);
-    assertThat(session.clashes()).extracting(Clash::id).startsWith(tank.weight.id());
-    session.clashes().forEach(session::keepMine);
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(tank.weight.id());
+    session.keepMine(session.clashes().getFirst());
     assertThat(session.save()).isPositive();
+  }
+
+  @Test
+  void aDeletedSumThatWasKeptClashesAgainWhenItComesBack() {
+    session.write("weigh", tx -> tx.put(other, new Pipe((int) tank.weight.get(tx))));
+    long deletion = bob.write(tank.weight::delete);
+    session.keepMine(session.clashes().getFirst());
+    bob.history().undo(deletion);
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(tank.weight.id());
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ConflictException;
@@ -12,12 +13,18 @@ import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Sum;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Workstation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits read a plan that changes 50 times a second, and add to one sum. So many saves clash. */
 class SavesBesideThePlanTest {
@@ -26,18 +33,15 @@ class SavesBesideThePlanTest {
   private static final int CALLS_EACH = 50;
 
   private final Scene scene = new Scene();
+  private final Scene.User founder = scene.connect(scene.leader());
+  private final Ref<Plan> plan =
+      founder.call(db -> Keelson.of(db).update(tx -> tx.createApart(new Plan(0))));
   private int clashes;
 
   @Test
   void neitherTheSavesNorThePlansWritersQueue() {
-    Scene.User founder = scene.connect(scene.leader());
-    Ref<Plan> plan = founder.call(db -> Keelson.of(db).update(tx -> tx.createApart(new Plan(0))));
     Sum sum = founder.call(db -> Keelson.of(db).update(ObjectTransaction::createSum));
-    List<Long> changes =
-        start(
-            5,
-            100 * MILLIS,
-            (db, _) -> () -> db.write(tx -> tx.modify(plan, old -> new Plan(old.revision + 1))));
+    List<Long> changes = startChanges();
     List<Long> saves =
         start(
             10,
@@ -63,6 +67,69 @@ class SavesBesideThePlanTest {
     assertThat(clashes).isPositive();
     assertThat(p99(changes)).isLessThan(100 * MILLIS);
     assertThat(p99(saves)).isLessThan(200 * MILLIS);
+  }
+
+  /** Left to chance, one try in ten would get through. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditThatOutlastsThePlansVersionsIsSavedWithinFourTries(boolean redoes) {
+    List<Long> changes = startChanges();
+    List<Integer> tries = new ArrayList<>();
+    List<Long> saves =
+        start(
+            1,
+            20 * MILLIS,
+            (db, workstation) ->
+                () -> {
+                  Consumer<ObjectTransaction> body =
+                      tx -> {
+                        tx.create(tx.get(plan));
+                        workstation.sleep(40 * MILLIS);
+                      };
+                  try (ObjectEditingSession session = db.edit()) {
+                    session.write("edit", body);
+                    int tried = 1;
+                    for (; !tryToSave(session); tried++) {
+                      if (redoes) {
+                        var _ =
+                            catchThrowableOfType(
+                                ConflictException.class, () -> session.redo(session.clashes()));
+                      } else {
+                        session.edits().forEach(session::discard);
+                        session.write("edit", body);
+                      }
+                    }
+                    tries.add(tried);
+                  }
+                });
+    scene.await("all calls", () -> changes.size() + saves.size() == 6 * CALLS_EACH);
+
+    assertThat(Collections.max(tries)).isBetween(2, 4);
+    assertThat(clashes).isLessThan(CALLS_EACH / 5);
+    assertThat(p99(changes)).isLessThan(100 * MILLIS);
+  }
+
+  @Test
+  void anEditReservesNothingIfAPersonHasPausedSinceTheClash() {
+    startChanges();
+    scene.world.run(2 * SECONDS);
+    ObjectEditingSession session = founder.call(db -> Keelson.of(db).edit());
+    Runnable edit = () -> founder.call(_ -> session.write("edit", tx -> tx.create(tx.get(plan))));
+    edit.run();
+    scene.world.run(200 * MILLIS);
+    assertThat(founder.<Boolean>call(_ -> tryToSave(session))).isFalse();
+    scene.world.run(SECONDS);
+
+    List<Reply> grants = scene.repliesTo(Request.Reserve.class, founder.workstation::equals);
+    edit.run();
+    assertThat(grants).isEmpty();
+  }
+
+  private List<Long> startChanges() {
+    return start(
+        5,
+        100 * MILLIS,
+        (db, _) -> () -> db.write(tx -> tx.modify(plan, old -> new Plan(old.revision + 1))));
   }
 
   private boolean tryToSave(ObjectEditingSession session) {

@@ -36,6 +36,7 @@ final class DraftHost implements Draft.Host, Structures {
   private final EditLog.Prefix earlier;
   private final NewIds ids;
   private final SpareIds spareIds;
+  private final EditReserver reserver;
   private final UnseenEntries unseen;
   private final Map<IndexId, DraftEntries> indexes = new LinkedHashMap<>();
 
@@ -45,6 +46,7 @@ final class DraftHost implements Draft.Host, Structures {
     this.earlier = earlier.soFar();
     this.ids = ids;
     spareIds = state.spareIds;
+    reserver = state.reserver;
     this.unseen = unseen;
     draft = new Draft(state.shared, earlier.cache, present, this);
   }
@@ -129,6 +131,11 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public Entries.Scan forBody(Entries.Scan scan) {
     return ids.recorder.following(scan);
+  }
+
+  @Override
+  public boolean reserveForHotRead(long id) {
+    return reserver.reserveForHotRead(id);
   }
 
   @Override

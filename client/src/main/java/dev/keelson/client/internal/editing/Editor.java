@@ -70,6 +70,7 @@ public final class Editor implements EditingSession {
         () -> {
           saver.checkNoDoubt();
           state.keeper.checkWritable();
+          state.reserver.beforeReading();
           Deadline deadline = shared.fetcher.newDeadline();
           long present = presence.await(deadline);
           boolean isOnline = present != Draft.OFFLINE;
@@ -108,6 +109,7 @@ public final class Editor implements EditingSession {
   public List<Clash> clashes() {
     return lock.online(
         () -> {
+          state.reserver.beforeReading();
           listed = Culprits.name(state, state.findClashes());
           return listed;
         });
@@ -152,6 +154,7 @@ public final class Editor implements EditingSession {
     return lock.online(
         () -> {
           state.keeper.checkWritable();
+          state.reserver.beforeReading();
           return new Redo(state, drafter, accepted).run();
         });
   }

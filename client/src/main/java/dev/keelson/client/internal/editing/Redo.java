@@ -149,6 +149,7 @@ final class Redo {
     List<Clash> clashes = state.findClashes();
     for (Clash clash : clashes) {
       if (clash.isSavedCopy() || !isKnown(clash, accepted)) {
+        state.reserver.onRefused(clashes);
         throw state.conflict(
             clash,
             "Nothing was redone, because this clash of \"%s\" has been neither listed nor"

@@ -117,6 +117,9 @@ final class Resolver {
     long newest = Collections.max(versions.values());
     checkAsListed(newest == clash.currentVersion(), newest);
     byte[] theirs = present.value();
+    if (isSum() && theirs == null) {
+      DeletedSums.formerParts(state.history, clash).forEach(part -> versions.put(part, newest));
+    }
     if (IndexNodes.isNode(theirs)
         || (theirs == null && changesStructure())
         || (isSum() && theirs != null && log.objects.isDeleted(id))) {

@@ -132,9 +132,11 @@ final class Saver {
           .update(
               log.cache,
               tx -> attempt(tx, log, changes, last),
+              state.reserver.forSave(),
               number -> outcomes.onSaved(state.lastSave, number))
           .commitNumber();
     } catch (Clashed e) {
+      state.reserver.onRefused(e.clashes);
       throw state.conflict(e.clashes);
     } catch (InDoubtException e) {
       // One that the last body throws is about some other commit.
@@ -147,6 +149,7 @@ final class Saver {
       }
       throw e;
     } finally {
+      state.reserver.afterSave(log);
       outcomes.onLost();
       state.keeper.noteOutcome();
     }

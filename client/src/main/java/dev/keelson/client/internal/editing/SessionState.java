@@ -34,6 +34,7 @@ final class SessionState {
   final ShownEntries shownEntries = new ShownEntries();
 
   final SpareIds spareIds = new SpareIds(this);
+  final EditReserver reserver;
   volatile EditLog log;
 
   /** Is set once, while the session is opened. */
@@ -49,6 +50,7 @@ final class SessionState {
     this.shared = shared;
     this.history = history;
     this.references = references;
+    reserver = new EditReserver(this);
     log = new EditLog(shared.session.cache());
   }
 
@@ -87,7 +89,8 @@ final class SessionState {
   List<Clash> findClashes() {
     keeper.verify(true);
     EditLog edits = log;
-    return shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
+    return DeletedSums.withoutParts(
+        history, shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view)));
   }
 
   /** Tells of one clash, and of what to do. */

@@ -66,6 +66,9 @@ public final class Draft extends Tx {
     /** Is told whenever the body reads an object's value. */
     void onRead(long id);
 
+    /** Precedes the first read of a hot object, and tells whether the cache has moved. */
+    boolean reserveForHotRead(long id);
+
     /** An id for an object that is created offline. */
     long spareId();
 
@@ -401,9 +404,9 @@ public final class Draft extends Tx {
     }
   }
 
-  /** An edit has just asked for the present, and may stand unsaved for hours anyway. */
+  /** An edit has just asked for the present, so only a reservation moves it. */
   @Override
   boolean movesForHotObject(long id) {
-    return false;
+    return !readsNode && host.reserveForHotRead(id);
   }
 }

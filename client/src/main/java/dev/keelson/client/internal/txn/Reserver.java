@@ -264,18 +264,28 @@ final class Reserver {
     }
   }
 
-  private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
-    long hold = millis(nanos);
-    long limit = (long) Math.ceil(READER_SLACK * hold);
-    boolean slow = isSlow(nanos - hotUsage.commitNanos(false));
-    await(
-        new Reservation.Terms(reads, ObjectSet.EMPTY, hold, limit, false, false, slow ? hold : 0),
-        reads,
-        deadline);
+  /** Gives the first attempt a reservation that was taken before the update began. */
+  void adopt(EarlyReservation early) {
+    reservation = early.held;
+    asked = true;
+    hotReadNanos = now();
   }
 
-  private boolean isSlow(long computeNanos) {
-    return computeNanos >= SLOW_BODY_NANOS || isDistant();
+  /** For a reader of hot objects that will hold them for this long. */
+  static Reservation.Terms termsForReading(Transactions shared, ObjectSet reads, long nanos) {
+    long hold = millis(nanos);
+    long limit = (long) Math.ceil(READER_SLACK * hold);
+    boolean slow = isSlow(shared, nanos - shared.hotUsage.commitNanos(false));
+    return new Reservation.Terms(
+        reads, ObjectSet.EMPTY, hold, limit, false, false, slow ? hold : 0);
+  }
+
+  private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
+    await(termsForReading(shared, reads, nanos), reads, deadline);
+  }
+
+  private static boolean isSlow(Transactions shared, long computeNanos) {
+    return computeNanos >= SLOW_BODY_NANOS || shared.session.roundTrips.isDistant();
   }
 
   private void learnFrom(Tx tx) {
@@ -345,7 +355,7 @@ final class Reserver {
       defers = true;
       read.addAll(deferrableReads);
     }
-    boolean slow = isSlow(bodyNanos) || (defers && wasLate);
+    boolean slow = isSlow(shared, bodyNanos) || (defers && wasLate);
     await(
         new Reservation.Terms(
             read.without(written),

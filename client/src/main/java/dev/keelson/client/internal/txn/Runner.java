@@ -107,7 +107,7 @@ public final class Runner {
   }
 
   public <T extends @Nullable Object> Result<T> update(Cache cache, Function<? super Tx, T> body) {
-    return update(cache, body, number -> {});
+    return update(cache, body, null, number -> {});
   }
 
   /**
@@ -116,12 +116,15 @@ public final class Runner {
    * @param onCommitted is told the commit's number before any further wait
    */
   public <T extends @Nullable Object> Result<T> update(
-      Cache cache, Function<? super Tx, T> body, LongConsumer onCommitted) {
+      Cache cache,
+      Function<? super Tx, T> body,
+      @Nullable EarlyReservation early,
+      LongConsumer onCommitted) {
     Deadline deadline = shared.fetcher.newDeadline();
     Result<T> result;
     try (Permit permit = updateLimiter.enter(deadline);
         PullPolicy.Use use = cache.beginUse()) {
-      result = update(cache, body, deadline, permit);
+      result = update(cache, body, early, deadline, permit);
     }
     onCommitted.accept(result.commitNumber());
     shared.refiller.awaitPicture(deadline);
@@ -206,10 +209,14 @@ public final class Runner {
   }
 
   private <T extends @Nullable Object> Result<T> update(
-      Cache cache, Function<? super Tx, T> body, Deadline deadline, Permit permit) {
+      Cache cache,
+      Function<? super Tx, T> body,
+      @Nullable EarlyReservation early,
+      Deadline deadline,
+      Permit permit) {
     long lastAttemptNanos = deadline.endNanos();
     long present = Attempt.NO_READ_INDEX;
-    boolean askedFirst = asksFirst(updates);
+    boolean askedFirst = early == null && asksFirst(updates);
     if (askedFirst) {
       shared.fetcher.refresh(cache, cache.favourite(), deadline);
     } else if (session.hasSite()) {
@@ -217,6 +224,9 @@ public final class Runner {
     }
     Tx.Start start = askedFirst ? Tx.Start.FRESH : Tx.Start.STALE;
     Reserver reserver = new Reserver(shared, cache, permit);
+    if (early != null) {
+      reserver.adopt(early);
+    }
     PageMasks lastReads = new PageMasks();
     List<Long> lostTo = new ArrayList<>(0);
     Function<Tx, T> whole = new UpdateBody<T>(body);

@@ -23,6 +23,7 @@ public final class Transactions {
   public final Committer committer;
   public final Bodies bodies;
   public final Runner runner;
+  public final SavePace savePace = new SavePace();
   private final long timeoutNanos;
   private @Nullable AllocatedPages space;
 
@@ -57,8 +58,13 @@ public final class Transactions {
     return spaceIn(cache).allocate(new Request.Allocate(0, pages));
   }
 
+  /** How long a commit usually takes to be answered. */
+  public long commitNanos() {
+    return hotUsage.commitNanos(false);
+  }
+
   /** The objects that an update treats as hot. */
-  ObjectSet hotForUpdate() {
+  public ObjectSet hotForUpdate() {
     return heat.forUpdate(hotUsage.updateNanos(), session.roundTrips.isDistant());
   }
 

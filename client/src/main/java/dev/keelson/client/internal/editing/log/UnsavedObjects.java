@@ -54,7 +54,7 @@ public final class UnsavedObjects {
     return latest.get(id) instanceof State state && state.kind == Write.Kind.DELETE;
   }
 
-  LongStream ids() {
+  public LongStream ids() {
     return latest.keySet().stream().mapToLong(id -> id);
   }
 

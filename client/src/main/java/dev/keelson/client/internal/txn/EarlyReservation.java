@@ -1,0 +1,39 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.session.Deadline;
+import dev.keelson.protocol.ObjectSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reservation for reading hot objects that is taken before its update begins, as a session's
+ * edits read before its save. Nobody renews it, so it lapses if that update never comes.
+ */
+public final class EarlyReservation {
+  final Reservation held;
+
+  private EarlyReservation(Reservation held) {
+    this.held = held;
+  }
+
+  /**
+   * Waits for the grant. Null if it is refused.
+   *
+   * @param nanos the expected time from the grant until the commit is answered
+   */
+  public static @Nullable EarlyReservation await(
+      Transactions shared, Cache cache, ObjectSet reads, long nanos, Deadline deadline) {
+    Reservation.Terms terms = Reserver.termsForReading(shared, reads, nanos);
+    Reservation held = Reservation.await(shared, cache, terms, reads, deadline);
+    if (held == null) {
+      return null;
+    }
+    shared.session.leases.removeReservation(held.id());
+    return new EarlyReservation(held);
+  }
+
+  /** Gives it up, unless a commit has ended it. */
+  public void release() {
+    held.release();
+  }
+}
