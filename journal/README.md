@@ -74,6 +74,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Claims and editing sessions](claims-and-editing.md). Claims outlast a connection, and a session keeps its edits until they are saved.
 - [Indexes that the database maintains](tables.md). Each commit derives a table's entries from the bytes that it writes.
 - [Keeping the writers of a table, and of a sum, apart](writers-of-a-table.md). Only leaves are validated, and what is contested is split.
+- [What the slowest transactions of `tool` waited for](the-tail-of-tool.md). The generator's collector, edits that reserved nothing, and a chain of misses.
 - [Which new object is the same after a redo](ids-through-a-redo.md). Ids go by position only while the body meets the same things.
 - [What a CAD tool was promised](a-cad-tools-checklist.md). Each wish, with its test or figure.
 - [Sessions and undo go by entry](clashes-by-entry.md). Sessions and undo compare an index's entries, and not its nodes.

@@ -43,6 +43,9 @@ final class WorkerJvm {
     options.add("-Djdk.pollerMode=SYSTEM_THREADS");
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xmn4m") : concurrentCollector());
+      if (!small && assignment.ship().typed()) {
+        options.addAll(forRecords(cores));
+      }
     }
     options.addAll(extra);
     return options;
@@ -66,6 +69,23 @@ final class WorkerJvm {
             // Two of its threads would wake every millisecond to see whether to collect.
             "-XX:ShenandoahControlIntervalMin=10")
         : List.of("-XX:+UseZGC");
+  }
+
+  /**
+   * Dozens of workstations decode records in one heap. Shenandoah would collect for them on one
+   * thread, fall behind, and put whoever allocates to sleep. See journal/the-tail-of-tool.md.
+   */
+  private static List<String> forRecords(int cores) {
+    return hasOption("ShenandoahGCMode")
+        ? List.of(
+            "-XX:ConcGCThreads=" + Math.ceilDiv(cores, 2),
+            "-XX:ParallelGCThreads=" + cores,
+            "-XX:ShenandoahMinFreeThreshold=25",
+            "-XX:+AlwaysPreTouch",
+            // Pacing is deprecated, and the JVM warns even when it is turned off.
+            "-XX:-PrintWarnings",
+            "-XX:-ShenandoahPacing")
+        : List.of();
   }
 
   private static boolean hasOption(String name) {
