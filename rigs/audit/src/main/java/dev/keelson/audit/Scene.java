@@ -52,7 +52,7 @@ enum Scene {
 
   /** Lines for each node's settings. */
   String settings() {
-    return this == HISTORY ? "history_disk_percent = 2\ndisk_limit_bytes = 3_000_000_000\n" : "";
+    return this == HISTORY ? "history_disk_percent = 1\ndisk_limit_bytes = 600_000_000\n" : "";
   }
 
   List<Fault> faults() {

@@ -59,11 +59,11 @@ final class Replay {
       if (maker != null) {
         apply(commit, maker);
       } else {
-        // The library's own commits, for the admin's index or a reopened file, change nothing in
-        // the model.
+        // The library's own commits, such as those for the admin's index, change nothing in the
+        // model.
         verdict.require(
             commit.author().equals("admin")
-                || commit.message().equals("Cancel an interrupted save"),
+                || commit.message().matches("Cancel an interrupted save|.* the alternative .*"),
             Rule.FAILURE_HAS_NO_EFFECT,
             "nobody made",
             commit);

@@ -116,7 +116,9 @@ public final class Cluster {
     if (!settings.containsKey(server)) {
       settings.put(
           server,
-          Files.readString(file).replaceFirst("listen = (['\"])[^'\"]*:", "listen = $1127.0.0.1:")
+          Files.readString(file)
+                  .replaceFirst("history_disk_percent = .*", "")
+                  .replaceFirst("listen = (['\"])[^'\"]*:", "listen = $1127.0.0.1:")
               + "\n");
     }
     Files.writeString(file, settings.get(server) + moreSettings);

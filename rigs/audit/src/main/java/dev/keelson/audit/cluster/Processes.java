@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Starts and ends a run's JVMs, each by its party's name. */
 final class Processes {
+  private static final List<String> THREADINGS = List.of("adaptive", "dedicated", "restless");
 
   private final Path folder;
   private final Network network;
@@ -45,7 +47,15 @@ final class Processes {
 
   Process start(String party, int heapMegabytes, Class<?> main, String... arguments)
       throws IOException {
-    Process process = java(party, heapMegabytes, main, List.of(arguments)).start();
+    ProcessBuilder builder = java(party, heapMegabytes, main, List.of(arguments));
+    // The load is too light for a node to take more threads by itself.
+    builder
+        .command()
+        .add(
+            1,
+            "-Dkeelson.threading="
+                + THREADINGS.get(ThreadLocalRandom.current().nextInt(THREADINGS.size())));
+    Process process = builder.start();
     running.put(party, process);
     return process;
   }

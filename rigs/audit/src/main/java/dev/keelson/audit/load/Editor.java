@@ -1,10 +1,12 @@
 package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.audit.record.Rule;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.objects.ObjectEditingSession;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,10 +35,37 @@ final class Editor {
         editor.display();
       }
     }
+    if (Chance.oneIn(4)) {
+      editor.session.edits().stream().findFirst().ifPresent(editor::discard);
+      editor.display();
+    }
     int tries = 3;
     while (editor.save().failedWith(ConflictException.class) && --tries > 0) {
       editor.redo();
     }
+  }
+
+  /** Makes an edit in each of two sessions of an alternative, and merges it. */
+  static void editAndMerge(Connection connection) {
+    String name = connection.name() + " " + Chance.stamp();
+    List<String> kept;
+    try (ObjectEditingSession session = connection.db().alternative(name)) {
+      Editor editor = new Editor(connection, session);
+      editor.edit();
+      kept = editor.labels();
+    }
+    if (!kept.isEmpty()) {
+      try (ObjectEditingSession session = connection.db().alternative(name)) {
+        Editor editor = new Editor(connection, session);
+        connection.tape().require(editor.labels().equals(kept), Rule.FILE_KEEPS_EDITS, name);
+        editor.edit();
+        editor.display();
+        if (editor.save().number > 0) {
+          connection.tape().count("alternatives_merged");
+        }
+      }
+    }
+    connection.db().dropAlternative(name);
   }
 
   List<String> labels() {
@@ -82,18 +111,19 @@ final class Editor {
 
   void display() {
     Call call = connection.call(Kind.DISPLAY).over(this::unsaved);
-    call.make(
-        () ->
-            session.read(
-                view ->
-                    call.run(
-                        view,
-                        run -> {
-                          new Fittings(run).browse();
-                          new Catalogue(run).browse();
-                          new Fittings(run).browse();
-                          run.get(run.anyShared());
-                        })));
+    call.make(() -> session.read(view -> call.run(view, Editor::show)));
+    try {
+      connection.call(Kind.OFFLINE).over(this::unsaved).run(session.offline(), Editor::show);
+    } catch (UnavailableException notCached) {
+      // What it did show must still be of one state.
+    }
+  }
+
+  private static void show(Run run) {
+    new Catalogue(run).browse();
+    new Fittings(run).browse();
+    new Fittings(run).browse();
+    run.get(run.anyShared());
   }
 
   Call save() {

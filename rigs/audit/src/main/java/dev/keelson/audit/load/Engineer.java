@@ -34,22 +34,27 @@ record Engineer(Connection connection) {
                 end.accept(run);
               })
           .created()
-          .forEach(Recent::add);
+          .forEach(Recent.CREATED::add);
     }
   }
 
-  private static void change(Run run, int dice) {
+  private void change(Run run, int dice) {
     if (run.random.nextInt(3) == 0) {
       run.browse();
     }
-    if (dice < 6) {
+    if (run.random.nextInt(12) == 0) {
+      run.browseNested(connection.db());
+    }
+    if (dice < 1) {
+      run.setRoot();
+    } else if (dice < 6) {
       new Catalogue(run).reshape(30);
     } else if (dice < 12) {
       run.overwrite(run.any(Pool.BLIND));
     } else if (dice < 18) {
       run.create(Chance.oneIn(5) ? 12_000 : 200, Chance.oneIn(2) ? run.any(Pool.SMALL) : 0);
     } else if (dice < 26) {
-      Recent.any().ifPresent(dice < 22 ? run::delete : run::change);
+      Recent.CREATED.any().ifPresent(dice < 22 ? run::delete : run::change);
     } else if (dice < 30) {
       run.get(run.anyShared());
     } else if (dice < 55) {
@@ -103,6 +108,17 @@ record Engineer(Connection connection) {
         });
   }
 
+  /** Many of these make the leaves of the tables and of the set hot. */
+  void useTables() {
+    connection.update(
+        run -> {
+          new Fittings(run).change();
+          if (run.random.nextBoolean()) {
+            new Catalogue(run).tally();
+          }
+        });
+  }
+
   void sweep() {
     connection.update(run -> run.sweep(8).forEach(run::change));
   }
@@ -117,6 +133,12 @@ record Engineer(Connection connection) {
               case 2 -> new Fittings(run).change();
               case 3 -> new Catalogue(run).tally();
               case 4 -> run.get(run.any(Pool.SWEPT));
+              case 5 -> {
+                run.readRoot();
+                if (run.random.nextInt(4) == 0) {
+                  run.setRoot();
+                }
+              }
               default -> run.get(run.any(Pool.KILO));
             }
             Loops.pause(Chance.below(pauseMillis));
@@ -174,7 +196,7 @@ record Engineer(Connection connection) {
                 run -> {
                   run.change(run.any(Pool.KILO));
                   switch (run.random.nextInt(6)) {
-                    case 0 -> Recent.any().ifPresent(run::delete);
+                    case 0 -> Recent.CREATED.any().ifPresent(run::delete);
                     case 1 -> run.create(100, 0);
                     case 2 -> new Catalogue(run).reshape(10);
                     case 3 -> new Catalogue(run).tally();

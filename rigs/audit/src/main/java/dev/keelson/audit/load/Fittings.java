@@ -31,8 +31,18 @@ record Fittings(Run run) {
     }
   }
 
-  record Fitting(long stamp, int tag, Ref<Article> article, Box box, int deck) {
+  /** It is {@code loose} while it is in no table. Long notes make it travel alone. */
+  record Fitting(
+      long stamp, int tag, Ref<Article> article, Box box, int deck, boolean loose, String notes) {
+    Fitting with(int otherTag, boolean isLoose) {
+      return new Fitting(Chance.stamp(), otherTag, article, box, deck, isLoose, notes);
+    }
+
     String digest() {
+      if (loose) {
+        return Long.toString(stamp);
+      }
+
       return stamp
           + ",tag="
           + tag
@@ -101,7 +111,7 @@ record Fittings(Run run) {
   /** Mostly without a look at what is in the way, so that only the constraints stop it. */
   void change() {
     int tag = anyTag();
-    switch (run.random.nextInt(10)) {
+    switch (run.random.nextInt(13)) {
       case 0, 1, 2 -> {
         Fitting fitting = fresh(tag, articleFor(tag));
         wrote(table().create(run.tx(), fitting), fitting.digest());
@@ -115,6 +125,15 @@ record Fittings(Run run) {
         tagged(tag).ifPresent(ref -> retag(ref, otherTag));
         other.ifPresent(ref -> retag(ref, tag));
       }
+      case 9 -> tagged(tag).ifPresent(this::takeOut);
+      case 10 -> Recent.LOOSE.any().ifPresent(id -> putBack(Ref.of(Fitting.class, id)));
+      case 11 ->
+          tagged(tag)
+              .ifPresent(
+                  ref -> {
+                    run.tx().raw().delete(ref.id());
+                    wrote(ref, Step.ABSENT);
+                  });
       case 7, 8 -> article(anyCode()).ifPresent(this::delete);
       default ->
           article(anyCode())
@@ -143,7 +162,14 @@ record Fittings(Run run) {
 
   private Fitting fresh(int tag, Ref<Article> article) {
     Box box = Box.in(run.random.nextInt(CELLS), run.random.nextDouble(0.05, 0.5));
-    return new Fitting(Chance.stamp(), tag, article, box, run.random.nextInt(DECKS));
+    return new Fitting(
+        Chance.stamp(),
+        tag,
+        article,
+        box,
+        run.random.nextInt(DECKS),
+        false,
+        "n".repeat(run.random.nextInt(12) == 0 ? 10_000 : 0));
   }
 
   private Ref<Article> articleFor(int tag) {
@@ -206,13 +232,36 @@ record Fittings(Run run) {
   }
 
   private void retag(Ref<Fitting> ref, int tag) {
+    read(ref).ifPresent(old -> put(ref, old.with(tag, false)));
+  }
+
+  private void takeOut(Ref<Fitting> ref) {
     read(ref)
         .ifPresent(
-            old -> put(ref, new Fitting(Chance.stamp(), tag, old.article, old.box, old.deck)));
+            old -> {
+              table().remove(run.tx(), ref);
+              put(ref, old.with(old.tag, true));
+              Recent.LOOSE.add(ref.id());
+            });
+  }
+
+  private void putBack(Ref<Fitting> ref) {
+    read(ref)
+        .filter(Fitting::loose)
+        .ifPresent(
+            old -> {
+              put(ref, old.with(old.tag, false));
+              table().add(run.tx(), ref);
+            });
   }
 
   private void put(Ref<Fitting> ref, Fitting fitting) {
-    run.tx().put(ref, fitting);
+    switch (run.random.nextInt(4)) {
+      case 0 -> run.tx().forcePut(ref, fitting);
+      case 1 -> run.tx().overwrite(ref, fitting);
+      default -> run.tx().put(ref, fitting);
+    }
+
     wrote(ref, fitting.digest());
   }
 

@@ -86,7 +86,8 @@ final class Historian {
 
   private void listVersions() {
     long id =
-        Recent.any()
+        Recent.CREATED
+            .any()
             .filter(_ -> Chance.oneIn(3))
             .orElse(connection.data().anyShared(ThreadLocalRandom.current()));
     int most = 1 + Chance.below(60);

@@ -3,6 +3,7 @@ package dev.keelson.audit.load;
 import dev.keelson.audit.record.Event.Breach;
 import dev.keelson.audit.record.Rule;
 import dev.keelson.audit.record.Tape;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
@@ -43,7 +44,10 @@ final class Loops {
                   while (!stopping) {
                     try {
                       work.run();
-                    } catch (LockedException | UnavailableException | OverloadedException e) {
+                    } catch (LockedException
+                        | InDoubtException
+                        | UnavailableException
+                        | OverloadedException e) {
                       tape.count("other_calls_refused");
                     } catch (RuntimeException | Error e) {
                       tape.add(

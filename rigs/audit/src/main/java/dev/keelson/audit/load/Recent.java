@@ -3,17 +3,23 @@ package dev.keelson.audit.load;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Some of the plain objects that this process has created. They may have been deleted since. */
+/** Some ids that this process has lately used. Their objects may have changed or gone since. */
 final class Recent {
-  private static final AtomicLongArray IDS = new AtomicLongArray(64);
+  /** Plain objects that it has created. */
+  static final Recent CREATED = new Recent();
+
+  /** Fittings that it has taken out of their table. */
+  static final Recent LOOSE = new Recent();
+
+  private final AtomicLongArray ids = new AtomicLongArray(32);
 
   private Recent() {}
 
-  static void add(long id) {
-    IDS.set(Chance.below(IDS.length()), id);
+  void add(long id) {
+    ids.set(Chance.below(ids.length()), id);
   }
 
-  static Optional<Long> any() {
-    return Optional.of(IDS.get(Chance.below(IDS.length()))).filter(id -> id != 0);
+  Optional<Long> any() {
+    return Optional.of(ids.get(Chance.below(ids.length()))).filter(id -> id != 0);
   }
 }

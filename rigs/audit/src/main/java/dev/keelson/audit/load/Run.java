@@ -1,6 +1,7 @@
 package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Step;
+import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import java.util.ArrayList;
@@ -88,6 +89,35 @@ final class Run {
     }
   }
 
+  void readRoot() {
+    String name = anyRoot();
+    note(
+        Step.Op.READ,
+        name,
+        view.raw().root(name).stream().mapToObj(Long::toString).findAny().orElse(Step.ABSENT));
+  }
+
+  void setRoot() {
+    String name = anyRoot();
+    long id = any(Pool.COLD);
+    tx().raw().setRoot(name, id);
+    note(Step.Op.WRITE, name, id);
+  }
+
+  private String anyRoot() {
+    return "r" + random.nextInt(8);
+  }
+
+  /** Browses in a nested read, which belongs to this run. Only before any write. */
+  void browseNested(Keelson db) {
+    db.read(
+        nested -> {
+          Run inner = new Run(nested, data, random.nextLong());
+          inner.browse();
+          return steps.addAll(inner.steps);
+        });
+  }
+
   /** Some objects of one busy page. */
   List<Long> sweep(int count) {
     int first = random.nextInt(Pool.SWEPT.count / Pool.SWEPT.perPage) * Pool.SWEPT.perPage;
@@ -106,11 +136,12 @@ final class Run {
         case 0 -> new Catalogue(this).browse();
         case 1, 2 -> new Fittings(this).browse();
         case 3 -> getAll(Stream.generate(this::anyShared).limit(10).toList());
-        case 4 -> Recent.any().ifPresent(this::get);
+        case 4 -> Recent.CREATED.any().ifPresent(this::get);
         case 5 -> get(any(Pool.LOCKED));
         case 6 -> get(any(Pool.BLIND));
         case 7 -> version(anyShared());
         case 8 -> sweep(6).forEach(this::get);
+        case 9 -> readRoot();
         default -> get(anyShared());
       }
     }

@@ -108,6 +108,7 @@ public final class Workstation {
     loops.repeat(300, engineer::readOffline);
     loops.repeat(500, engineer::changeAndUndo);
     loops.repeat(400, () -> Editor.editAndSave(first));
+    loops.repeat(2000, () -> Editor.editAndMerge(first));
     loops.repeat(300, new Historian(first)::ask);
     loops.repeat(6000, new Historian(first)::useBaselines);
     loops.repeat(400, holder::lockOrIntrude);
@@ -116,6 +117,7 @@ public final class Workstation {
     for (Connection other : connections.subList(1, connections.size())) {
       loops.repeat(150, new Engineer(other)::readOrUpdate);
       loops.repeat(desk.isFar() ? 2000 : 200, new Engineer(other)::useHotObject);
+      loops.repeat(300, new Engineer(other)::useTables);
       loops.repeat(desk.isFar() ? 2000 : 400, new Engineer(other)::sweep);
     }
     if (desk == Desk.MANY) {

@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
  *
  * <ul>
  *   <li>{@code b12} is the object 12 in plain bytes, by its checksum, and {@code o12} a typed one.
- *   <li>{@code k7} is an index's key, {@code m12} an object's place in the set, and {@code s} the
- *       sum.
+ *   <li>{@code k7} is an index's key, {@code r3} a root, {@code m12} an object's place in the set,
+ *       and {@code s} the sum.
  *   <li>A value such as {@code 81,tag=5,deck=2} puts its key in the groups {@code tag=5} and {@code
  *       deck=2}. A query names a group, and its value lists the keys that it found.
  * </ul>
