@@ -1,5 +1,6 @@
 package dev.keelson.audit.check;
 
+import dev.keelson.audit.record.Event.Upheld;
 import dev.keelson.audit.record.Event;
 import dev.keelson.audit.record.Event.Breach;
 import dev.keelson.audit.record.Event.Count;
@@ -25,7 +26,8 @@ public final class Checker {
     recording
         .all(Breach.class)
         .forEach(breach -> verdict.require(false, breach.rule(), breach.detail()));
-    recording.all(Count.class).forEach(count -> verdict.count(count.name(), count.value()));
+    recording.all(Upheld.class).forEach(upheld -> verdict.require(true, upheld.rule()));
+recording.all(Count.class).forEach(count -> verdict.count(count.name(), count.value()));
     new SessionFiles(recording, replay, verdict).check();
     verdict.count("faults", recording.all(Faulted.class).size());
 

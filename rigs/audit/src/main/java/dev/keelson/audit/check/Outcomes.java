@@ -21,8 +21,8 @@ import java.util.stream.LongStream;
 
 /** Checks how each call ended. */
 record Outcomes(Recording recording, Replay replay, Verdict verdict) {
-  /** The second that resolving may add, and one for a thread that waits for a core. */
-  private static final long GRACE = 2 * Span.SECOND;
+  /** The second that resolving may add, and half of one for waits for a core that are too short to be noted. */
+private static final long GRACE = 3 * Span.SECOND / 2;
 
   private static final long DEFAULT_TIMEOUT = 30 * Span.SECOND;
   private static final int A_FEW = 8;
@@ -95,9 +95,9 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
 
   private void checkError(Ended end) {
     List<Faulted> faults = recording.faultsDuring(end.time());
-    boolean wasFrozen = recording.wasFrozen(end.call(), end.time());
+    long excess = end.time().to() - end.time().from() - end.allowedNanos() - GRACE;
     verdict.require(
-        wasFrozen || end.time().to() - end.time().from() <= end.allowedNanos() + GRACE,
+        excess <= 0 || excess <= recording.stalledNanos(end.call(), end.time()),
         Rule.TIMEOUT_HOLDS,
         end,
         faults);

@@ -21,6 +21,10 @@ public final class Designer {
   private final Path file;
   private final Path copy;
   private final long doomedFrom;
+private long commitBegan;
+
+/** How long the last save took from the end of its body. */
+private int commitMillis;
 
   Designer(Connection connection, Desk desk, Path folder) {
     this.connection = connection;
@@ -62,7 +66,8 @@ public final class Designer {
   private void save(ObjectEditingSession session, Editor editor) throws IOException {
     boolean hasEdits = !editor.labels().isEmpty();
     Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
-    Call save = editor.save(() -> perhapsCrashWithin(desk.isFar() ? 250 : 40, 1));
+    Call save = editor.save(this::beforeCommit);
+if (save.number > 0) { commitMillis = (int) ((System.nanoTime() - commitBegan) / 1_000_000); }
     list(editor, false);
     if (save.number > 0 && hasEdits) {
       try (ObjectEditingSession twin = connection.db().edit(copy)) {
@@ -87,7 +92,9 @@ public final class Designer {
     }
   }
 
-  private void list(Editor editor, boolean reopened) {
+  private void beforeCommit() { commitBegan = System.nanoTime(); if (commitMillis > 0) { perhapsCrashWithin(commitMillis, 1); } }
+
+private void list(Editor editor, boolean reopened) {
     connection.tape().add(new FileListed(desk.label(), reopened, editor.labels()));
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.audit.load;
 
+import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Event.Count;
 import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Tape;
@@ -62,7 +63,8 @@ public final class Workstation {
   }
 
   private void run() throws IOException, InterruptedException {
-    if (desk == Desk.CROWD) {
+    Thread.startVirtualThread(this::noteStalls);
+if (desk == Desk.CROWD) {
       flood();
       return;
     }
@@ -163,7 +165,10 @@ public final class Workstation {
     }
   }
 
-  private void await(String file) {
+  private void noteStalls() { while (true) { long due = System.nanoTime() + Span.SECOND / 100; Chance.sleep(10);
+if (System.nanoTime() - due > Span.SECOND / 20) { tape.add(new Stalled(name, Span.since(due))); } } }
+
+private void await(String file) {
     while (!Files.exists(folder.resolve(file))) {
       Chance.sleep(100);
     }

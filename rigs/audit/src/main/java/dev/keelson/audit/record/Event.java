@@ -157,7 +157,10 @@ public sealed interface Event {
 
   record Frozen(String prefix, Span time) implements Event {}
 
-  /** From this time on, the history may lack room. */
+  /** A thread of this process was due to run, and did not. No library can return during that. */
+record Stalled(String process, Span time) implements Event {}
+
+/** From this time on, the history may lack room. */
   record RoomShort(long time) implements Event {}
 
   /** Adds to a counter of what the run has reached. */
@@ -166,6 +169,9 @@ public sealed interface Event {
   /** A breach that a process saw for itself. */
   record Breach(Rule rule, String detail) implements Event {}
 
-  /** The run came to its end, and must have reached these counters. */
+  /** A rule that a process found kept. */
+record Upheld(Rule rule) implements Event {}
+
+/** The run came to its end, and must have reached these counters. */
   record Finished(long newest, List<String> mustReach) implements Event {}
 }

@@ -1,5 +1,6 @@
 package dev.keelson.audit.record;
 
+import dev.keelson.audit.record.Event.Upheld;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.audit.record.Event.Breach;
 import dev.keelson.audit.record.Event.Count;
@@ -46,9 +47,7 @@ public final class Tape {
   }
 
   public void require(boolean holds, Rule rule, Object detail) {
-    if (!holds) {
-      add(new Breach(rule, detail.toString()));
-    }
+    add(holds ? new Upheld(rule) : new Breach(rule, detail.toString()));
   }
 
   /** All the events in a folder, tape by tape in the order of their names. */
