@@ -283,6 +283,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A display waited for a save that was stuck](display-waited-for-a-stuck-save.md)
 - [An offline display showed an edit beside older objects](offline-display-mixed-ages.md)
 - [A session's own save hid a colleague's change](own-save-hid-a-colleagues-change.md)
+- [A resolution dropped a change of table](resolution-dropped-a-change-of-table.md)
 - [`clashes()` missed the deletion of a blindly overwritten object](clashes-missed-a-deletion.md)
 - [An edit was given roots that lacked a colleague's](edit-saw-wrong-roots.md)
 - [A nested read was stale in an edit](nested-read-was-stale-in-an-edit.md)

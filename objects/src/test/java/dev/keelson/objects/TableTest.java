@@ -463,6 +463,38 @@ class TableTest {
     assertThat(Yard.faults(ann)).isEmpty();
   }
 
+  @Test
+  void aResolutionKeepsAChangeOfMembershipByEitherSide() {
+    for (boolean isMine : List.of(true, false)) {
+      for (boolean adds : List.of(false, true)) {
+        Consumer<ObjectTransaction> move =
+            adds ? tx -> parts.add(tx, plate) : tx -> parts.remove(tx, plate);
+        Consumer<ObjectTransaction> change =
+            tx -> tx.modify(plate, part -> part.withTag(part.tag() + "'"));
+        ObjectEditingSession session = ann.edit();
+        session.write("edit", isMine ? move : change);
+        bob.write(isMine ? change : move);
+        session.resolve(session.clashes().getFirst(), Part.class, (_, _, _) -> yard.part("merged"));
+        session.save();
+        assertThat(bob.read(yard::tags)).isEqualTo(adds ? List.of("merged") : List.of());
+      }
+    }
+    assertThat(Yard.faults(ann)).isEmpty();
+  }
+
+  @Test
+  void aResolutionDoesNotChooseBetweenTwoTables() {
+    Table<Part> spares = ann.update(tx -> tx.createTable(Part.class));
+    ann.write(tx -> parts.remove(tx, plate));
+    ObjectEditingSession session = ann.edit();
+    var edit = session.write("fit", tx -> parts.add(tx, plate));
+    bob.write(tx -> spares.add(tx, plate));
+    var clash = session.clashes().getFirst();
+    assertThatThrownBy(() -> session.resolve(clash, Part.class, (_, mine, _) -> mine))
+        .hasMessageContaining("which table");
+    assertThat(session.edits()).containsExactly(edit);
+  }
+
   record Survey(Instant at, double depth) {}
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.objects.internal.codec;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.internal.cbor.Cbor;
@@ -7,6 +8,7 @@ import dev.keelson.objects.internal.cbor.CborInput;
 import dev.keelson.objects.internal.cbor.CborOutput;
 import dev.keelson.protocol.Limits;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Adds and removes the field by which a member names its table. No record ever sees it. */
 public final class Marks {
@@ -29,6 +31,24 @@ public final class Marks {
             && Membership.markOf(next) == null
         ? with(next, mark.table())
         : next;
+  }
+
+  /**
+   * A value that was merged from two versions, in the table of whichever has changed that. Their
+   * records could not show it.
+   *
+   * @param base null if it is not known
+   */
+  public static byte[] merged(byte @Nullable [] base, byte[] mine, byte[] theirs, byte[] next) {
+    long own = Membership.tableOf(mine);
+    long other = Membership.tableOf(theirs);
+    if (own == other || (base != null && own == Membership.tableOf(base))) {
+      return carriedOver(theirs, next);
+    } else if (base != null && other == Membership.tableOf(base)) {
+      return with(next, own);
+    }
+    throw new KeelsonException(
+        "Nothing was resolved, because the two sides disagree on which table the object is in. Redo or discard the edit.");
   }
 
   /** The object as a member of this table, or given 0 as one that has left its table. */
