@@ -1,11 +1,11 @@
 package dev.keelson.audit.check;
 
-import dev.keelson.audit.record.Event.Upheld;
 import dev.keelson.audit.record.Event;
 import dev.keelson.audit.record.Event.Breach;
 import dev.keelson.audit.record.Event.Count;
 import dev.keelson.audit.record.Event.Faulted;
 import dev.keelson.audit.record.Event.Finished;
+import dev.keelson.audit.record.Event.Upheld;
 import dev.keelson.audit.record.Rule;
 import java.util.List;
 
@@ -27,7 +27,7 @@ public final class Checker {
         .all(Breach.class)
         .forEach(breach -> verdict.require(false, breach.rule(), breach.detail()));
     recording.all(Upheld.class).forEach(upheld -> verdict.require(true, upheld.rule()));
-recording.all(Count.class).forEach(count -> verdict.count(count.name(), count.value()));
+    recording.all(Count.class).forEach(count -> verdict.count(count.name(), count.value()));
     new SessionFiles(recording, replay, verdict).check();
     verdict.count("faults", recording.all(Faulted.class).size());
 

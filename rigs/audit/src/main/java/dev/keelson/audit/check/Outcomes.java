@@ -21,8 +21,11 @@ import java.util.stream.LongStream;
 
 /** Checks how each call ended. */
 record Outcomes(Recording recording, Replay replay, Verdict verdict) {
-  /** The second that resolving may add, and half of one for waits for a core that are too short to be noted. */
-private static final long GRACE = 3 * Span.SECOND / 2;
+  /**
+   * The second that resolving may add, and half of one for waits for a core that are too short to
+   * be noted.
+   */
+  private static final long GRACE = 3 * Span.SECOND / 2;
 
   private static final long DEFAULT_TIMEOUT = 30 * Span.SECOND;
   private static final int A_FEW = 8;

@@ -162,7 +162,8 @@ public final class Plants {
                     end.kind(),
                     end.outcome(),
                     end.number(),
-                    end.time(), -3 * Span.SECOND,
+                    end.time(),
+                    -3 * Span.SECOND,
                     "")));
     Predicate<Ended> calmRead =
         end ->

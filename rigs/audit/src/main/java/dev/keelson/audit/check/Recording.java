@@ -1,11 +1,11 @@
 package dev.keelson.audit.check;
 
-import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Event;
 import dev.keelson.audit.record.Event.Attempt;
 import dev.keelson.audit.record.Event.Ended;
 import dev.keelson.audit.record.Event.Faulted;
 import dev.keelson.audit.record.Event.Frozen;
+import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Step;
 import java.util.HashMap;
@@ -66,9 +66,17 @@ final class Recording {
     return all(Faulted.class).stream().filter(fault -> fault.time().meets(time)).toList();
   }
 
-  long stalledNanos(String caller, Span time) { return all(Stalled.class).stream().filter(stall -> caller.startsWith(stall.process())).map(Stalled::time).mapToLong(stall -> Math.max(0, Math.min(stall.to(), time.to()) - Math.max(stall.from(), time.from()))).sum(); }
+  long stalledNanos(String caller, Span time) {
+    return all(Stalled.class).stream()
+        .filter(stall -> caller.startsWith(stall.process()))
+        .map(Stalled::time)
+        .mapToLong(
+            stall ->
+                Math.max(0, Math.min(stall.to(), time.to()) - Math.max(stall.from(), time.from())))
+        .sum();
+  }
 
-boolean wasFrozen(String caller, Span time) {
+  boolean wasFrozen(String caller, Span time) {
     return all(Frozen.class).stream()
         .anyMatch(frozen -> caller.startsWith(frozen.prefix()) && frozen.time().meets(time));
   }

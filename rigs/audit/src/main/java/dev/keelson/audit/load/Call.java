@@ -33,12 +33,15 @@ final class Call {
   private Supplier<List<String>> edits = List::of;
   private int runs;
   private long bodyNanos;
+  private boolean libraryFetches;
   private List<Long> created = List.of();
   private @Nullable RuntimeException failure;
 
   Call(Connection connection, Kind kind) {
     this.connection = connection;
     this.kind = kind;
+    libraryFetches =
+        kind == Kind.UNDO || kind == Kind.SAVE || kind == Kind.EDIT || kind == Kind.DISPLAY;
     id = connection.name() + "." + CALLS.incrementAndGet();
   }
 
@@ -76,6 +79,8 @@ final class Call {
       }
       body.accept(run);
       created = run.created;
+      libraryFetches |=
+          run.steps.stream().anyMatch(step -> step.writes() && !step.key().startsWith("b"));
       return -1;
     } finally {
       connection
@@ -107,8 +112,9 @@ final class Call {
               ? doubt.transactionId()
               : String.valueOf(e.getMessage());
     }
-    // A begin and its commit are two calls. An undo first reads the history.
-    int timeouts = kind == Kind.BEGIN ? 2 : kind == Kind.UNDO ? 3 : 1;
+    // A begin and its commit are two calls. Each fetch has a timeout of its own, and of those that
+    // the library makes beside the body, two are allowed for.
+    int timeouts = (kind == Kind.BEGIN ? 2 : 1) + (libraryFetches ? 2 : 0);
     long allowed = bodyNanos + timeouts * connection.timeout().toNanos();
     connection
         .tape()

@@ -21,10 +21,10 @@ public final class Designer {
   private final Path file;
   private final Path copy;
   private final long doomedFrom;
-private long commitBegan;
+  private long commitBegan;
 
-/** How long the last save took from the end of its body. */
-private int commitMillis;
+  /** How long the last save took from the end of its body. */
+  private int commitMillis;
 
   Designer(Connection connection, Desk desk, Path folder) {
     this.connection = connection;
@@ -67,7 +67,9 @@ private int commitMillis;
     boolean hasEdits = !editor.labels().isEmpty();
     Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
     Call save = editor.save(this::beforeCommit);
-if (save.number > 0) { commitMillis = (int) ((System.nanoTime() - commitBegan) / 1_000_000); }
+    if (save.number > 0) {
+      commitMillis = (int) ((System.nanoTime() - commitBegan) / 1_000_000);
+    }
     list(editor, false);
     if (save.number > 0 && hasEdits) {
       try (ObjectEditingSession twin = connection.db().edit(copy)) {
@@ -92,9 +94,14 @@ if (save.number > 0) { commitMillis = (int) ((System.nanoTime() - commitBegan) /
     }
   }
 
-  private void beforeCommit() { commitBegan = System.nanoTime(); if (commitMillis > 0) { perhapsCrashWithin(commitMillis, 1); } }
+  private void beforeCommit() {
+    commitBegan = System.nanoTime();
+    if (commitMillis > 0) {
+      perhapsCrashWithin(commitMillis, 1);
+    }
+  }
 
-private void list(Editor editor, boolean reopened) {
+  private void list(Editor editor, boolean reopened) {
     connection.tape().add(new FileListed(desk.label(), reopened, editor.labels()));
   }
 

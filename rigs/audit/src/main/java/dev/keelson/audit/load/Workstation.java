@@ -1,7 +1,7 @@
 package dev.keelson.audit.load;
 
-import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Event.Count;
+import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Tape;
 import dev.keelson.client.ClientOptions;
@@ -64,7 +64,7 @@ public final class Workstation {
 
   private void run() throws IOException, InterruptedException {
     Thread.startVirtualThread(this::noteStalls);
-if (desk == Desk.CROWD) {
+    if (desk == Desk.CROWD) {
       flood();
       return;
     }
@@ -165,10 +165,17 @@ if (desk == Desk.CROWD) {
     }
   }
 
-  private void noteStalls() { while (true) { long due = System.nanoTime() + Span.SECOND / 100; Chance.sleep(10);
-if (System.nanoTime() - due > Span.SECOND / 20) { tape.add(new Stalled(name, Span.since(due))); } } }
+  private void noteStalls() {
+    while (true) {
+      long due = System.nanoTime() + Span.SECOND / 100;
+      Chance.sleep(10);
+      if (System.nanoTime() - due > Span.SECOND / 20) {
+        tape.add(new Stalled(name, Span.since(due)));
+      }
+    }
+  }
 
-private void await(String file) {
+  private void await(String file) {
     while (!Files.exists(folder.resolve(file))) {
       Chance.sleep(100);
     }

@@ -158,9 +158,9 @@ public sealed interface Event {
   record Frozen(String prefix, Span time) implements Event {}
 
   /** A thread of this process was due to run, and did not. No library can return during that. */
-record Stalled(String process, Span time) implements Event {}
+  record Stalled(String process, Span time) implements Event {}
 
-/** From this time on, the history may lack room. */
+  /** From this time on, the history may lack room. */
   record RoomShort(long time) implements Event {}
 
   /** Adds to a counter of what the run has reached. */
@@ -170,8 +170,8 @@ record Stalled(String process, Span time) implements Event {}
   record Breach(Rule rule, String detail) implements Event {}
 
   /** A rule that a process found kept. */
-record Upheld(Rule rule) implements Event {}
+  record Upheld(Rule rule) implements Event {}
 
-/** The run came to its end, and must have reached these counters. */
+  /** The run came to its end, and must have reached these counters. */
   record Finished(long newest, List<String> mustReach) implements Event {}
 }

@@ -1,9 +1,9 @@
 package dev.keelson.audit.record;
 
-import dev.keelson.audit.record.Event.Upheld;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.audit.record.Event.Breach;
 import dev.keelson.audit.record.Event.Count;
+import dev.keelson.audit.record.Event.Upheld;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
