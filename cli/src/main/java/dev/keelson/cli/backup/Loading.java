@@ -50,14 +50,14 @@ final class Loading {
 
   private static final int MAX_UNSAVED = 512;
 
-  private record Batch(BackupIndex.Entry entry, Step step) {
+  private record Batch(BackupIndex.Entry entry, ChainStage step) {
     RestoreMark.Position end() {
       return new RestoreMark.Position(step, entry.lastId());
     }
   }
 
   /** The parts that a run has taken, where it takes them, and its token, which is 0 with none. */
-  private record Share(RestoreMark mark, Set<Integer> parts, Step goal, long token) {}
+  private record Share(RestoreMark mark, Set<Integer> parts, ChainStage goal, long token) {}
 
   private final Database database;
   private final List<BackupSet> chain;
@@ -74,7 +74,7 @@ final class Loading {
    *
    * @param stops the steps at which they are to wait
    */
-  Loading(Database database, List<BackupSet> chain, NavigableSet<Step> stops, Meter meter) {
+  Loading(Database database, List<BackupSet> chain, NavigableSet<ChainStage> stops, Meter meter) {
     this.database = database;
     this.chain = chain;
     this.meter = meter;
@@ -82,21 +82,21 @@ final class Loading {
   }
 
   private static Share takeOver(
-      Transaction transaction, List<BackupSet> chain, NavigableSet<Step> stops) {
+      Transaction transaction, List<BackupSet> chain, NavigableSet<ChainStage> stops) {
     RestoreMark mark = RestoreMark.in(transaction, chain);
     mark.noteStagesOf(chain);
-    NavigableMap<Step, Set<Integer>> byGoal = new TreeMap<>();
+    NavigableMap<ChainStage, Set<Integer>> byGoal = new TreeMap<>();
     for (int number : chain.getFirst().parts()) {
       Part part = requireNonNull(mark.parts().get(number));
       if (part.state() != State.WAITING) {
-        Step goal = part.state() == State.LOADING ? part.step() : stops.higher(part.step());
+        ChainStage goal = part.state() == State.LOADING ? part.step() : stops.higher(part.step());
         byGoal.computeIfAbsent(requireNonNull(goal), _ -> new HashSet<>()).add(number);
       }
     }
     if (byGoal.isEmpty()) {
-      return new Share(mark, Set.of(), Step.START, 0);
+      return new Share(mark, Set.of(), ChainStage.START, 0);
     }
-    Step goal = byGoal.firstKey();
+    ChainStage goal = byGoal.firstKey();
     Set<Integer> parts = requireNonNull(byGoal.get(goal));
     long token = transaction.createApart(new byte[0]);
     for (int part : parts) {
@@ -141,7 +141,7 @@ final class Loading {
     int shardsAtOnce =
         Math.ceilDiv(SHARDS_PER_NODE * nodes * share.parts.size(), chain.getFirst().partCount());
     List<Integer> ends = new ArrayList<>();
-    for (Step step : steps().headSet(share.goal, true)) {
+    for (ChainStage step : steps().headSet(share.goal, true)) {
       for (BackupIndex.Entry entry :
           BackupIndex.interleaved(
               chain.get(step.backup()).indexes(), step.commit(), this::isOwn, shardsAtOnce)) {
@@ -159,15 +159,15 @@ final class Loading {
   }
 
   /** Those that any file at hand has. */
-  private NavigableSet<Step> steps() {
-    NavigableSet<Step> steps = new TreeSet<>();
+  private NavigableSet<ChainStage> steps() {
+    NavigableSet<ChainStage> steps = new TreeSet<>();
     for (int backup = 0; backup < chain.size(); backup++) {
       for (BackupIndex file : chain.get(backup).indexes()) {
         for (long commit : file.baselines()) {
-          steps.add(new Step(backup, commit));
+          steps.add(new ChainStage(backup, commit));
         }
       }
-      steps.add(new Step(backup, Section.Stage.LAST));
+      steps.add(new ChainStage(backup, Section.Stage.LAST));
     }
     return steps;
   }

@@ -139,12 +139,12 @@ public final class Restore {
       throws IOException {
     Database database = admin.database();
     Stops stops = new Stops(admin, chain);
-    NavigableSet<Step> steps = stops.steps();
+    NavigableSet<ChainStage> steps = stops.steps();
     List<Integer> own = chain.getFirst().parts();
-    Step announced = Step.START;
+    ChainStage announced = ChainStage.START;
     for (RestoreMark mark; (mark = markIn(database).orElse(null)) != null; ) {
       List<Integer> toLoad = mark.partsToLoad();
-      Step lowest = mark.lowestStep();
+      ChainStage lowest = mark.lowestStep();
       if (!Collections.disjoint(toLoad, own)) {
         new Loading(database, chain, steps, meter).run(cluster, admin.describe());
       } else if (mark.allWaitAt(steps.last())) {
@@ -157,7 +157,7 @@ public final class Restore {
       } else if (Collections.disjoint(mark.partsNotAt(steps.last()), own)) {
         return mark.partsNotAt(steps.last());
       } else {
-        Step ownStep = Objects.requireNonNull(mark.parts().get(own.getFirst())).step();
+        ChainStage ownStep = Objects.requireNonNull(mark.parts().get(own.getFirst())).step();
         if (!ownStep.equals(announced)) {
           announced = ownStep;
           notes.accept(

@@ -58,14 +58,14 @@ record RestoreMark(
    *
    * @param token that of the run which took it last, or 0. See {@link Loading}.
    */
-  record Part(State state, Step loaded, Step step, long token) {
-    static Part at(Step step, State state) {
+  record Part(State state, ChainStage loaded, ChainStage step, long token) {
+    static Part at(ChainStage step, State state) {
       return new Part(state, step, step, 0);
     }
   }
 
   /** An id within one step. It stays true if a damaged part is taken again. */
-  record Position(Step step, long id) implements Comparable<Position> {
+  record Position(ChainStage step, long id) implements Comparable<Position> {
     private static final Comparator<Position> ORDER =
         Comparator.comparing(Position::step).thenComparingLong(Position::id);
 
@@ -95,7 +95,7 @@ record RestoreMark(
       throw new IllegalArgumentException(
           "This cluster is not empty: it has had commits. Restore into a new one, from `keelson init`.");
     }
-    Part each = Part.at(Step.START, State.RELEASED);
+    Part each = Part.at(ChainStage.START, State.RELEASED);
     RestoreMark mark = new RestoreMark(backups, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     IntStream.rangeClosed(1, chain.getFirst().partCount())
         .forEach(part -> mark.parts.put(part, each));
@@ -144,21 +144,21 @@ record RestoreMark(
         .toList();
   }
 
-  Step lowestStep() {
+  ChainStage lowestStep() {
     return Collections.min(parts.values().stream().map(Part::step).toList());
   }
 
-  boolean allWaitAt(Step step) {
+  boolean allWaitAt(ChainStage step) {
     return partsNotAt(step).isEmpty();
   }
 
-  List<Integer> partsNotAt(Step step) {
+  List<Integer> partsNotAt(ChainStage step) {
     Part waiting = Part.at(step, State.WAITING);
     return parts.keySet().stream().filter(part -> !waiting.equals(parts.get(part))).toList();
   }
 
   /** Lets the parts that wait at this step go on. Returns false if there are none. */
-  boolean release(Step step) {
+  boolean release(ChainStage step) {
     Part waiting = Part.at(step, State.WAITING);
     boolean any = parts.containsValue(waiting);
     parts.replaceAll((_, part) -> part.equals(waiting) ? Part.at(step, State.RELEASED) : part);

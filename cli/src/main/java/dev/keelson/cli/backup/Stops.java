@@ -46,22 +46,22 @@ final class Stops {
   }
 
   /** The stages that the last backup's baselines name and all files at hand have, and the end. */
-  NavigableSet<Step> steps() {
-    NavigableSet<Step> steps = new TreeSet<>();
+  NavigableSet<ChainStage> steps() {
+    NavigableSet<ChainStage> steps = new TreeSet<>();
     for (int backup = 0; backup < chain.size(); backup++) {
       List<BackupIndex> files = chain.get(backup).indexes();
       for (long commit : byCommit.keySet()) {
         if (files.stream().allMatch(file -> file.baselines().contains(commit))) {
-          steps.add(new Step(backup, commit));
+          steps.add(new ChainStage(backup, commit));
         }
       }
     }
-    steps.add(new Step(chain.size() - 1, Section.Stage.LAST));
+    steps.add(new ChainStage(chain.size() - 1, Section.Stage.LAST));
     return steps;
   }
 
   /** Keeps the step's baselines, unless a part lacks them and has gone past. */
-  void pass(Step step, RestoreMark mark) throws IOException {
+  void pass(ChainStage step, RestoreMark mark) throws IOException {
     if (mark.allWaitAt(step)) {
       setRoots(step, chain.get(step.backup()).indexes().getFirst().rootsAt(step.commit()));
       long folded = database.read(view -> allWaitAt(view, step) ? view.commitNumber() : 0L);
@@ -80,7 +80,7 @@ final class Stops {
         });
   }
 
-  void finish(Step end) {
+  void finish(ChainStage end) {
     setRoots(end, chain.getLast().contents().end().roots());
   }
 
@@ -93,7 +93,7 @@ final class Stops {
     }
   }
 
-  private boolean allWaitAt(View view, Step step) {
+  private boolean allWaitAt(View view, ChainStage step) {
     return RestoreMark.isIn(view) && RestoreMark.in(view, chain).allWaitAt(step);
   }
 
@@ -101,7 +101,7 @@ final class Stops {
    * Replaces the roots by whole buckets, as many at a time as surely fit one transaction. The
    * mark's bucket goes last, since it may have no room for the mark beside the backup's roots.
    */
-  private void setRoots(Step step, List<Section.Root> roots) {
+  private void setRoots(ChainStage step, List<Section.Root> roots) {
     Map<String, Long> wanted = new HashMap<>();
     roots.forEach(root -> wanted.put(root.name(), root.id()));
     Stream<String> unwanted =
@@ -136,7 +136,7 @@ final class Stops {
         });
   }
 
-  private void unlessDone(Step step, Consumer<Transaction> body) {
+  private void unlessDone(ChainStage step, Consumer<Transaction> body) {
     database.write(
         transaction -> {
           if (transaction.root(Restore.UNFINISHED).isPresent() && allWaitAt(transaction, step)) {

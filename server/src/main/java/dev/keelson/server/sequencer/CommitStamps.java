@@ -38,6 +38,7 @@ final class CommitStamps {
   /** The last time before the clocks were set, until they have stayed so. Else {@link #last}. */
   private Reading believed;
 
+  /** When a jump of the clocks has lasted long enough to be {@link #believed}. */
   private long doubtedUntilMicros;
 
   /** {@code loggedMillis} is the last time in the log, or 0. */

@@ -109,7 +109,11 @@ final class DeferredCommits {
   private final Long2LongOpenHashMap guardedSlots = new Long2LongOpenHashMap();
 
   private int numberedSinceRebuild;
+
+  /** The size of the deferred commits' values. */
   private long bytes;
+
+  /** The pages that the deferred commits guard, counted once for each set that has them. */
   private long guardedPages;
 
   /** Begins a term by numbering what earlier leaders left deferred. */

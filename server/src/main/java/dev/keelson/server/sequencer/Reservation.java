@@ -126,13 +126,22 @@ final class Reservation {
   /** How long it may be held while others wait. */
   long limitMicros;
 
+  /**
+   * Its rank in {@link #ORDER}: a time on the monotonic clock, or a constant that puts it ahead of
+   * all times.
+   */
   long placeMicros = Long.MAX_VALUE;
+
+  /** When it was granted, on the monotonic clock. Its time limit runs from then. */
   long grantedMicros;
+
+  /** When it lapses, unless a heartbeat renews it or its commit has come. */
   long leaseMicros = Long.MAX_VALUE;
 
   /** The node through which it was last asked for. */
   int gateway;
 
+  /** How often later requests have gone ahead of it. */
   int timesPassed;
 
   /** How often a writer was in its way that was granted or deferred since the last time. */

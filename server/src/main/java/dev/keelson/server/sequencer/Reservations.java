@@ -89,7 +89,10 @@ final class Reservations {
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
 
+  /** Counts arrivals and grants, which gives them one order. */
   private long events;
+
+  /** The reservations that are held or waiting. */
   private int requestCount;
 
   Reservations(AgentContext context) {

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * and so does looking at a page's heads, unless an open view does it.
  */
 public final class Cache {
-  private static final int FAVOURITE_TRANSACTIONS = 16;
+  private static final int HOT_READ_TRANSACTIONS = 16;
   private static final int OLD_COPIES_SHARE = 8;
   private static final int POOL_SHARE = 64;
   private static final int LAST_ROOM_SHARE = 8;
@@ -120,10 +120,21 @@ public final class Cache {
   private volatile long arrivedBytes;
   private volatile long lastLargeBytes = Limits.SMALL_OBJECT_BYTES;
   private long lastHotRead;
+
+  /** The {@link #clock} when the hot object {@link #lastHotRead} was read. */
   private long lastHotReadAt;
+
+  /** The database's identity, or 0 while the cache belongs to none. */
   private long identity;
+
+  /** The epoch in which the cache reached {@link #through} (I10). */
   private long epoch;
+
+  /**
+   * The commit number at which the cache stands. Once a view has used the cache, it never falls.
+   */
   private volatile long through;
+
   private volatile boolean isVoid;
 
   /** Counts the views that have begun. Recency and heat are measured in it. */
@@ -220,15 +231,15 @@ public final class Cache {
         .toList();
   }
 
-  /** Notes a read of a hot object. Like {@link #favourite}, a hint that needs no lock. */
+  /** Notes a read of a hot object. Like {@link #likelyHotObject}, a hint that needs no lock. */
   public void noteHotRead(long id, long readAt) {
     lastHotRead = id;
     lastHotReadAt = readAt;
   }
 
   /** A hot object that the next transaction may well read, or 0. */
-  public long favourite() {
-    return clock - lastHotReadAt <= FAVOURITE_TRANSACTIONS ? lastHotRead : 0;
+  public long likelyHotObject() {
+    return clock - lastHotReadAt <= HOT_READ_TRANSACTIONS ? lastHotRead : 0;
   }
 
   // Views.
@@ -401,7 +412,7 @@ public final class Cache {
   /**
    * Recovers from an error half-way through a change, after which the session was not used again.
    * Every page is right as far as {@link #through}, since readers may look at any step of a change.
-   * The books are made anew.
+   * The sizes and the eviction queues are rebuilt.
    */
   public void mend() {
     oldCopies = newOldCopies();

@@ -212,11 +212,11 @@ public class Attempt extends OnlineView {
    * Has a read-only attempt use the copies of hot objects and pulled pages that it finds. It will
    * probably run again, but takes one round trip instead of two. See journal/cpu-of-a-read.md.
    *
-   * @param favourite the hot object whose copy the next attempt should find, or 0
+   * @param likelyHotObject the hot object whose copy the next attempt should find, or 0
    */
-  final void riskHotCopies(long favourite) {
+  final void riskHotCopies(long likelyHotObject) {
     risksHotCopies = true;
-    wantedWithIndex = favourite;
+    wantedWithIndex = likelyHotObject;
   }
 
   final boolean hasRiskedOldCopy() {

@@ -182,7 +182,7 @@ public final class Checkouts implements Session.Participant {
    * For a commit without writes, which the sequencer never sees. A client's locks expire together,
    * so if the oldest one that it relies on is held, all are.
    */
-  void checkNoneExpired(Tx tx) {
+  void checkNoneExpired(Attempt tx) {
     Held oldest = oldestOn(tx.reads);
     while (oldest != null && !oldest.isConfirmed(new Caller(session, tx.deadline()))) {
       Held lost = oldest;

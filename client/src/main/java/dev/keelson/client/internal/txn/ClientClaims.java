@@ -123,7 +123,7 @@ public final class ClientClaims {
   }
 
   /** For a commit without writes, which the sequencer never sees. */
-  void checkNoneBroken(Tx tx) {
+  void checkNoneBroken(Attempt tx) {
     if (broken(tx, null).isEmpty()) {
       return; // So the read set seldom travels.
     }
@@ -139,7 +139,7 @@ public final class ClientClaims {
     }
   }
 
-  private Optional<Claim> broken(Tx tx, @Nullable ObjectSet among) {
+  private Optional<Claim> broken(Attempt tx, @Nullable ObjectSet among) {
     Request request = new Request.Claims(new ClaimCall.Broken(among));
     return claimsIn(new Caller(session, tx.deadline()).call(tx.cache, request)).stream()
         .findFirst();

@@ -167,7 +167,7 @@ public final class Runner {
       PullPolicy.Use use) {
     long present =
         asksFirst(reads)
-            ? shared.fetcher.readIndex(cache, cache.favourite(), Request.Sync.NOW, deadline)
+            ? shared.fetcher.readIndex(cache, cache.likelyHotObject(), Request.Sync.NOW, deadline)
             : Attempt.NO_READ_INDEX;
     Attempt earlier = null;
     while (true) {
@@ -176,7 +176,7 @@ public final class Runner {
       if (earlier != null) {
         attempt.beLastAfter(earlier);
       } else if (session.hasSite() || reads.prefersReruns(session.roundTrips.shortestNanos())) {
-        attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.favourite() : 0);
+        attempt.riskHotCopies(shared.heat.areChangesSmall() ? cache.likelyHotObject() : 0);
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
@@ -218,7 +218,7 @@ public final class Runner {
     long present = Attempt.NO_READ_INDEX;
     boolean askedFirst = early == null && asksFirst(updates);
     if (askedFirst) {
-      shared.fetcher.refresh(cache, cache.favourite(), deadline);
+      shared.fetcher.refresh(cache, cache.likelyHotObject(), deadline);
     } else if (session.hasSite()) {
       shared.fetcher.catchUpWithSite(cache, deadline);
     }

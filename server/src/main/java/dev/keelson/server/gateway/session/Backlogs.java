@@ -9,7 +9,7 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
-import dev.keelson.server.gateway.values.Change;
+import dev.keelson.server.gateway.values.SharedChange;
 import dev.keelson.server.gateway.values.Values;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.limits.GatewayLimits;
@@ -65,7 +65,7 @@ final class Backlogs {
     void onWatchedChange(Session session);
   }
 
-  private record Shared(Change change, BitSet seats) {}
+  private record Shared(SharedChange change, BitSet seats) {}
 
   private final AgentContext context;
   private final Interest interest;
@@ -144,7 +144,7 @@ final class Backlogs {
       boolean atHand = next < writes.size() && writes.get(next).id() == id;
       byte[] value = atHand ? writes.get(next).value() : null;
       if (writer != null && !writer.closed && holders.rem(writer.seat)) {
-        note(writer, new Change(id, number, false));
+        note(writer, new SharedChange(id, number, false));
       }
       if (bulk) {
         tellHolders(Values.alone(id, number, value));
@@ -156,7 +156,7 @@ final class Backlogs {
     }
     for (long id : decision.commit().deleted()) {
       interest.collectHolders(id, holders);
-      tellHolders(new Change(id, number, true));
+      tellHolders(new SharedChange(id, number, true));
     }
   }
 
@@ -206,7 +206,7 @@ final class Backlogs {
    */
   List<Version> take(
       Session session, boolean withValues, LongPredicate wanted, List<Answer.Hot> hot) {
-    Change[] changes = session.pending;
+    SharedChange[] changes = session.pending;
     int count = session.pendingCount;
     clear(session);
     for (int at = session.sharedHeard; at < shared.size(); at++) {
@@ -225,13 +225,13 @@ final class Backlogs {
     if (count == 0) {
       return List.of();
     }
-    Change[] oldest = new Change[count];
+    SharedChange[] oldest = new SharedChange[count];
     count = coalesce(changes, count, oldest);
     List<Version> versions = new ArrayList<>(count);
     int sentBytes = 0;
     int differences = 0;
     for (int i = 0; i < count; i++) {
-      Change change = changes[i];
+      SharedChange change = changes[i];
       if (change.hot != null) {
         hot.add(change.hot);
       }
@@ -258,7 +258,7 @@ final class Backlogs {
   }
 
   /** Moves the changes that the session still tracks to the front, and counts them. */
-  private int retainTracked(Session session, Change[] changes, int count) {
+  private int retainTracked(Session session, SharedChange[] changes, int count) {
     int retained = 0;
     long page = -1;
     long slots = 0;
@@ -279,11 +279,11 @@ final class Backlogs {
    * Leaves each object's newest change at the front, with its oldest at the same index of the other
    * array, and returns how many objects there are.
    */
-  private static int coalesce(Change[] changes, int count, Change[] oldest) {
+  private static int coalesce(SharedChange[] changes, int count, SharedChange[] oldest) {
     int[] places = new int[4 * Integer.highestOneBit(count)];
     int objects = 0;
     for (int i = 0; i < count; i++) {
-      Change change = changes[i];
+      SharedChange change = changes[i];
       int cell = (int) HashCommon.mix(change.id) & (places.length - 1);
       while (places[cell] != 0 && changes[places[cell] - 1].id != change.id) {
         cell = (cell + 1) & (places.length - 1);
@@ -303,7 +303,8 @@ final class Backlogs {
   }
 
   /** The client has the version before the oldest change, unless that was withheld from it. */
-  private Version formOf(Session session, Change change, Change oldest, LongPredicate wanted) {
+  private Version formOf(
+      Session session, SharedChange change, SharedChange oldest, LongPredicate wanted) {
     if (wanted.test(change.id)
         && values.shortest(change, 0, Limits.SMALL_OBJECT_BYTES) instanceof Version whole
         && whole.kind() == Version.Kind.VALUE) {
@@ -329,12 +330,12 @@ final class Backlogs {
     return holders.size();
   }
 
-  private static int roomFor(Change change) {
+  private static int roomFor(SharedChange change) {
     return change.isWidelyHeld ? WIDELY_HELD_BYTES : PUSHED_BYTES;
   }
 
-  private Change withheld(long id, long number) {
-    Change change = new Change(id, number, false);
+  private SharedChange withheld(long id, long number) {
+    SharedChange change = new SharedChange(id, number, false);
     change.hot = holders.isEmpty() ? null : values.heatOf(id);
     return change;
   }
@@ -355,7 +356,7 @@ final class Backlogs {
     return false;
   }
 
-  private void tellHolders(Change change) {
+  private void tellHolders(SharedChange change) {
     if (holders.size() < MIN_SHARED_HOLDERS
         || holders.size() * SESSIONS_A_VISIT < sessions.size()) {
       for (int i = 0; i < holders.size(); i++) {
@@ -370,7 +371,7 @@ final class Backlogs {
     for (int i = 0; i < holders.size(); i++) {
       seats.set(holders.getInt(i));
     }
-    Change noted = sharedBytes < context.tuning().valueCacheBytes() ? change : change.bare();
+    SharedChange noted = sharedBytes < context.tuning().valueCacheBytes() ? change : change.bare();
     sharedBytes += noted.pendingBytes();
     shared.add(new Shared(noted, seats));
     for (Session watcher : watchers) {
@@ -380,14 +381,14 @@ final class Backlogs {
     }
   }
 
-  private void note(Session session, Change change) {
+  private void note(Session session, SharedChange change) {
     add(session, change);
     if (!session.pushDue && session.watches(change.id)) {
       listener.onWatchedChange(session);
     }
   }
 
-  private void add(Session session, Change change) {
+  private void add(Session session, SharedChange change) {
     if (session.closed) {
       return;
     }

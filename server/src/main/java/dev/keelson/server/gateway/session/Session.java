@@ -2,7 +2,7 @@ package dev.keelson.server.gateway.session;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Request;
-import dev.keelson.server.gateway.values.Change;
+import dev.keelson.server.gateway.values.SharedChange;
 import dev.keelson.server.host.ClientLink;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * along and sends on it.
  */
 public final class Session {
-  static final Change[] NO_CHANGES = {};
+  static final SharedChange[] NO_CHANGES = {};
 
   /** Never used again while the node runs. */
   public final int number;
@@ -55,7 +55,7 @@ public final class Session {
   public long trendsHeard;
 
   /** Its own list of the changes that it has yet to be told of, and the size of their values. */
-  Change[] pending = NO_CHANGES;
+  SharedChange[] pending = NO_CHANGES;
 
   int pendingCount;
   int pendingBytes;

@@ -60,9 +60,9 @@ public final class Values {
   private final ShardReader reader;
 
   /** By object, its newest version that is kept, from which the older ones are linked. */
-  private final Long2ObjectOpenHashMap<Change> newest = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<SharedChange> newest = new Long2ObjectOpenHashMap<>();
 
-  private final ArrayDeque<Change> firstDueFirst = new ArrayDeque<>();
+  private final ArrayDeque<SharedChange> firstDueFirst = new ArrayDeque<>();
   private final Map<Load, List<Runnable>> loading = new HashMap<>();
   private final Map<Integer, List<Load>> unsent = new TreeMap<>();
   private LocalReplicas localReplicas = LocalReplicas.NONE;
@@ -95,7 +95,7 @@ public final class Values {
    * Whether holders are sent a version unasked. Most of a hot object's versions are replaced
    * unread, while holding back another's only costs its next reader a wait.
    */
-  public static boolean isPushed(Change change) {
+  public static boolean isPushed(SharedChange change) {
     return change.hot == null
         || change.length <= WORTH_A_DIFFERENCE_BYTES
         || (long) change.length * change.hot.changesPerSecond() <= PUSHED_BYTES_A_SECOND;
@@ -106,13 +106,13 @@ public final class Values {
    *
    * @param holders how many sessions will be told of it
    */
-  public Change onWrite(long id, long number, byte[] value, int holders) {
+  public SharedChange onWrite(long id, long number, byte[] value, int holders) {
     boolean pays = (long) holders * value.length > WORTH_A_DIFFERENCE_BYTES;
     Answer.Hot heat = heatOf(id);
     if (!pays && heat == null && value.length <= Limits.SMALL_OBJECT_BYTES) {
       return alone(id, number, value);
     }
-    Change change = keep(id, number);
+    SharedChange change = keep(id, number);
     change.hot = heat;
     Version base = pays ? predecessorOf(change) : null;
     setValue(change, value);
@@ -125,16 +125,16 @@ public final class Values {
   }
 
   /** Takes in a write of the feed whose value a replica must be asked for. */
-  public Change onWriteElsewhere(long id, long number) {
-    Change change = keep(id, number);
+  public SharedChange onWriteElsewhere(long id, long number) {
+    SharedChange change = keep(id, number);
     change.hot = heatOf(id);
     loadDifference(change);
     return change;
   }
 
   /** A version that is not worth keeping for others, with its value if that is small. */
-  public static Change alone(long id, long number, byte @Nullable [] value) {
-    Change change = new Change(id, number, false);
+  public static SharedChange alone(long id, long number, byte @Nullable [] value) {
+    SharedChange change = new SharedChange(id, number, false);
     if (value != null && value.length <= Limits.SMALL_OBJECT_BYTES) {
       change.value = value;
       change.length = value.length;
@@ -149,7 +149,7 @@ public final class Values {
 
   /** The version's value, if it is at hand. */
   public byte @Nullable [] peek(long id, long number) {
-    return find(id, number) instanceof Change change ? valueOf(change) : null;
+    return find(id, number) instanceof SharedChange change ? valueOf(change) : null;
   }
 
   /** The marked version with its value, if that is at hand or can be made of an older one. */
@@ -157,7 +157,7 @@ public final class Values {
     if (mark.kind() == Version.Kind.DELETED) {
       return mark;
     }
-    if (!(find(mark.id(), mark.number()) instanceof Change change) || isLarge(change)) {
+    if (!(find(mark.id(), mark.number()) instanceof SharedChange change) || isLarge(change)) {
       return null;
     }
     byte[] value = valueOf(change);
@@ -177,13 +177,13 @@ public final class Values {
    * @param longest the most bytes that may be sent
    */
   public Version shortest(Version mark, long heldNumber, int longest) {
-    if (!(find(mark.id(), mark.number()) instanceof Change change)) {
+    if (!(find(mark.id(), mark.number()) instanceof SharedChange change)) {
       return mark;
     }
     return needsShortcut(change, heldNumber) ? mark : shortest(change, heldNumber, longest);
   }
 
-  public Version shortest(Change change, long heldNumber, int longest) {
+  public Version shortest(SharedChange change, long heldNumber, int longest) {
     byte[] steps = heldNumber == 0 ? null : stepsOf(change, heldNumber);
     if (steps != null && steps.length > 0 && steps.length <= longest) {
       return new Version(change.id, change.number, Version.Kind.DELTA, steps);
@@ -218,7 +218,7 @@ public final class Values {
    * failed. All who want the same share one read.
    */
   public void load(long id, long number, long heldNumber, Runnable then) {
-    Change change = keep(id, number);
+    SharedChange change = keep(id, number);
     if (!change.loading) {
       long base = needsShortcut(change, heldNumber) ? heldNumber : 0;
       waitersFor(new Load(id, number, base)).add(then);
@@ -262,7 +262,7 @@ public final class Values {
       unsent.clear();
     }
     long now = context.now();
-    while (firstDueFirst.peek() instanceof Change first && first.dueMicros <= now) {
+    while (firstDueFirst.peek() instanceof SharedChange first && first.dueMicros <= now) {
       firstDueFirst.removeFirst();
       if (now - first.keptMicros < LIFE_MICROS * first.length / Limits.SMALL_OBJECT_BYTES) {
         first.dueMicros = now + LIFE_MICROS;
@@ -273,7 +273,7 @@ public final class Values {
     }
   }
 
-  private static boolean isLarge(Change change) {
+  private static boolean isLarge(SharedChange change) {
     return change.length > Limits.SMALL_OBJECT_BYTES;
   }
 
@@ -284,8 +284,8 @@ public final class Values {
     return found.isEmpty() ? null : found.getFirst();
   }
 
-  private @Nullable Version predecessorOf(Change change) {
-    if (change.previous instanceof Change previous
+  private @Nullable Version predecessorOf(SharedChange change) {
+    if (change.previous instanceof SharedChange previous
         && previous.number >= feed.changes().completeAfter()
         && newestChange(change.id, previous.number, change.number - 1) == null
         && valueOf(previous) instanceof byte[] value) {
@@ -304,21 +304,21 @@ public final class Values {
         : null;
   }
 
-  private static byte @Nullable [] stepsOf(Change change, long heldNumber) {
+  private static byte @Nullable [] stepsOf(SharedChange change, long heldNumber) {
     byte[] steps = change.stepsAfter(heldNumber);
     return steps != null || change.shortcuts == null ? steps : change.shortcuts.get(heldNumber);
   }
 
   /** Whether a replica might well find a difference that spares sending a large value. */
-  private static boolean needsShortcut(Change change, long heldNumber) {
+  private static boolean needsShortcut(SharedChange change, long heldNumber) {
     return heldNumber > 0
-        && (isLarge(change) || change.length == Change.UNKNOWN_LENGTH)
+        && (isLarge(change) || change.length == SharedChange.UNKNOWN_LENGTH)
         && stepsOf(change, heldNumber) == null;
   }
 
   /** The value, which is made from an older one and the steps since if need be. */
-  private byte @Nullable [] valueOf(Change change) {
-    Change step = change;
+  private byte @Nullable [] valueOf(SharedChange change) {
+    SharedChange step = change;
     int size = 0;
     while (step.value == null) {
       if (step.difference == null || step.previous == null || step.previous.number != step.base) {
@@ -337,8 +337,8 @@ public final class Values {
     return value;
   }
 
-  private @Nullable Change find(long id, long number) {
-    Change change = newest.get(id);
+  private @Nullable SharedChange find(long id, long number) {
+    SharedChange change = newest.get(id);
     while (change != null && change.number > number) {
       change = change.previous;
     }
@@ -346,9 +346,9 @@ public final class Values {
   }
 
   /** Finds a version, or links it in. */
-  private Change keep(long id, long number) {
-    Change later = null;
-    Change earlier = newest.get(id);
+  private SharedChange keep(long id, long number) {
+    SharedChange later = null;
+    SharedChange earlier = newest.get(id);
     while (earlier != null && earlier.isKept() && earlier.number > number) {
       later = earlier;
       earlier = earlier.previous;
@@ -356,7 +356,7 @@ public final class Values {
     if (earlier != null && earlier.isKept() && earlier.number == number) {
       return earlier;
     }
-    Change change = new Change(id, number, false);
+    SharedChange change = new SharedChange(id, number, false);
     change.previous = earlier != null && earlier.isKept() ? earlier : null;
     if (later == null) {
       newest.put(id, change);
@@ -372,8 +372,10 @@ public final class Values {
     return change;
   }
 
-  /** Sessions may still point at it, so it keeps what they count: {@link Change#pendingBytes}. */
-  private void drop(Change change) {
+  /**
+   * Sessions may still point at it, so it keeps what they count: {@link SharedChange#pendingBytes}.
+   */
+  private void drop(SharedChange change) {
     newest.remove(change.id, change);
     bytes -= change.keptBytes;
     change.keptBytes = 0;
@@ -381,7 +383,7 @@ public final class Values {
   }
 
   /** Counts what was just filled in, or frees it if the change has been dropped meanwhile. */
-  private void charge(Change change, long more) {
+  private void charge(SharedChange change, long more) {
     if (change.isKept()) {
       change.keptBytes += more;
       bytes += more;
@@ -396,7 +398,7 @@ public final class Values {
     }
   }
 
-  private void setValue(Change change, byte[] value) {
+  private void setValue(SharedChange change, byte[] value) {
     if (change.value != null) {
       return;
     }
@@ -404,7 +406,9 @@ public final class Values {
     change.length = value.length;
     charge(change, value.length);
     int values = 1;
-    for (Change older = change.previous; isLarge(change) && older != null; older = older.previous) {
+    for (SharedChange older = change.previous;
+        isLarge(change) && older != null;
+        older = older.previous) {
       if (older.value != null && ++values > LARGE_VALUES) {
         charge(older, -older.value.length);
         older.value = null;
@@ -414,7 +418,7 @@ public final class Values {
     makeRoom();
   }
 
-  private void setDifference(Change change, byte[] step) {
+  private void setDifference(SharedChange change, byte[] step) {
     if (change.difference == null) {
       change.difference = step;
       charge(change, step.length);
@@ -425,7 +429,7 @@ public final class Values {
     }
   }
 
-  private void loadDifference(Change change) {
+  private void loadDifference(SharedChange change) {
     if (loading.size() < MAX_LOADING) {
       change.loading = true;
       waitersFor(new Load(change.id, change.number, change.number - 1))
@@ -458,7 +462,7 @@ public final class Values {
   }
 
   private void onLoaded(Load load, @Nullable Version version) {
-    Change change = keep(load.id, load.number);
+    SharedChange change = keep(load.id, load.number);
     Version.Kind kind = version == null ? Version.Kind.WITHHELD : version.kind();
     byte[] step = version != null && kind == Version.Kind.DELTA ? version.bytes() : Difference.NONE;
     if (version != null && kind == Version.Kind.VALUE) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * version before, both or neither. All the sessions that have yet to hear of it share it. Only
  * {@link Values} fills it in.
  */
-public final class Change {
+public final class SharedChange {
   static final int UNKNOWN_LENGTH = -1;
 
   public final long id;
@@ -40,7 +40,7 @@ public final class Change {
   @Nullable Map<Long, byte[]> shortcuts;
 
   /** The next older version that is kept. It need not be the base. */
-  @Nullable Change previous;
+  @Nullable SharedChange previous;
 
   // While Values keeps it: since when, when it is next looked at, and the memory that it counts.
   long keptMicros;
@@ -50,7 +50,7 @@ public final class Change {
   /** The value or difference that backlogs count for it, once it has joined one. */
   private byte @Nullable [] counted;
 
-  public Change(long id, long number, boolean deleted) {
+  public SharedChange(long id, long number, boolean deleted) {
     this.id = id;
     this.number = number;
     this.deleted = deleted;
@@ -66,8 +66,8 @@ public final class Change {
   }
 
   /** The same version, with nothing that takes memory. */
-  public Change bare() {
-    Change bare = new Change(id, number, deleted);
+  public SharedChange bare() {
+    SharedChange bare = new SharedChange(id, number, deleted);
     bare.hot = hot;
     return bare;
   }
@@ -103,7 +103,7 @@ public final class Change {
    */
   byte @Nullable [] stepsAfter(long heldNumber) {
     int size = 0;
-    for (Change step = this; ; step = step.previous) {
+    for (SharedChange step = this; ; step = step.previous) {
       if (step.difference == null) {
         return null;
       }
@@ -121,7 +121,7 @@ public final class Change {
   /** Its last steps, which have this size together. */
   byte[] joinSteps(int size) {
     byte[] steps = new byte[size];
-    for (Change step = this; size > 0 && step != null && step.difference != null; ) {
+    for (SharedChange step = this; size > 0 && step != null && step.difference != null; ) {
       size -= step.difference.length;
       System.arraycopy(step.difference, 0, steps, size, step.difference.length);
       step = step.previous;
