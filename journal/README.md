@@ -136,6 +136,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [TLS and connections](connections.md). BoringSSL, or the JDK's TLS where that does not load, with handshakes on threads of their own.
 - [Bounding clients' totals, and revoking nodes](bounds-and-revocation.md). Clients' totals are bounded, and a node's certificate can be revoked.
 
+### Code
+
+- [Packages, names and dead code](packages-and-names.md). What was split and renamed, and the circles and large files that remain.
+
 ## Bugs
 
 ### Commit path
