@@ -9,22 +9,13 @@ package dev.keelson.server.host;
  * bounds, so it grows just when CPU is worth more than latency. An fsync costs about three
  * wake-ups, so the log's interval is three times as long. A read crosses four or five batches, and
  * an update only one or two fsyncs, so the log's may grow much further.
- *
- * <p>A lightly loaded follower that serves a {@link Crowd} takes its batches up to twice as far
- * apart. The leader then answers between two of them, so a quorum read takes one batch where it
- * took two or three.
  */
 public final class Batching {
   private static final long MIN_INTERVAL_MICROS = 400;
   private static final long MAX_BATCH_MICROS = 550;
-  public static final long MAX_SYNC_MICROS = 3000;
+  private static final long MAX_SYNC_MICROS = 3000;
   private static final double BUSY_SHARE = 0.4;
   private static final int INTERVALS_PER_SYNC = 3;
-  private static final double MAX_STRETCH = 2;
-
-  // Stretching fades out between these. A full batch gains little by it, and reads' p99 suffers.
-  private static final double LIGHT_WORK_MICROS = 140;
-  private static final double HEAVY_WORK_MICROS = 220;
 
   // What being idle saves up: enough for a lone commit.
   private static final int SAVED_BATCHES = 16;
@@ -35,7 +26,6 @@ public final class Batching {
     private final int intervals;
     private final long maxMicros;
     private final int saved;
-    private double stretch = 1;
 
     /** When the last batch began, less the time that idleness has saved up. */
     private long lastMicros = Long.MIN_VALUE / 2;
@@ -77,29 +67,15 @@ public final class Batching {
     /** How far apart the batches of a busy thread are at present. */
     public long intervalMicros() {
       long micros = Math.max((long) (workMicros / BUSY_SHARE), MIN_INTERVAL_MICROS);
-      return (long) (stretch * Math.min(intervals * micros, maxMicros));
+      return Math.min(intervals * micros, maxMicros);
     }
   }
 
   private final Pace batches = new Pace(1, MAX_BATCH_MICROS, SAVED_BATCHES);
   private final Pace syncs = new Pace(INTERVALS_PER_SYNC, MAX_SYNC_MICROS, SAVED_SYNCS);
 
-  private final Crowd crowd = new Crowd();
-
-  /** A moving average of what a batch takes, or would if it were not stretched. */
+  /** A moving average of what a batch takes. */
   private double workMicros;
-
-  private boolean mayStretch;
-
-  /** The clients whose calls this thread reads. */
-  public Crowd crowd() {
-    return crowd;
-  }
-
-  /** Says whether this is the thread that has all of a follower's agents. */
-  public void allowStretching(boolean allowed) {
-    mayStretch = allowed;
-  }
 
   /** The pace of polling for events and running agents. */
   public Pace batches() {
@@ -113,10 +89,6 @@ public final class Batching {
 
   /** Learns how long a batch kept the thread busy. A stall counts as a long batch, no more. */
   public void onWorked(long micros) {
-    workMicros += (Math.min(micros / batches.stretch, 2 * MAX_BATCH_MICROS) - workMicros) / 32;
-    double lightness =
-        Math.clamp(
-            (HEAVY_WORK_MICROS - workMicros) / (HEAVY_WORK_MICROS - LIGHT_WORK_MICROS), 0, 1);
-    batches.stretch = mayStretch ? 1 + (MAX_STRETCH - 1) * crowd.size() * lightness : 1;
+    workMicros += (Math.min(micros, 2 * MAX_BATCH_MICROS) - workMicros) / 32;
   }
 }

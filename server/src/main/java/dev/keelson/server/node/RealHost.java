@@ -246,7 +246,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public long syncIntervalMicros() {
-    return scheduler.syncIntervalMicros();
+    return scheduler.syncs().intervalMicros();
   }
 
   @Override

@@ -41,41 +41,6 @@ class BatchingTest {
   }
 
   @Test
-  void onlyAFollowerWithACrowdOfReadersWaitsLonger() {
-    Crowd crowd = batching.crowd();
-    Runnable read = () -> crowd.onCall(now - 50_000);
-    assertThat(intervalWithOneCallEach(read)).isEqualTo(400);
-
-    batching.allowStretching(true);
-    assertThat(intervalWithOneCallEach(read)).isEqualTo(800);
-    assertThat(intervalWithOneCallEach(() -> crowd.onCall(now - 800))).isEqualTo(400);
-    assertThat(intervalWithOneCallEach(read)).isEqualTo(800);
-    assertThat(intervalWithOneCallEach(crowd::onCommit)).isEqualTo(400);
-  }
-
-  @Test
-  void aFollowerWithFullBatchesDoesNot() {
-    batching.allowStretching(true);
-    assertThat(intervalWithOneCallEach(() -> batching.crowd().onCall(0), 500)).isEqualTo(550);
-  }
-
-  private long intervalWithOneCallEach(Runnable call) {
-    return intervalWithOneCallEach(call, 20);
-  }
-
-  private long intervalWithOneCallEach(Runnable call, long workMicros) {
-    Batching.Pace pace = batching.batches();
-    for (int batch = 0; batch < 1000; batch++) {
-      now = Math.max(now, pace.dueMicros());
-      pace.begin(now);
-      batching.crowd().advanceTo(now);
-      call.run();
-      batching.onWorked(workMicros);
-    }
-    return pace.dueMicros() - now;
-  }
-
-  @Test
   void aForcedBatchIsDueAtOnceAndPutsOffTheNextByTwoIntervalsAtMost() {
     Batching.Pace syncs = batching.syncs();
     for (int i = 0; i < 100; i++) {

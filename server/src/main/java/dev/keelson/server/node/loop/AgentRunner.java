@@ -1,7 +1,6 @@
 package dev.keelson.server.node.loop;
 
 import dev.keelson.server.host.Agent;
-import dev.keelson.server.host.Crowd;
 import dev.keelson.server.host.Mailbox;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -87,11 +86,6 @@ public final class AgentRunner {
   public void post(Runnable event) {
     checkOwner();
     posted.add(event);
-  }
-
-  /** The clients of the agent's present thread. */
-  public Crowd crowd() {
-    return loop.batching.crowd();
   }
 
   /** Whether this is the agent's thread. */

@@ -129,9 +129,7 @@ final class Loop {
     for (long micros; (micros = microsToRest()) > 0; ) {
       LockSupport.parkNanos(1000 * micros);
     }
-    long nowMicros = clock.nowMicros();
-    batching.batches().begin(nowMicros);
-    batching.crowd().advanceTo(nowMicros);
+    batching.batches().begin(clock.nowMicros());
   }
 
   private long microsToRest() {

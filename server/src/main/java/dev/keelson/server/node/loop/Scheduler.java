@@ -151,8 +151,6 @@ public final class Scheduler {
       if (now - sampledMicros >= SAMPLE_MICROS) {
         balance(now - sampledMicros, leading.getAsBoolean() && idleCores.arePlenty(now));
         sampledMicros = now;
-        main.loop.batching.allowStretching(
-            !leading.getAsBoolean() && seats.stream().noneMatch(this::isApart));
       }
     }
   }
@@ -160,16 +158,6 @@ public final class Scheduler {
   /** The pace at which the core's thread should have the log written. */
   public Batching.Pace syncs() {
     return main.loop.batching.syncs();
-  }
-
-  /**
-   * How far apart a leader should have the cluster's fsyncs. A crowd of readers that has left the
-   * main thread still keeps the followers busy, and waits for none.
-   */
-  public long syncIntervalMicros() {
-    List<Seat> apart = seats.stream().filter(this::isApart).toList();
-    double crowd = apart.isEmpty() ? 0 : crowdSize(apart);
-    return Math.max(syncs().intervalMicros(), (long) (crowd * Batching.MAX_SYNC_MICROS));
   }
 
   /** Ends every thread but the main one, and closes all connections. */
@@ -282,12 +270,6 @@ public final class Scheduler {
     return seats.stream()
         .anyMatch(
             seat -> seat.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(seat.runner));
-  }
-
-  private double crowdSize(List<Seat> apart) {
-    return apart.stream()
-        .mapToDouble(seat -> seat.own.loop.batching.crowd().size())
-        .reduce(main.loop.batching.crowd().size(), Math::max);
   }
 
   private boolean fits(Seat seat, boolean keepsSlack) {

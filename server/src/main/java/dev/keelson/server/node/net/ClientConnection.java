@@ -43,7 +43,6 @@ final class ClientConnection extends Connection implements ClientLink {
 
   private boolean closedByLogic;
   private long sentBytes;
-  private long answeredMicros;
 
   /** The length of the frame that is being skipped for lack of room, or 0. */
   private int skippedLength;
@@ -109,7 +108,6 @@ final class ClientConnection extends Connection implements ClientLink {
     if (hasEnded()) {
       return;
     }
-    answeredMicros = traffic.runner.crowd().nowMicros();
     releaseCredit(answer.id());
     try {
       send(terms.answers(), answer);
@@ -276,11 +274,6 @@ final class ClientConnection extends Connection implements ClientLink {
   }
 
   private void passOn(Call call) {
-    if (call.request() instanceof Request.Commit) {
-      traffic.runner.crowd().onCommit();
-    } else {
-      traffic.runner.crowd().onCall(answeredMicros);
-    }
     intake.holdUntilAnswered(call.id());
     tell(listener -> listener.onCall(call));
   }
