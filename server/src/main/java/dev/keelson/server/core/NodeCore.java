@@ -353,6 +353,11 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
+  public long commitNumber() {
+    return feed.ledger().commitNumber();
+  }
+
+  @Override
   public boolean lacksRedundancy() {
     Topology topology = feed.ledger().topology();
     return topology.nodes().stream().filter(node -> raft.voters().contains(node.id())).count() < 2

@@ -44,6 +44,11 @@ public interface NodeLogic extends Agent, PeerReceiver {
     return false;
   }
 
+  /** The number of the last commit that this node has applied. */
+  default long commitNumber() {
+    return 0;
+  }
+
   /** Whether the log has fewer than two voters, or some shard fewer than two replicas. */
   default boolean lacksRedundancy() {
     return true;

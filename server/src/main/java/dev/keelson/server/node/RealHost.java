@@ -359,6 +359,10 @@ final class RealHost implements Host, Closeable {
     return logic().isLeader();
   }
 
+  long commitNumber() {
+    return logic().commitNumber();
+  }
+
   /** See {@link NodeLogic#prepareToStop}. */
   boolean prepareToStop() {
     return logic().prepareToStop();

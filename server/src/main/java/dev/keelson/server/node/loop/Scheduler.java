@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -26,9 +27,10 @@ import java.util.stream.IntStream;
  * thread that is busy only because it gets little CPU stays as it is, since more threads would get
  * no more.
  *
- * <p>Every transaction waits for the leader's core, which needs slack to catch up after a pause. So
- * a leader with idle cores moves its sockets away sooner, once the main thread is half busy. Its
- * sequencer stays until that thread is full, since moving it saves the core little.
+ * <p>Every transaction waits for the leader's core. Updates that queue there during a pause doom one
+ * another, so it needs slack to catch up. A leader with many commits and idle cores therefore moves
+ * its sockets away sooner, once the main thread is half busy. Its sequencer stays until that thread
+ * is full, since moving it saves the core little.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -47,9 +49,12 @@ public final class Scheduler {
    */
   private static final double GATHER_REST_BELOW = 0.6;
 
-  // The same for a leader with idle cores, whose main thread counts as busy by its CPU time.
+  // The same for a leader that keeps slack, whose main thread counts as busy by its CPU time.
   private static final double LEADER_SPREAD_ABOVE = 0.55;
   private static final double LEADER_GATHER_BELOW = 0.55;
+
+  /** With fewer, a backlog is mostly reads, which cost less each the more of them wait. */
+  private static final double MANY_COMMITS_A_SECOND = 4000;
 
   private static final int SAMPLES_TO_SPREAD = 3;
   private static final int SAMPLES_TO_GATHER = 10;
@@ -97,6 +102,8 @@ public final class Scheduler {
   private volatile boolean stopping;
   private long sampledMicros;
   private long sampledBusyMicros;
+  private long sampledCommitNumber;
+  private double commitsASecond;
   private int fullSamples;
   private int roomySamples;
   private long moves;
@@ -142,14 +149,19 @@ public final class Scheduler {
     return peerRunners;
   }
 
-  /** {@code leading} says whether the node is the leader. It is asked on the main thread. */
-  public void run(BooleanSupplier running, BooleanSupplier leading) {
+  /**
+   * {@code leading} says whether the node is the leader, and {@code commitNumber} how far it has
+   * applied the log. Both are asked on the main thread.
+   */
+  public void run(BooleanSupplier running, BooleanSupplier leading, LongSupplier commitNumber) {
     seats.forEach(seat -> seat.own.loop.thread.start());
     while (running.getAsBoolean()) {
       main.loop.iterate();
       long now = clock.nowMicros();
       if (now - sampledMicros >= SAMPLE_MICROS) {
-        balance(now - sampledMicros, leading.getAsBoolean() && idleCores.arePlenty(now));
+        sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
+        boolean ordersMany = leading.getAsBoolean() && commitsASecond > MANY_COMMITS_A_SECOND;
+        balance(now - sampledMicros, ordersMany && idleCores.arePlenty(now));
         sampledMicros = now;
       }
     }
@@ -225,6 +237,13 @@ public final class Scheduler {
     } finally {
       loop.stop();
     }
+  }
+
+  /** The rate falls slowly, since slack matters most just after a pause. */
+  private void sampleCommits(long commitNumber, long micros) {
+    double rate = 1e6 * (commitNumber - sampledCommitNumber) / micros;
+    sampledCommitNumber = commitNumber;
+    commitsASecond += (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
   }
 
   private void balance(long micros, boolean keepsSlack) {
