@@ -15,6 +15,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
@@ -24,6 +25,7 @@ import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,48 @@ class LocksTest {
       scene.world.run(10 * SECONDS);
     }
     assertThat(user.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leader", "follower", "all"})
+  void aClientThatIsLateToReconnectAfterAFailOverKeepsALockThatNobodyNeeded(String lost) {
+    User late = scene.connectAnywhere();
+    Checkout checkout = late.call(db -> db.lock(x));
+    late.workstation.program().freeze();
+    restart(
+        switch (lost) {
+          case "leader" -> List.of(scene.leader());
+          case "follower" -> List.of(scene.followers().getFirst());
+          default -> scene.cluster.machines();
+        });
+    scene.world.run(30 * SECONDS);
+    assertThat(bob.<Optional<String>>call(db -> db.lockHolder(x))).isEmpty();
+    bob.increment(y);
+    late.workstation.program().thaw();
+
+    late.increment(x);
+    assertKept(late, checkout);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"write", "delete", "lock", "claim", "wait"})
+  void aLapsedLockKeepsNobodyOutAndIsThenLost(String use) {
+    Checkout checkout = ann.call(db -> db.lock(x, y));
+    ann.workstation.program().freeze();
+    restart(List.of(scene.followers().getFirst()));
+    scene.world.run(8 * SECONDS);
+
+    switch (use) {
+      case "write" -> bob.increment(x);
+      case "delete" -> bob.call(db -> db.write(tx -> tx.delete(x)));
+      case "lock" -> bob.call(db -> db.lock(x));
+      case "claim" -> bob.call(db -> db.claim("deck 5", x));
+      default -> scene.world.run(SequencerLimits.LOCK_GRACE_MILLIS * MILLIS);
+    }
+    ann.workstation.program().thaw();
+
+    assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isFalse();
+    assertThatThrownBy(() -> ann.increment(y)).isInstanceOf(LockedException.class);
   }
 
   @Test
@@ -352,6 +396,12 @@ class LocksTest {
         .hasMessageContaining("bob");
     Checkout checkout = ann.call(db -> db.lock(x));
     assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  private void restart(List<Machine> machines) {
+    machines.forEach(Machine::crash);
+    scene.world.run(SECONDS / 2);
+    machines.forEach(Machine::start);
   }
 
   private User connect(String name) {

@@ -145,7 +145,7 @@ public final class Ledger {
     topology = image.topology;
     shards = new ArrayList<>(image.shards);
     clients = new ClientOutcomes(image.clients);
-    locks = new Locks(image.locks, clients);
+    locks = new Locks(image.locks, clients, timeMillis);
     claims = new Claims(image.claims);
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
@@ -445,7 +445,7 @@ public final class Ledger {
   }
 
   public void advanceTo(long millis) {
-    locks.onTimePassed(timeMillis, millis);
+    locks.advanceTo(millis);
     claims.expire(millis);
     timeMillis = millis;
   }
@@ -466,19 +466,24 @@ public final class Ledger {
           Command.Unlock _,
           Command.Renew _,
           Command.Lease _,
+          Command.LockGrace _,
           Command.TakeClaim _,
           Command.ReleaseClaim _,
           Command.BreakClaim _
           when isOutline -> {}
       case Command.Commit commit -> {
         commitNumber++;
+        endLapsedLocks(commit);
         // A deferred commit stands even if its client has been forgotten meanwhile.
         boolean wasDeferred = !deferred.isEmpty() && deferred.remove(commit.stageKey()) != null;
         if (!isOutline && (!wasDeferred || clients.nameOf(commit.id().client()) != null)) {
           clients.settle(commit.id(), commitNumber);
         }
       }
-      case Command.Defer defer -> deferred.put(defer.commit().stageKey(), defer);
+      case Command.Defer defer -> {
+        endLapsedLocks(defer.commit());
+        deferred.put(defer.commit().stageKey(), defer);
+      }
       case Command.Writes _, Command.Message _ -> {}
       case Command.OfHistory change -> history.apply(change, timeMillis);
       case Command.Timestamp stamp -> times.onLogged(stamp.millis(), commitNumber);
@@ -504,7 +509,11 @@ public final class Ledger {
         ShardNotes old = shard(shard);
         shards.set(shard, new ShardNotes(old.nextPage, old.floor, old.bytes, growth));
       }
-      case Command.Lock lock -> locks.add(lock, timeMillis);
+      case Command.Lock lock -> {
+        locks.onUsed(lock.client(), lock.objects().toArray());
+        locks.add(lock, timeMillis);
+      }
+      case Command.LockGrace(long untilMillis) -> locks.setGrace(untilMillis);
       case Command.Unlock unlock -> locks.remove(unlock.client(), unlock.lock());
       case Command.Renew renew ->
           Arrays.stream(renew.clients()).forEach(client -> locks.renew(client, timeMillis));
@@ -561,7 +570,10 @@ public final class Ledger {
       }
       case Command.AddSite(SiteAddress site) ->
           sites = Stream.concat(sitesBut(site.name()), Stream.of(site)).toList();
-      case Command.TakeClaim take -> claims.put(take.claim());
+      case Command.TakeClaim take -> {
+        locks.onClaimed(take.claim().holder(), take.claim().objects().toArray());
+        claims.put(take.claim());
+      }
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
@@ -575,10 +587,17 @@ public final class Ledger {
     CoreContext.check(!isOutline, "an outline is not asked about clients");
   }
 
+  private void endLapsedLocks(Command.Commit commit) {
+    if (!locks.isEmpty()) {
+      locks.onUsed(commit.id().client(), commit.written());
+      locks.onUsed(commit.id().client(), commit.deleted());
+    }
+  }
+
   /** A commit that is still on its way then comes from an unknown client, and is refused. */
   private void forgetClients() {
     clients = new ClientOutcomes(List.of());
-    locks = new Locks(List.of(), clients);
+    locks = new Locks(List.of(), clients, timeMillis);
     claims = new Claims(new Claims.Image(claims.nextNumber(), List.of()));
   }
 }

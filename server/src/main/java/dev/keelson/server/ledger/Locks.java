@@ -1,10 +1,12 @@
 package dev.keelson.server.ledger;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Since;
 import dev.keelson.server.wire.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,24 +22,37 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Explicit locks. A client's locks expire together, on the log's clock, when it falls silent. */
+/**
+ * Explicit locks. A client's locks expire together, on the log's clock, when it falls silent.
+ *
+ * <p>After a fail-over, live clients may take longer than a lease to reconnect. So locks whose
+ * lease runs out in a {@linkplain Command.LockGrace grace period} only <i>lapse</i>: they keep
+ * nobody out, and their next renewal restores them. Invariant: nobody else has written, locked or
+ * claimed an object of a lapsed lock, since that ends all of its holder's locks.
+ */
 public final class Locks {
   private static final long SWEEP_MILLIS = 250;
   private static final int TIDIED_PAGES = 10_000;
 
   /** A client's locks, and when it was last heard from. */
-  public record Image(long client, long heardMillis, List<Command.Lock> locks) {
+  public record Image(
+      long client,
+      long heardMillis,
+      List<Command.Lock> locks,
+      @Since(FormatVersion.V0_5) long graceMillis) {
     Image sorted() {
       return new Image(
           client,
           heardMillis,
-          locks.stream().sorted(Comparator.comparingLong(Command.Lock::lock)).toList());
+          locks.stream().sorted(Comparator.comparingLong(Command.Lock::lock)).toList(),
+          graceMillis);
     }
   }
 
   /** A client, from its first lock until it has none. */
   private static final class Holder {
     final long number;
+    final long client;
     final String name;
     final Long2ObjectLinkedOpenHashMap<Command.Lock> locks;
 
@@ -49,11 +64,15 @@ public final class Locks {
     /** When it is last known to have been alive. It is never after the log's time. */
     long heardMillis;
 
+    /** The end of its last grace period, on the log's clock, or 0. */
+    long graceMillis;
+
     int objects;
     int pages;
 
-    Holder(long number, String name) {
+    Holder(long number, long client, String name) {
       this.number = number;
+      this.client = client;
       this.name = name;
       locks = new Long2ObjectLinkedOpenHashMap<>(1);
       overlaps = new Long2IntOpenHashMap(0);
@@ -61,11 +80,13 @@ public final class Locks {
 
     Holder(Holder other) {
       number = other.number;
+      client = other.client;
       name = other.name;
       locks = other.locks.clone();
       overlaps = other.overlaps.clone();
       highestLock = other.highestLock;
       heardMillis = other.heardMillis;
+      graceMillis = other.graceMillis;
       objects = other.objects;
       pages = other.pages;
     }
@@ -78,11 +99,18 @@ public final class Locks {
   private final ClientOutcomes clients;
   private long lastNumber;
   private int pages;
+  private long nowMillis;
 
-  Locks(List<Image> images, ClientOutcomes clients) {
+  Locks(List<Image> images, ClientOutcomes clients, long nowMillis) {
+    this.nowMillis = nowMillis;
     this.clients = clients;
     slots = new LockedSlots();
-    images.forEach(image -> image.locks.forEach(lock -> add(lock, image.heardMillis)));
+    for (Image image : images) {
+      image.locks.forEach(lock -> add(lock, image.heardMillis));
+      if (holders.get(image.client) instanceof Holder holder) {
+        holder.graceMillis = image.graceMillis;
+      }
+    }
   }
 
   Locks(Locks other, ClientOutcomes clients) {
@@ -94,14 +122,24 @@ public final class Locks {
     pagesByName.putAll(other.pagesByName);
     lastNumber = other.lastNumber;
     pages = other.pages;
+    nowMillis = other.nowMillis;
   }
 
   /** The name of the client that has locked the object, unless that is nobody or this client. */
   public @Nullable String holderAgainst(long client, long id) {
     Holder holder = byNumber.get(slots.holderOf(id));
-    return holder == null || holder.equals(holders.get(client)) ? null : holder.name;
+    return holder == null || holder.client == client || hasLapsed(holder) ? null : holder.name;
   }
 
+  public boolean isEmpty() {
+    return holders.isEmpty();
+  }
+
+  public boolean anyHaveLapsed() {
+    return holders.values().stream().anyMatch(this::hasLapsed);
+  }
+
+  /** Whether the lock has excluded all others since it was granted. It may have lapsed. */
   public boolean stands(long client, long lock) {
     return holders.get(client) instanceof Holder holder && holder.locks.containsKey(lock);
   }
@@ -172,29 +210,78 @@ public final class Locks {
     }
   }
 
-  void onTimePassed(long fromMillis, long toMillis) {
-    if (fromMillis / SWEEP_MILLIS != toMillis / SWEEP_MILLIS) {
-      holders.entrySet().stream()
-          .filter(entry -> entry.getValue().heardMillis + Limits.LOCK_LEASE_MILLIS < toMillis)
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(this::end);
+  /** Locks that have lapsed already get no more time, so that a dead client's do end. */
+  void setGrace(long untilMillis) {
+    for (Holder holder : holders.values()) {
+      holder.graceMillis =
+          isLeaseOver(holder) ? Math.min(holder.graceMillis, untilMillis) : untilMillis;
+    }
+    expire();
+  }
+
+  /** Ends the lapsed locks of others on objects that this client writes or locks. */
+  void onUsed(long client, long[] ids) {
+    for (long id : ids) {
+      if (lapsedHolderOf(id) instanceof Holder holder && holder.client != client) {
+        end(holder.client);
+      }
+    }
+  }
+
+  /** The same for a claim, which may share objects with the locks of its own name. */
+  void onClaimed(String name, long[] ids) {
+    for (long id : ids) {
+      if (lapsedHolderOf(id) instanceof Holder holder && !holder.name.equals(name)) {
+        end(holder.client);
+      }
+    }
+  }
+
+  void advanceTo(long millis) {
+    boolean sweeps = nowMillis / SWEEP_MILLIS != millis / SWEEP_MILLIS;
+    nowMillis = millis;
+    if (sweeps) {
+      expire();
       slots.tidy(TIDIED_PAGES);
     }
   }
 
   List<Image> image() {
-    return holders.entrySet().stream()
+    return holders.values().stream()
         .map(
-            e ->
+            holder ->
                 new Image(
-                    e.getKey(), e.getValue().heardMillis, List.copyOf(e.getValue().locks.values())))
+                    holder.client,
+                    holder.heardMillis,
+                    List.copyOf(holder.locks.values()),
+                    holder.graceMillis))
         .toList();
+  }
+
+  private @Nullable Holder lapsedHolderOf(long id) {
+    return byNumber.get(slots.holderOf(id)) instanceof Holder holder && hasLapsed(holder)
+        ? holder
+        : null;
+  }
+
+  private boolean isLeaseOver(Holder holder) {
+    return holder.heardMillis + Limits.LOCK_LEASE_MILLIS < nowMillis;
+  }
+
+  private boolean hasLapsed(Holder holder) {
+    return holder.graceMillis != 0 && isLeaseOver(holder);
+  }
+
+  private void expire() {
+    holders.values().stream()
+        .filter(holder -> isLeaseOver(holder) && holder.graceMillis < nowMillis)
+        .toList()
+        .forEach(holder -> end(holder.client));
   }
 
   private Holder begin(long client) {
     Holder holder =
-        new Holder(++lastNumber, Objects.requireNonNullElse(clients.nameOf(client), ""));
+        new Holder(++lastNumber, client, Objects.requireNonNullElse(clients.nameOf(client), ""));
     byNumber.put(holder.number, holder);
     clients.setHoldsLocks(client, true);
     return holder;

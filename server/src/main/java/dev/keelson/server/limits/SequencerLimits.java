@@ -76,6 +76,11 @@ public final class SequencerLimits {
   /** The deferred values that one grant carries. If there are more, they are numbered instead. */
   public static final long MAX_SHOWN_BYTES = 256 << 10;
 
+  /**
+   * How long clients have to reconnect after a fail-over, if nobody needs what they have locked.
+   */
+  public static final long LOCK_GRACE_MILLIS = 120_000;
+
   /** The pages that all locks cover. The ledger has an entry for each. */
   public static final int MAX_LOCKED_PAGES = 1_500_000;
 

@@ -178,7 +178,8 @@ public final class Node implements AutoCloseable {
       host.start(logic);
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
-      scheduler.run(() -> !stopping.isDone() && !hasHandedOver(host), host::isLeader, host::commitNumber);
+      scheduler.run(
+          () -> !stopping.isDone() && !hasHandedOver(host), host::isLeader, host::commitNumber);
     } catch (Throwable e) {
       halt(e);
     } finally {

@@ -5,6 +5,8 @@ import static dev.keelson.protocol.Limits.LOCK_LEASE_MILLIS;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.Locks;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.Command;
@@ -16,6 +18,9 @@ import java.util.Arrays;
  * Renews locks. The leader hands out stamps of the log's clock, clients repeat the last that they
  * were given, and a lease runs from that. So a message that was held up, anywhere and for however
  * long, lengthens no lease. No two clocks are compared.
+ *
+ * <p>A new leader or a lost node makes many clients reconnect at once, so each begins a grace
+ * period. See {@link Locks}.
  */
 final class LockLeases {
   private static final long PERIOD_MICROS = 250_000;
@@ -39,6 +44,11 @@ final class LockLeases {
 
   private final Period renewing = new Period(PERIOD_MICROS);
   private long stampedMillis = Long.MIN_VALUE;
+
+  /** A dead node's link fails again and again, and a grace period costs a pass over all holders. */
+  private final Period gracing = new Period(1_000_000);
+
+  private boolean owesGrace = true;
 
   LockLeases(AgentContext context, SpeculativeState speculative) {
     this.context = context;
@@ -69,7 +79,18 @@ final class LockLeases {
     return Reply.DONE;
   }
 
+  void onLinkDown() {
+    owesGrace = true;
+  }
+
   void tick() {
+    if (owesGrace && gracing.isDue(context.now())) {
+      owesGrace = false;
+      if (!ledger.locks().isEmpty()) {
+        speculative.log(
+            new Command.LockGrace(ledger.timeMillis() + SequencerLimits.LOCK_GRACE_MILLIS));
+      }
+    }
     if (renewing.isDue(context.now())) {
       renew();
     }

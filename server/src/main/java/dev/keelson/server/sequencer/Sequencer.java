@@ -130,6 +130,7 @@ final class Sequencer {
 
   void onLinkDown(int node) {
     upgrades.onLinkDown(node);
+    leases.onLinkDown();
     Runnable forget =
         () -> {
           staging.onLinkDown(node);
@@ -498,7 +499,11 @@ final class Sequencer {
     } else if (ledger.clients().mayHaveEnded(request.client(), request.lock())) {
       return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
     } else if (LockQuota.check(ledger.locks(), name, request) instanceof Refused refusal) {
-      return refusal;
+      if (!ledger.locks().anyHaveLapsed()) {
+        return refusal;
+      }
+      speculative.log(new Command.LockGrace(0)); // A silent client's locks take nobody's room.
+      return lock(name, request);
     }
     long[] ids = request.objects().toArray();
     if (Validator.checkUnlocked(ledger, request.client(), ids) instanceof Refused refusal) {

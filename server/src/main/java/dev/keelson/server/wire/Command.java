@@ -71,6 +71,14 @@ public sealed interface Command {
   @Since(V0_5)
   record Lease(long[] clients, long[] fromMillis) implements Command {}
 
+  /**
+   * Present locks whose leases run out before this time on the log's clock lapse, and end only then
+   * or when somebody else uses their objects. A time of 0 ends all that have lapsed.
+   */
+  @Tag(48)
+  @Since(V0_5)
+  record LockGrace(long untilMillis) implements Command {}
+
   /** By shard, a number up to which a majority has checkpointed, and its size. */
   @Tag(9)
   record Settle(long[] floors, long[] bytes) implements Command {}

@@ -27,10 +27,10 @@ import java.util.stream.IntStream;
  * thread that is busy only because it gets little CPU stays as it is, since more threads would get
  * no more.
  *
- * <p>Every transaction waits for the leader's core. Updates that queue there during a pause doom one
- * another, so it needs slack to catch up. A leader with many commits and idle cores therefore moves
- * its sockets away sooner, once the main thread is half busy. Its sequencer stays until that thread
- * is full, since moving it saves the core little.
+ * <p>Every transaction waits for the leader's core. Updates that queue there during a pause doom
+ * one another, so it needs slack to catch up. A leader with many commits and idle cores therefore
+ * moves its sockets away sooner, once the main thread is half busy. Its sequencer stays until that
+ * thread is full, since moving it saves the core little.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -243,7 +243,8 @@ public final class Scheduler {
   private void sampleCommits(long commitNumber, long micros) {
     double rate = 1e6 * (commitNumber - sampledCommitNumber) / micros;
     sampledCommitNumber = commitNumber;
-    commitsASecond += (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
+    commitsASecond +=
+        (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
   }
 
   private void balance(long micros, boolean keepsSlack) {
