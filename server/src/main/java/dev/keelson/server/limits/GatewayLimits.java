@@ -69,6 +69,9 @@ public final class GatewayLimits {
    */
   public static final long OVERLOAD_MICROS = 3_000_000;
 
+  /** The same where the cluster has kept up its usual rate, so that a fail-over is ruled out. */
+  public static final long BURST_MICROS = 2_000_000;
+
   /** A read that has waited this long to be let in is refused, and its client backs off. */
   public static final long MAX_ADMISSION_WAIT_MICROS = 1_000_000;
 

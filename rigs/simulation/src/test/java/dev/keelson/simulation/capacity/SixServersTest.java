@@ -19,7 +19,7 @@ class SixServersTest {
     Stretch peak = servers.offer(PEAK, 1.5);
     servers.offer(2 * CAPACITY, 2);
     Stretch overload = servers.offer(2 * CAPACITY, 1.5);
-    servers.offer(USUAL, 3);
+    servers.offer(USUAL, 1.5);
     Stretch after = servers.offer(USUAL, 0.5);
     servers.audit();
 

@@ -67,10 +67,14 @@ final class CommitWindow {
   /** When the cluster was last seen to be catching up. */
   private long catchingUpMicros = Long.MIN_VALUE;
 
+  /** Since when there have been backlogs and queues at no less than the usual rate of commits. */
+  private long burstMicros;
+
   CommitWindow(AgentContext context) {
     this.context = context;
     size = new WindowSize(context.tuning().leastAdmitted(), context.now());
     calmMicros = context.now();
+    burstMicros = calmMicros;
   }
 
   /** The size that it has, or would have if commits queued. */
@@ -124,12 +128,14 @@ final class CommitWindow {
     if (arrears.areShrinking()) {
       catchingUpMicros = now;
     }
-    // Refusals themselves relieve the writers, so an overload that is back soon has never ended.
-    boolean isBack = now < refusedMicros + GatewayLimits.OVERLOAD_MICROS;
-    if (now > calmMicros + (isBack ? SETTLE_MICROS : GatewayLimits.OVERLOAD_MICROS)
+    boolean commitsQueue = isHolding() || size.seesQueue();
+    if (!writers.haveBacklogs() || !commitsQueue || arrears.exist()) {
+      burstMicros = now;
+    }
+    if (haveBacklogsLasted(now)
         && now > catchingUpMicros + STRAGGLING_MICROS
         && writers.waiting() > context.tuning().leastAdmitted()
-        && (isHolding() || size.seesQueue())) {
+        && commitsQueue) {
       state = State.REFUSING;
       refusedMicros = now;
     } else if (now < calmMicros + SETTLE_MICROS) {
@@ -137,6 +143,13 @@ final class CommitWindow {
     } else if (state == State.OPEN || !isHolding()) {
       state = State.LIMITING;
     }
+  }
+
+  private boolean haveBacklogsLasted(long now) {
+    // Refusals themselves relieve the writers, so an overload that is back soon has never ended.
+    boolean isBack = now < refusedMicros + GatewayLimits.OVERLOAD_MICROS;
+    return now > calmMicros + (isBack ? SETTLE_MICROS : GatewayLimits.OVERLOAD_MICROS)
+        || (isHolding() && now > burstMicros + GatewayLimits.BURST_MICROS);
   }
 
   private void release(Writer writer, Runnable answer) {

@@ -68,7 +68,7 @@ class CommitWindowTest {
 
     run(4500, _ -> 55_000);
     assertThat(news).noneMatch(CommitWindowTest::refuses);
-    run(12_000, _ -> 55_000);
+    run(8000, _ -> 55_000);
     assertThat(news).anyMatch(CommitWindowTest::refuses);
   }
 
