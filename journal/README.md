@@ -81,6 +81,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Sessions in files, offline edits and alternatives](work-that-lasts.md). Unused ids that a save deletes tell whether a file was saved.
 - [A doubt ends when the program asks](a-doubt-ends-when-asked.md). After a save in doubt, a session waits for `resolve()`, and never guesses whether a call is a repeat.
 - [Keeping locks and snapshots](locks-and-snapshots.md). The ledger never forgets a lock's holder, and a snapshot that only silent replicas may have is out of reach, not too old.
+- [Locks that lapse after a fail-over](lapsed-locks.md). A herd of late clients keeps the locks that nobody else needed.
 - [A lock's lease runs from the leader's stamp](leases-run-from-a-stamp.md). A lease runs from a stamp that the client repeats, and not from a heartbeat's arrival.
 
 ### Store

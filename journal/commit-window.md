@@ -109,6 +109,15 @@ Of 84,000 it carried 44,200 to 45,200, and 46,700 to 48,700.
 
 We tried growing the window for as long as the rate rose with it. One noisy sample ended each climb.
 
+## Two loosened tests, restored
+
+`SixServersTest` had come to allow 3 s for recovery, where it first allowed 1.5. Its overload left 68,000 updates waiting, which took 2 s to clear. They had gathered while refusals waited 3 s for a fail-over's backlog to pass.
+But a fail-over leaves arrears, and mere load leaves none. So a gateway that holds answers now refuses after 2 s of backlogs and queues in which the cluster was never behind its usual rate. The test allows 1.5 s again.
+
+Counting those 2 s from the first backlog was wrong: a few writers in a closed loop always have one, and `CommitWindowTest` saw refusals 1 s into a burst.
+
+`CommitWindowTest` had come to wait 12 s for refusals after a pause, where it first waited 8. They come after about 4 s, with or without this change, so it waits 8 s again.
+
 ## Left to do
 
 - Each gateway judges alone. Near capacity, the slowest one's clients may be refused while others have room.
