@@ -43,11 +43,14 @@ public interface Host {
   /**
    * Appends to the write-ahead log, and returns the record's ticket. Tickets rise from 1 in each
    * run. {@link NodeLogic#onDurable} follows once the record and all before it are fsynced. Entries
-   * of the replicated log are fsynced without delay, since the leader has gathered them.
+   * of the replicated log are fsynced without delay while the leader gathers them.
    */
   long append(WalRecord record);
 
-  /** How far apart this node would have its fsyncs, at its present load. */
+  /**
+   * How far apart a leader should have the log's entries, which is that of this node's fsyncs. It
+   * is 0 while there are so few commits that gathering them would only add a wait.
+   */
   default long syncIntervalMicros() {
     return 0;
   }

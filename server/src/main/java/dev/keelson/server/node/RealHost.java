@@ -238,7 +238,7 @@ final class RealHost implements Host, Closeable {
   @Override
   public long append(WalRecord record) {
     hasUnsubmitted = true;
-    if (record instanceof WalRecord.Entries) {
+    if (record instanceof WalRecord.Entries && scheduler.hasManyCommits()) {
       scheduler.syncs().force();
     }
     return disk.append(record);
@@ -246,7 +246,7 @@ final class RealHost implements Host, Closeable {
 
   @Override
   public long syncIntervalMicros() {
-    return scheduler.syncs().intervalMicros();
+    return scheduler.hasManyCommits() ? scheduler.syncs().intervalMicros() : 0;
   }
 
   @Override

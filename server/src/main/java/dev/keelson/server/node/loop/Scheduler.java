@@ -160,7 +160,7 @@ public final class Scheduler {
       long now = clock.nowMicros();
       if (now - sampledMicros >= SAMPLE_MICROS) {
         sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
-        boolean ordersMany = leading.getAsBoolean() && commitsASecond > MANY_COMMITS_A_SECOND;
+        boolean ordersMany = leading.getAsBoolean() && hasManyCommits();
         balance(now - sampledMicros, ordersMany && idleCores.arePlenty(now));
         sampledMicros = now;
       }
@@ -170,6 +170,11 @@ public final class Scheduler {
   /** The pace at which the core's thread should have the log written. */
   public Batching.Pace syncs() {
     return main.loop.batching.syncs();
+  }
+
+  /** Whether the cluster has lately committed at a high rate. Only the main thread may ask. */
+  public boolean hasManyCommits() {
+    return commitsASecond > MANY_COMMITS_A_SECOND;
   }
 
   /** Ends every thread but the main one, and closes all connections. */
