@@ -51,7 +51,7 @@ An `UnknownFields` is now a wrapper, which costs one more small object for a rec
 - Classes within a package still use one another in circles: about 20 in the client's `txn`, 14 in `cache` and 9 in `session`. Most of `Tx`'s helpers are handed the whole `Tx`, and `Transactions` holds everything.
   The client's API also names its internals, as `Database` does `Client`.
 - `Placer` (940 lines) has four jobs: the nodes' reports, membership requests, new pages, and moves. The client's `Session` (1,170) and `Tx` (1,110) are also too large. `Cache` (940) is one job.
-- "Lane" is a client's slot for one commit, and a stream between nodes. The glossary has both. "Seat" is a session's number at a gateway, and a private record of `Scheduler`.
+- "Lane" is a client's slot for one commit, and a stream between nodes. The glossary has both.
 - `Session`, `Reservation`, `Commit`, `Claim`, `History`, `Table` and `Node` each name one class of the client's side and one of the server.
 - Nobody reads `PeerMessage.Running.folderFormat`. Removing it changes a message's size, and so may shift the simulation's seeds.
 - A few short constructors and accessors serve only tests, such as `Admission.limit` and `Cache.add`.

@@ -83,7 +83,7 @@ public final class Scheduler {
   }
 
   /** A runner other than the core's, and the thread that it has when it is not on the main one. */
-  private record Seat(AgentRunner runner, Metered own) {}
+  private record Movable(AgentRunner runner, Metered own) {}
 
   private final Clock clock = new Clock();
   private final IoHandlerFactory handlers;
@@ -96,7 +96,7 @@ public final class Scheduler {
   private final List<AgentRunner> gateways = new ArrayList<>();
 
   /** The last is the first to leave the main thread. */
-  private final List<Seat> seats = new ArrayList<>();
+  private final List<Movable> movables = new ArrayList<>();
 
   private final IdleCores idleCores = new IdleCores();
   private volatile boolean stopping;
@@ -154,7 +154,7 @@ public final class Scheduler {
    * applied the log. Both are asked on the main thread.
    */
   public void run(BooleanSupplier running, BooleanSupplier leading, LongSupplier commitNumber) {
-    seats.forEach(seat -> seat.own.loop.thread.start());
+    movables.forEach(movable -> movable.own.loop.thread.start());
     while (running.getAsBoolean()) {
       main.loop.iterate();
       long now = clock.nowMicros();
@@ -183,16 +183,16 @@ public final class Scheduler {
       return;
     }
     stopping = true;
-    for (Seat seat : seats) {
-      Thread thread = seat.own.loop.thread;
+    for (Movable movable : movables) {
+      Thread thread = movable.own.loop.thread;
       if (thread.getState() == Thread.State.NEW) {
         thread.start(); // Only it can free its loop.
       }
-      seat.own.loop.execute(() -> {});
+      movable.own.loop.execute(() -> {});
       Threads.joinUninterruptibly(thread);
     }
     main.loop.stop();
-    seats.forEach(seat -> seat.runner.closeStrayChannels());
+    movables.forEach(movable -> movable.runner.closeStrayChannels());
   }
 
   /** How much of a core the main thread used in the last sample. Only that thread may ask. */
@@ -203,9 +203,9 @@ public final class Scheduler {
   public List<Measure> counters() {
     long iterations = main.loop.iterations;
     long slow = main.loop.slowIterations;
-    for (Seat seat : seats) {
-      iterations += seat.own.loop.iterations;
-      slow += seat.own.loop.slowIterations;
+    for (Movable movable : movables) {
+      iterations += movable.own.loop.iterations;
+      slow += movable.own.loop.slowIterations;
     }
     return List.of(
         HostCounter.CORE_THREAD_CPU_MICROS.of(main.cpuNanos / 1000),
@@ -215,26 +215,26 @@ public final class Scheduler {
   }
 
   public List<Measure> gauges() {
-    return List.of(Gauge.AGENT_THREADS.of(1 + seats.stream().filter(this::isApart).count()));
+    return List.of(Gauge.AGENT_THREADS.of(1 + movables.stream().filter(this::isApart).count()));
   }
 
   private AgentRunner addSeat(AgentRunner.Kind kind, String name) {
-    int index = seats.size();
+    int index = movables.size();
     Thread thread =
-        Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(seats.get(index)));
+        Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(movables.get(index)));
     AgentRunner runner = new AgentRunner(kind, clock, main.loop);
     main.loop.add(runner);
-    seats.add(new Seat(runner, new Metered(new Loop(thread, clock, handlers))));
+    movables.add(new Movable(runner, new Metered(new Loop(thread, clock, handlers))));
     return runner;
   }
 
-  private void serve(Seat seat) {
-    Loop loop = seat.own.loop;
+  private void serve(Movable movable) {
+    Loop loop = movable.own.loop;
     try {
       while (!stopping) {
         loop.iterate();
-        if (seat.own.recalled && loop.has(seat.runner)) {
-          seat.runner.moveTo(main.loop);
+        if (movable.own.recalled && loop.has(movable.runner)) {
+          movable.runner.moveTo(main.loop);
         }
       }
     } catch (Throwable e) {
@@ -254,12 +254,12 @@ public final class Scheduler {
 
   private void balance(long micros, boolean keepsSlack) {
     main.sample(micros);
-    List<Seat> apart = seats.stream().filter(this::isApart).toList();
-    apart.forEach(seat -> seat.own.sample(micros));
-    Seat idlest =
+    List<Movable> apart = movables.stream().filter(this::isApart).toList();
+    apart.forEach(movable -> movable.own.sample(micros));
+    Movable idlest =
         apart.stream()
-            .filter(seat -> threading == Threading.RESTLESS || fits(seat, keepsSlack))
-            .min(Comparator.comparingDouble(seat -> seat.own.load))
+            .filter(movable -> threading == Threading.RESTLESS || fits(movable, keepsSlack))
+            .min(Comparator.comparingDouble(movable -> movable.own.load))
             .orElse(null);
     boolean full =
         main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros && main.load > STARVED_BELOW;
@@ -279,8 +279,8 @@ public final class Scheduler {
             ? roomySamples >= SAMPLES_TO_GATHER
             : threading == Threading.RESTLESS;
     if (spread) {
-      seats.reversed().stream()
-          .filter(seat -> main.loop.has(seat.runner))
+      movables.reversed().stream()
+          .filter(movable -> main.loop.has(movable.runner))
           .filter(_ -> threading != Threading.RESTLESS || ThreadLocalRandom.current().nextBoolean())
           .findFirst()
           .ifPresent(this::spread);
@@ -292,19 +292,21 @@ public final class Scheduler {
   }
 
   private boolean mainHasSockets() {
-    return seats.stream()
+    return movables.stream()
         .anyMatch(
-            seat -> seat.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(seat.runner));
+            movable ->
+                movable.runner.kind != AgentRunner.Kind.SEQUENCER && main.loop.has(movable.runner));
   }
 
-  private boolean fits(Seat seat, boolean keepsSlack) {
-    double usual = seat.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
-    return main.load + seat.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
+  private boolean fits(Movable movable, boolean keepsSlack) {
+    double usual =
+        movable.runner.kind == AgentRunner.Kind.GATEWAY ? GATHER_BELOW : GATHER_REST_BELOW;
+    return main.load + movable.own.load < (keepsSlack ? LEADER_GATHER_BELOW : usual);
   }
 
-  private void spread(Seat seat) {
-    seat.own.recalled = false;
-    seat.runner.moveTo(seat.own.loop);
+  private void spread(Movable movable) {
+    movable.own.recalled = false;
+    movable.runner.moveTo(movable.own.loop);
     onMoved();
     fullSamples = SAMPLES_TO_SPREAD - 2; // If that was not the busy one, the next follows sooner.
   }
@@ -315,7 +317,7 @@ public final class Scheduler {
     roomySamples = 0;
   }
 
-  private boolean isApart(Seat seat) {
-    return seat.runner.loop().equals(seat.own.loop) && !seat.own.recalled;
+  private boolean isApart(Movable movable) {
+    return movable.runner.loop().equals(movable.own.loop) && !movable.own.recalled;
   }
 }
