@@ -182,7 +182,8 @@ public final class ShardReader implements HistorySources {
               pages.queries().stream().mapToLong(page -> Long.bitCount(page.mask())).sum();
           case PeerMessage.Exactly versions -> versions.ids().length;
           case PeerMessage.RangeAt _, PeerMessage.VersionsIn _, PeerMessage.Replaced _ -> 2048;
-          case PeerMessage.VersionsAt versions -> versions.ids().length;
+          // A replaced version takes several blocks to find.
+          case PeerMessage.VersionsAt versions -> 4L * versions.ids().length;
           case PeerMessage.CommitsAt commits -> commits.numbers().length;
           case PeerMessage.VersionsOf versions -> versions.most();
           case PeerMessage.Past _ -> 64;

@@ -81,6 +81,43 @@ class HistoryTest {
   }
 
   @Test
+  void aFollowerGetsEveryChangeOfBatchesThatAreReadInParts() {
+    Random random = new Random(2);
+    long[] ids =
+        ANN.update(tx -> LongStream.range(0, 1000).map(_ -> tx.create(new byte[1])).toArray());
+    long start = history.newest();
+    Map<Long, byte[]> present = new TreeMap<>();
+    List<List<History.Change>> expected = new ArrayList<>();
+    for (int commit = 0; commit < 60; commit++) {
+      List<History.Change> changes = new ArrayList<>();
+      for (long each :
+          random.ints(200, 0, ids.length).mapToLong(i -> ids[i]).distinct().sorted().toArray()) {
+        // The large one fits the room of a batch, and not that of a part.
+        byte[] value =
+            new byte[commit == 50 && changes.isEmpty() ? 2 << 20 : random.nextInt(1, 40)];
+        random.nextBytes(value);
+        changes.add(new History.Change(each, present.getOrDefault(each, new byte[1]), value));
+        present.put(each, value);
+      }
+      ANN.write(tx -> changes.forEach(change -> tx.put(change.id(), change.after())));
+      expected.add(changes);
+    }
+    long requests = BOB.stats().requests();
+
+    for (int commit = 0; commit < expected.size(); commit++) {
+      assertThat(history.changes(start + 1 + commit))
+          .zipSatisfy(
+              expected.get(commit),
+              (change, made) -> {
+                assertThat(change.id()).isEqualTo(made.id());
+                assertThat(change.before()).isEqualTo(made.before());
+                assertThat(change.after()).isEqualTo(made.after());
+              });
+    }
+    assertThat(BOB.stats().requests() - requests).isLessThan(expected.size());
+  }
+
+  @Test
   void aCommitRecordsWhoWhenWhyAndWhat() {
     Instant before = Instant.now().minusMillis(1);
     long number =

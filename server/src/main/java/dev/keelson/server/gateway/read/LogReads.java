@@ -19,8 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -37,6 +35,17 @@ public final class LogReads {
 
   /** A list of open snapshots names this many clients at most. */
   private static final int MAX_LISTED_HOLDS = 10_000;
+
+  /**
+   * A large batch of versions is cut into about this many queries, which are read side by side.
+   * More would not outrun the one thread of a client that takes the answer apart.
+   */
+  private static final int QUERIES_PER_BATCH = 4;
+
+  /** A smaller query is not worth its own search of the files' indexes. */
+  private static final int MIN_QUERY_VERSIONS = 512;
+
+  private record ShardQuery(int shard, PeerMessage.Past query) {}
 
   /** Each kind of read has places of its own, so that a slow shard keeps nobody from the log. */
   private static final class Places {
@@ -152,26 +161,41 @@ public final class LogReads {
                             || (ids[i - 1] == ids[i] && numbers[i - 1] > numbers[i])));
   }
 
-  /** Each shard gets bytes by its share of the ids, or an even share if that is more. */
+  /** Each query gets bytes by its share of the ids, or an even share if that is more. */
   private void readBatch(Session session, long call, Request.VersionsAt request) {
     long[] ids = request.ids();
     long maxBytes = Math.clamp(request.maxBytes(), 0, Limits.FETCH_BYTES);
-    long evenBytes = maxBytes / Arrays.stream(ids).map(Ids::shard).distinct().count();
-    Map<Integer, PeerMessage.Past> queries = new TreeMap<>();
-    for (int from = 0, to = 0; from < ids.length; from = to) {
-      while (to < ids.length && Ids.shard(ids[to]) == Ids.shard(ids[from])) {
-        to++;
-      }
+    List<Integer> ends = endsOfQueries(ids);
+    long evenBytes = maxBytes / ends.size();
+    List<ShardQuery> queries = new ArrayList<>();
+    int from = 0;
+    for (int to : ends) {
       long[] numbers = Arrays.copyOfRange(request.numbers(), from, to);
-      queries.put(
-          Ids.shard(ids[from]),
+      var query =
           new PeerMessage.VersionsAt(
               Arrays.stream(numbers).max().orElseThrow(),
               Arrays.copyOfRange(ids, from, to),
               numbers,
-              Math.max(maxBytes * (to - from) / ids.length, evenBytes)));
+              Math.max(maxBytes * (to - from) / ids.length, evenBytes));
+      queries.add(new ShardQuery(Ids.shard(ids[from]), query));
+      from = to;
     }
     readAll(session, call, forBatches, queries, results -> answer(session, call, results));
+  }
+
+  /** Cuts ascending ids between shards, and between pages where a query has enough. */
+  private static List<Integer> endsOfQueries(long[] ids) {
+    int enough = Math.max(MIN_QUERY_VERSIONS, Math.ceilDiv(ids.length, QUERIES_PER_BATCH));
+    List<Integer> ends = new ArrayList<>();
+    for (int from = 0, to = 1; to <= ids.length; to++) {
+      if (to == ids.length
+          || Ids.shard(ids[to]) != Ids.shard(ids[from])
+          || (to - from >= enough && Ids.page(ids[to]) != Ids.page(ids[to - 1]))) {
+        ends.add(to);
+        from = to;
+      }
+    }
+    return ends;
   }
 
   private void list(Session session, long call, int shard, PeerMessage.Past query) {
@@ -179,7 +203,7 @@ public final class LogReads {
         session,
         call,
         shard == CommitLog.SHARD ? forCommits : forVersions,
-        Map.of(shard, query),
+        List.of(new ShardQuery(shard, query)),
         results -> answer(session, call, results));
   }
 
@@ -188,7 +212,7 @@ public final class LogReads {
       Session session,
       long call,
       Places places,
-      Map<Integer, PeerMessage.Past> queries,
+      List<ShardQuery> queries,
       Consumer<List<ReadResult>> then) {
     if (places.free == 0) {
       sessions.refuse(
@@ -198,10 +222,10 @@ public final class LogReads {
     places.free--;
     List<ReadResult> results = new ArrayList<>();
     queries.forEach(
-        (shard, query) ->
+        each ->
             reader.read(
-                shard,
-                query,
+                each.shard,
+                each.query,
                 result -> {
                   results.add(result);
                   if (results.size() == queries.size()) {
@@ -242,7 +266,7 @@ public final class LogReads {
         session,
         call,
         forCommits,
-        Map.of(CommitLog.SHARD, new PeerMessage.CommitsAfter(horizon - 1, 1)),
+        List.of(new ShardQuery(CommitLog.SHARD, new PeerMessage.CommitsAfter(horizon - 1, 1))),
         results -> {
           long millis =
               results.getFirst().versions().stream()
