@@ -3,7 +3,8 @@ package dev.keelson.cli.transfer;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.LongConsumer;
 
 /**
@@ -13,6 +14,10 @@ import java.util.function.LongConsumer;
 final class Template {
   /** CBOR keeps a number below this in its first byte. From here that byte tells the width. */
   private static final int FIRST_WIDE = 24;
+
+  // The two bytes before the id in a reference.
+  private static final byte TAG_HEAD = (byte) 0xD8;
+  private static final byte REFERENCE_TAG = 39;
 
   private Template() {}
 
@@ -32,13 +37,27 @@ final class Template {
               return 0;
             });
     LineReader.checkSize(line, withZeros.length);
-    byte[] withOnes = gaps[0] == 0 ? withZeros : document.encode(_ -> 1);
+    IntList offsets = gaps[0] == 0 ? IntList.of() : possibleGaps(withZeros);
+    if (offsets.size() > gaps[0]) {
+      byte[] withOnes = document.encode(_ -> 1);
+      offsets.removeIf(at -> withOnes[at] == 0);
+    }
     out.writeVarLong(line);
-    for (int gap = 0, at = 0, end = withZeros.length; gap < gaps[0]; gap++, at++) {
-      at += Arrays.mismatch(withZeros, at, end, withOnes, at, end);
-      out.writeVarLong(at);
+    for (int gap = 0; gap < gaps[0]; gap++) {
+      out.writeVarLong(offsets.getInt(gap));
     }
     out.append(withZeros, 0, withZeros.length);
+  }
+
+  /** Every zero after a reference's tag: all the gaps, and any data that has the same bytes. */
+  private static IntList possibleGaps(byte[] bytes) {
+    IntList offsets = new IntArrayList();
+    for (int at = 2; at < bytes.length; at++) {
+      if (bytes[at - 2] == TAG_HEAD && bytes[at - 1] == REFERENCE_TAG && bytes[at] == 0) {
+        offsets.add(at);
+      }
+    }
+    return offsets;
   }
 
   static long lineOf(byte[] template) {

@@ -7,14 +7,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Output;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TemplateTest {
-  @Test
-  void fillingGivesTheBytesThatEncodingDoesForIdsOfEveryWidth() {
+  /** With a last byte of 0, the data has the very bytes of a gap. */
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 1})
+  void fillingGivesTheBytesThatEncodingDoesForIdsOfEveryWidth(byte last) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
     for (int bits = 0; bits < 54; bits++) {
-      fields.put("lookalike" + bits, new byte[] {(byte) 0xD8, 39, 0});
+      fields.put("lookalike" + bits, new byte[] {(byte) 0xD8, 39, last});
       fields.set("below" + bits, Document.reference((1L << bits) - 1));
       fields.set("at" + bits, Document.list().add(Document.reference(1L << bits)));
       fields.set("small" + bits, Document.reference(bits));
