@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "features",
     description =
-        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export, backups, rebuilds and following commits.")
+        "Time typed objects, indexes, tables, watches, distant walks, caches, bulk loads, import, export, backups, restores, rebuilds and following commits.")
 public final class FeaturesCommand implements Callable<Integer> {
   enum Feature {
     TYPED(1_000, 1_000_000),
@@ -28,8 +28,10 @@ public final class FeaturesCommand implements Callable<Integer> {
     CACHE(1_000, 50_000),
     HISTORY(1_000, 2_000_000),
     BULK(400, 1 << 20),
+    IMPORT(1_000, 10_000_000),
     TRANSFER(1_000, 2_000_000),
     BACKUP(1_000, 2_000_000),
+    RESTORE(1_000, 2_000_000),
     REBUILD(1_000, 5_000_000),
     FOLLOW(1_000, 200_000),
     /** Last, since its 3,000 writers can time out on a small machine, which ends the run. */
@@ -85,9 +87,11 @@ public final class FeaturesCommand implements Callable<Integer> {
         case CACHE -> CacheTimings.run(trial);
         case HISTORY -> HistoryTimings.run(trial, cluster);
         case BULK -> BulkTimings.run(trial);
-        case TRANSFER -> TransferTimings.run(trial);
+        case IMPORT -> TransferTimings.run(trial, false);
+        case TRANSFER -> TransferTimings.run(trial, true);
         case REBUILD -> RebuildTimings.run(trial, cluster);
         case FOLLOW -> FollowTimings.run(trial);
+        case RESTORE -> RestoreTimings.run(trial, cluster);
         case BACKUP -> BackupTimings.run(trial, nodes);
       }
     } finally {

@@ -29,7 +29,10 @@ final class TransferTimings {
   /** An assembly and its parts. */
   private static final int GROUP = 50;
 
-  private static final int WALKERS = 8;
+  private static final int WALKERS = Math.max(8, Runtime.getRuntime().availableProcessors() / 2);
+
+  /** The parts of so many assemblies are formatted side by side. */
+  private static final int ASSEMBLIES_AT_ONCE = 2048;
 
   private record Ship(List<Ref<Assembly>> assemblies) {}
 
@@ -39,7 +42,7 @@ final class TransferTimings {
 
   private TransferTimings() {}
 
-  static void run(Trial trial) throws IOException {
+  static void run(Trial trial, boolean withExport) throws IOException {
     Path ship = trial.folder().resolve("ship.jsonl");
     Path export = trial.folder().resolve("export.jsonl");
     int assemblies = Math.ceilDiv(trial.size(), GROUP);
@@ -50,9 +53,12 @@ final class TransferTimings {
       trial.time("import", objects, () -> Trial.check(load(db, ship, trial), objects));
       Trial.check(sumOfNumbers(trial), numbers);
       Files.delete(ship);
-      trial.time("export", objects, () -> Trial.check(export(db, export, trial), objects));
-      trial.time("import the export", objects, () -> Trial.check(load(db, export, trial), objects));
-      Trial.check(sumOfNumbers(trial), numbers);
+      if (withExport) {
+        trial.time("export", objects, () -> Trial.check(export(db, export, trial), objects));
+        trial.time(
+            "import the export", objects, () -> Trial.check(load(db, export, trial), objects));
+        Trial.check(sumOfNumbers(trial), numbers);
+      }
     }
   }
 
@@ -111,27 +117,36 @@ final class TransferTimings {
    * All assemblies and then all parts, as tables would be dumped. Returns a sum of their numbers.
    */
   private static long write(Path file, int assemblies) throws IOException {
-    long sum = 0;
-    var random = new SplittableRandom(1);
+    LongAdder sum = new LongAdder();
     try (Writer out = Files.newBufferedWriter(file)) {
       out.write("{\"root\":\"ship\",\"id\":\"ship\"}\n");
       out.write(line("ship", "Ship", "\"assemblies\":" + refs("a", assemblies)));
       for (int a = 0; a < assemblies; a++) {
         out.write(line("a" + a, "Assembly", "\"parts\":" + refs("p" + a + "-", GROUP - 1)));
       }
-      for (int a = 0; a < assemblies; a++) {
-        for (int p = 0; p < GROUP - 1; p++) {
-          long number = random.nextLong(1L << 40);
-          sum += (a + 1) * number;
-          String fields =
-              "\"number\":\"PN%d\",\"mass\":%s,\"position\":%s,\"assembly\":{\"$ref\":\"a%d\"}"
-                  .formatted(
-                      number, random.nextDouble(), Arrays.toString(random.doubles(3).toArray()), a);
-          out.write(line("p" + a + "-" + p, "Part", fields));
+      for (int first = 0; first < assemblies; first += ASSEMBLIES_AT_ONCE) {
+        IntStream some = IntStream.range(first, Math.min(assemblies, first + ASSEMBLIES_AT_ONCE));
+        for (String lines : some.parallel().mapToObj(a -> partsOf(a, sum)).toList()) {
+          out.write(lines);
         }
       }
     }
-    return sum;
+    return sum.sum();
+  }
+
+  private static String partsOf(int a, LongAdder sum) {
+    var random = new SplittableRandom(a);
+    StringBuilder lines = new StringBuilder();
+    for (int p = 0; p < GROUP - 1; p++) {
+      long number = random.nextLong(1L << 40);
+      sum.add((a + 1) * number);
+      String fields =
+          "\"number\":\"PN%d\",\"mass\":%s,\"position\":%s,\"assembly\":{\"$ref\":\"a%d\"}"
+              .formatted(
+                  number, random.nextDouble(), Arrays.toString(random.doubles(3).toArray()), a);
+      lines.append(line("p" + a + "-" + p, "Part", fields));
+    }
+    return lines.toString();
   }
 
   private static String line(String id, String type, String fields) {
