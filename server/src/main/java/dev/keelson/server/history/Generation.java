@@ -3,6 +3,7 @@ package dev.keelson.server.history;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.ObjectVisitor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -174,7 +175,9 @@ public final class Generation {
     for (long place = heads.get(page); place != NOWHERE; place = field(place, PREVIOUS)) {
       places.add(place);
     }
-    places.unstableSort(
+    // A load and the commit log fill a page in order, which a merge sort sees in one pass.
+    LongArrays.reverse(places.elements(), 0, places.size());
+    places.sort(
         (long a, long b) ->
             field(a, 0) != field(b, 0)
                 ? Long.compare(field(a, 0), field(b, 0))
