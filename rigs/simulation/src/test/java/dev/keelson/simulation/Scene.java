@@ -105,7 +105,7 @@ final class Scene {
     this(Conditions.CALM, tuning(5, 1 << 12, retainedLogBytes), founder);
   }
 
-  private Scene(Conditions conditions, Tuning tuning, Consumer<Cluster> founder) {
+  Scene(Conditions conditions, Tuning tuning, Consumer<Cluster> founder) {
     cluster = new Cluster(world, conditions, tuning);
     founder.accept(cluster);
     await(
