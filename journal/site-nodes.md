@@ -51,7 +51,7 @@ With that fixed and graces gone, at 240 ms and with a site node. The head office
 | `swarm` | 247/1,221 | 249/1,950 | 1,040/2,408 | 5.9 | 3/348 |
 | and reading ahead | 247/733 | 251/2,023 | 987/2,671 | 7.2 | 4/243 |
 
-[Reading ahead](site-read-ahead.diff) has the site node fetch the five pages after a missed one while that pays. It won, and is left out only because it has not been through the simulation.
+Reading ahead (`NextPages`) has the site node fetch the five pages after a missed one while that pays. It won.
 
 In `crowd` with 300 of 334 workstations at 80 ms, **the link carried 11.3%** of the 10.5 KB that they received, counting both directions. Far reads took 85/98 ms.
 But nine in ten of the counters' writers were then distant, and the counters queued for up to 25 s. The head office's read p99 was 2.3 s, presumably since those updates filled its lanes. A quarter far was not run.

@@ -24,6 +24,7 @@ final class Loads {
   private final PageStore store;
   private final Uplink uplink;
   private final Executor inOrder;
+  private final NextPages nextPages = new NextPages();
   private final Map<Long, List<Runnable>> diskReads = new HashMap<>();
 
   /** {@code inOrder} runs a task as one event of the site node. */
@@ -83,6 +84,23 @@ final class Loads {
       }
     }
     send(loads, cache.through(), true, true);
+  }
+
+  void onAskedFor(long page) {
+    nextPages.onAskedFor(page);
+  }
+
+  /** A workstation waits for this whole page, which the site node has never had. */
+  void readAheadOf(long missed) {
+    List<Load> guesses = new ArrayList<>();
+    for (long id :
+        nextPages.onMiss(missed, page -> cache.pages.get(page) == null && !store.contains(page))) {
+      if (!uplink.isBackedUp()) {
+        guesses.add(new Load(cache.pages.pin(id), Ids.ALL_SLOTS, 0, true, false));
+      }
+    }
+    send(guesses, cache.through(), true, true);
+    guesses.forEach(guess -> cache.pages.unpin(guess.page));
   }
 
   /** Sends loads, with the meanings of a {@link Request.Fetch}. */

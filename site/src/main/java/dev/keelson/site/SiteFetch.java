@@ -71,6 +71,7 @@ final class SiteFetch {
     for (PageQuery query : queries) {
       CachedPage page = cache.pages.pin(query.page());
       page.unreadBytes = 0;
+      loads.onAskedFor(page.id);
       pages.add(page);
       if (session.isClosed()) {
         continue;
@@ -117,6 +118,9 @@ final class SiteFetch {
       }
     }
     send(fresh, request.orLater() ? cache.through() : snapshot, request.orLater(), next);
+    if (fresh.size() == 1 && fresh.getFirst().query.wantsWholePage() && !request.guess()) {
+      loads.readAheadOf(fresh.getFirst().page.id);
+    }
   }
 
   private long untracked(int query) {
