@@ -126,6 +126,9 @@ final class Reservation {
   /** How long it may be held while others wait. */
   long limitMicros;
 
+  /** What the limit of a slow one becomes once a quick request waits for it. */
+  long strictLimitMicros;
+
   /**
    * Its rank in {@link #ORDER}: a time on the monotonic clock, or a constant that puts it ahead of
    * all times.

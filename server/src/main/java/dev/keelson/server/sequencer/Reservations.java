@@ -58,6 +58,9 @@ final class Reservations {
   private static final long COMMIT_PLACE = Long.MIN_VALUE + 2;
   private static final long ROUND_PLACE = Long.MIN_VALUE + 3;
 
+  /** A slow holder gets this many times its limit as long as it holds up no quick request. */
+  private static final int SLOW_PATIENCE = 4;
+
   /** Hears what becomes of a request, once. */
   interface Waiter {
     void onOutcome(boolean granted);
@@ -113,6 +116,12 @@ final class Reservations {
       reservation.defers = request.defers() && !reservation.isReader();
       reservation.firm = request.firm() && reservation.isReader();
       reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
+      reservation.strictLimitMicros = reservation.limitMicros;
+      if (request.slowMillis() > 0) {
+        reservation.limitMicros =
+            Math.min(
+                SLOW_PATIENCE * reservation.limitMicros, micros(Limits.RESERVATION_LIFE_MILLIS));
+      }
       if (enqueue(reservation, request.shared(), request.exclusive())) {
         byId.put(reservation.id, reservation);
         context.count(Counter.RESERVATIONS);
@@ -364,6 +373,9 @@ final class Reservations {
       request.state = State.QUEUED;
       request.placeMicros = ROUND_PLACE;
       request.admittedMicros = now;
+      if (request.wasInTheWay) {
+        endPatience(request);
+      }
       examine(request, now);
     }
   }
@@ -415,9 +427,21 @@ final class Reservations {
           } else if (!request.isSlow()
               && other.reservation.slowOneAhead() instanceof Reservation slow) {
             slowAdmission.onHeldUp(own, other, slow, now);
+            endPatience(slow);
           }
-          return true;
+          return !other.reservation.hasExpired(now);
         });
+  }
+
+  private void endPatience(Reservation slow) {
+    if (slow.limitMicros > slow.strictLimitMicros) {
+      boolean isAwaited =
+          slow.holds() && awaited.removeIf(slow::equals); // That is ordered by expiry.
+      slow.limitMicros = slow.strictLimitMicros;
+      if (isAwaited) {
+        awaited.add(slow);
+      }
+    }
   }
 
   private void block(Reservation request, Reservation blocker) {

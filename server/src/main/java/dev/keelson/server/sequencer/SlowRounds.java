@@ -62,7 +62,7 @@ final class SlowRounds {
   boolean admits(Reservation request, long now) {
     return now >= nextRoundMicros()
         || (isUnderWay(now)
-            && (now == closedMicros || now + request.limitMicros <= plannedEndMicros));
+            && (now == closedMicros || now + request.strictLimitMicros <= plannedEndMicros));
   }
 
   /** Whether a request that is granted now would still hold when the next round opens. */

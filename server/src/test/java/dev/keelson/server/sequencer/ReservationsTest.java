@@ -188,6 +188,16 @@ class ReservationsTest {
   }
 
   @Test
+  void aSlowHolderPastItsLimitGivesWayToQuickRequestsSoonerThanToSlowOnes() {
+    reserveSlowly(1, ObjectSet.EMPTY, ObjectSet.of(PLAN), 150);
+    writeSlowly(2);
+    pass(300_000);
+    assertThat(granted).containsExactly(1L);
+    write(3, PLAN);
+    assertThat(granted).containsExactly(1L, 3L);
+  }
+
+  @Test
   void slowRequestsLeaveRoomForQuickOnes() {
     LongStream.rangeClosed(1, SequencerLimits.MAX_RESERVATIONS)
         .forEach(id -> reserveSlowly(id, ObjectSet.EMPTY, ObjectSet.of(apart(id)), NO_LIMIT));

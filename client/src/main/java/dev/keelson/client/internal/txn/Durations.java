@@ -14,6 +14,10 @@ final class Durations {
     count = Math.min(count + 1, nanos.length);
   }
 
+  long shortestOr(long guess) {
+    return Arrays.stream(nanos, 0, count).min().orElse(guess);
+  }
+
   long medianOr(long guess) {
     long[] sorted = Arrays.copyOf(nanos, count);
     Arrays.sort(sorted);

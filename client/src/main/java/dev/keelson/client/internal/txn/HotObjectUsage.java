@@ -82,7 +82,9 @@ final class HotObjectUsage {
   /** How long a commit usually takes to be answered. One that writes a hot object waits longer. */
   synchronized long commitNanos(boolean writesHotObject) {
     long roundTrip = roundTrips.shortestNanos();
-    long usual = (writesHotObject ? hotCommits : commits).medianOr(-1);
+    Durations lately = writesHotObject ? hotCommits : commits;
+    // Far away, many commits wait a long round trip for a holder. One with a reservation does not.
+    long usual = roundTrips.isDistant() ? lately.shortestOr(-1) : lately.medianOr(-1);
     return usual >= roundTrip ? usual : roundTrip + GUESSED_COMMIT_NANOS;
   }
 

@@ -91,13 +91,13 @@ final class Reserver {
   private int losses;
 
   private int overruns;
+
+  /** How many attempts have outlasted their reservations, for whatever cause. */
   private int timesLate;
+
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean keptUnused;
-
-  /** Whether the last attempt outlasted its reservation, for whatever cause. */
-  private boolean wasLate;
 
   private boolean reservesAhead;
 
@@ -298,7 +298,7 @@ final class Reserver {
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
-    wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
+    boolean wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
     timesLate += wasLate ? 1 : 0;
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos =
@@ -355,7 +355,7 @@ final class Reserver {
       defers = true;
       read.addAll(deferrableReads);
     }
-    boolean slow = isSlow(shared, bodyNanos) || (defers && wasLate);
+    boolean slow = isSlow(shared, bodyNanos) || (defers && timesLate > 1);
     await(
         new Reservation.Terms(
             read.without(written),
