@@ -119,11 +119,11 @@ public final class Scheduler {
     main = new Metered(new Loop(mainThread, clock, handlers));
     core = new AgentRunner(AgentRunner.Kind.CORE, clock, main.loop);
     main.loop.add(core);
-    sequencer = addSeat(AgentRunner.Kind.SEQUENCER, "keelson-sequencer");
+    sequencer = addMovable(AgentRunner.Kind.SEQUENCER, "keelson-sequencer");
     int cores = Runtime.getRuntime().availableProcessors();
     peerRunners =
         IntStream.rangeClosed(1, Math.clamp(cores / CORES_PER_PEER_RUNNER, 1, MAX_PEER_RUNNERS))
-            .mapToObj(i -> addSeat(AgentRunner.Kind.PEERS, "keelson-peers-" + i))
+            .mapToObj(i -> addMovable(AgentRunner.Kind.PEERS, "keelson-peers-" + i))
             .toList();
     sequencer.setsPaceOf(List.of(core));
     core.setsPaceOf(peerRunners);
@@ -139,7 +139,8 @@ public final class Scheduler {
       return agent == Agent.CORE ? core : sequencer;
     }
     while (gateways.size() < agent) {
-      gateways.add(addSeat(AgentRunner.Kind.GATEWAY, "keelson-gateway-" + (gateways.size() + 1)));
+      gateways.add(
+          addMovable(AgentRunner.Kind.GATEWAY, "keelson-gateway-" + (gateways.size() + 1)));
     }
     return gateways.get(agent - 1);
   }
@@ -218,7 +219,7 @@ public final class Scheduler {
     return List.of(Gauge.AGENT_THREADS.of(1 + movables.stream().filter(this::isApart).count()));
   }
 
-  private AgentRunner addSeat(AgentRunner.Kind kind, String name) {
+  private AgentRunner addMovable(AgentRunner.Kind kind, String name) {
     int index = movables.size();
     Thread thread =
         Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(movables.get(index)));
