@@ -180,6 +180,11 @@ final class Reservation {
     return grantedMicros + limitMicros;
   }
 
+  /** When a reader that holds should be done. A slow one's round lasts until its limit. */
+  long expectedEndMicros() {
+    return isSlow() ? expiryMicros() : grantedMicros + holdMicros;
+  }
+
   boolean hasExpired(long now) {
     return state == State.HELD && now >= expiryMicros();
   }

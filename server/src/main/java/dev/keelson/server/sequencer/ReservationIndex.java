@@ -51,17 +51,32 @@ final class ReservationIndex {
       return exclusive | (shared & other.exclusive);
     }
 
-    /** Whether each slot that it reads is also read by a holder that passes the test. */
-    boolean isCovered(Predicate<Reservation> test) {
-      long left = shared;
+    /** Whether each slot that it reads is also read by a holder that should end after this time. */
+    boolean isReadBeyond(long micros) {
+      if (!(page.longestReaderBeyond(micros) instanceof Entry longest)) {
+        return shared == 0;
+      }
+      long left = shared & ~longest.shared;
       for (Entry other = page.heldReading.newest;
           other != null && left != 0;
           other = other.earlier) {
-        if ((left & other.shared) != 0 && test.test(other.reservation)) {
+        if (other.isHeld() && other.endMicros() > micros) {
           left &= ~other.shared;
         }
       }
       return left == 0;
+    }
+
+    private boolean isHeld() {
+      return reservation.state == Reservation.State.HELD;
+    }
+
+    private long endMicros() {
+      return reservation.expectedEndMicros();
+    }
+
+    private boolean isReadersWrite() {
+      return exclusive != 0 && reservation.isReader();
     }
 
     /** Whether this one writes something that the other reads or writes. */
@@ -123,8 +138,45 @@ final class ReservationIndex {
 
     int entries;
 
+    /** How many of those are a reader's writes. */
+    int readersWrites;
+
+    /**
+     * No holder in {@link #heldReading} should end later than this. Without it, each of a hot
+     * object's thousands of readers would look at all the others.
+     */
+    private long longestEndMicros = Long.MIN_VALUE;
+
+    /** The one that set that time. It may since have ended, or had its time cut. */
+    private @Nullable Entry longestReader;
+
     Page(long id) {
       this.id = id;
+    }
+
+    void add(Entry entry) {
+      lineFor(entry).add(entry);
+      noteLength(entry);
+    }
+
+    /** The holder that only reads here and should end last, if that is after this time. */
+    @Nullable Entry longestReaderBeyond(long micros) {
+      if (longestEndMicros > micros
+          && longestReader != null
+          && !(longestReader.isHeld() && longestReader.endMicros() == longestEndMicros)) {
+        longestEndMicros = Long.MIN_VALUE;
+        for (Entry entry = heldReading.newest; entry != null; entry = entry.earlier) {
+          noteLength(entry);
+        }
+      }
+      return longestEndMicros > micros ? longestReader : null;
+    }
+
+    private void noteLength(Entry entry) {
+      if (entry.exclusive == 0 && entry.isHeld() && entry.endMicros() >= longestEndMicros) {
+        longestReader = entry;
+        longestEndMicros = entry.endMicros();
+      }
     }
 
     Line lineFor(Entry entry) {
@@ -178,13 +230,14 @@ final class ReservationIndex {
   void refile(Reservation reservation) {
     for (Entry entry : reservation.entries) {
       entry.line.remove(entry);
-      entry.page.lineFor(entry).add(entry);
+      entry.page.add(entry);
     }
   }
 
   void remove(Reservation reservation) {
     for (Entry entry : reservation.entries) {
       entry.line.remove(entry);
+      entry.page.readersWrites -= entry.isReadersWrite() ? 1 : 0;
       if (--entry.page.entries == 0) {
         pages.remove(entry.page.id);
       }
@@ -244,6 +297,16 @@ final class ReservationIndex {
     return null;
   }
 
+  /** Whether another reader may clash with this one. It looks at no queue of writers. */
+  boolean mayClashWithReader(Reservation reader) {
+    for (Entry own : reader.entries) {
+      if (own.exclusive == 0 ? own.page.readersWrites > 0 : own.page.entries > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A leader that reads an object which this one reads, and passes the test; or null. */
   @Nullable Reservation findLeader(Reservation reader, Predicate<Reservation> test) {
     return findFellow(reader, page -> page.leading, test);
@@ -298,8 +361,9 @@ final class ReservationIndex {
   }
 
   private void file(Entry entry) {
-    entry.line.add(entry);
+    entry.page.add(entry);
     entry.page.entries++;
+    entry.page.readersWrites += entry.isReadersWrite() ? 1 : 0;
     entry.reservation.entries.add(entry);
     size++;
   }

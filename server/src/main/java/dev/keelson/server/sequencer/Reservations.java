@@ -455,23 +455,18 @@ final class Reservations {
   /** A short reader delays no writer if it ends well before the readers that already hold. */
   private static boolean fitsBesideLongReaders(Entry entry, long now) {
     Reservation request = entry.reservation;
-    long endMicros = now + 2 * request.holdMicros;
     return request.isReader()
         && !request.isSlow()
         && !request.isCommitting()
-        && entry.isCovered(
-            other ->
-                other.state == State.HELD
-                    && (other.isSlow()
-                            ? other.expiryMicros()
-                            : other.grantedMicros + other.holdMicros)
-                        > endMicros);
+        && entry.isReadBeyond(now + 2 * request.holdMicros);
   }
 
   /** Gives a reader its place, or else returns what it must wait for first. */
   private @Nullable Reservation place(Reservation reader, long now) {
-    if (findBlocker(reader, now, (_, other) -> reader.waitsForReader(other.reservation))
-        instanceof Reservation clashing) {
+    boolean meetsReaders = index.mayClashWithReader(reader);
+    if (meetsReaders
+        && findBlocker(reader, now, (_, other) -> reader.waitsForReader(other.reservation))
+            instanceof Reservation clashing) {
       return clashing;
     }
     Reservation leader =
@@ -492,7 +487,9 @@ final class Reservations {
             instanceof Reservation writer) {
       return writer;
     }
-    countPasses(reader);
+    if (meetsReaders) {
+      countPasses(reader);
+    }
     long ownPlace = reader.isSlow() ? now : now + reader.holdMicros;
     reader.placeMicros = leader == null ? ownPlace : Math.min(ownPlace, leader.placeMicros);
     // One that has joined passes the place on to nobody, so that the place ends in time.
