@@ -30,6 +30,16 @@ class TableWritersTest {
 
   @Test
   void underOneAttemptInTwentyIsLost() {
+    assertThat(lostShare(WRITERS, EARLIER_USERS)).isLessThan(0.05);
+  }
+
+  /** Nearly all losses fall in the first second, while its three leaves become hundreds. */
+  @Test
+  void anItemWithFewUsersSoonHasRoomForACrowd() {
+    assertThat(lostShare(1000, 100)).isLessThan(0.12);
+  }
+
+  private static double lostShare(int writers, int earlierUsers) {
     Scene scene = new Scene();
     Scene.User founder = scene.connect(scene.leader());
     Ref<Item> item =
@@ -46,16 +56,16 @@ class TableWritersTest {
                                   Part.class,
                                   KeyIndex.of(Part.class, "tag", Integer.class).unique(),
                                   KeyIndex.ofRef(Part.class, "item", Item.class).restrict());
-                          IntStream.range(0, EARLIER_USERS)
+                          IntStream.range(0, earlierUsers)
                               .forEach(tag -> table.create(tx, new Part(tag, item)));
                           return table;
                         }));
     String[] addresses =
         scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
-    AtomicInteger tags = new AtomicInteger(EARLIER_USERS);
+    AtomicInteger tags = new AtomicInteger(earlierUsers);
     List<Long> lost = new ArrayList<>();
-    int period = (int) ((long) WRITERS * SECONDS / COMMITS_A_SECOND);
-    for (int writer = 0; writer < WRITERS; writer++) {
+    int period = (int) ((long) writers * SECONDS / COMMITS_A_SECOND);
+    for (int writer = 0; writer < writers; writer++) {
       Workstation workstation = scene.cluster.addWorkstation();
       workstation.start(
           "writer",
@@ -74,10 +84,8 @@ class TableWritersTest {
             lost.add(db.stats().retries());
           });
     }
-    scene.await("all writers", () -> lost.size() == WRITERS);
+    scene.await("all writers", () -> lost.size() == writers);
     long losses = lost.stream().mapToLong(count -> count).sum();
-    assertThat(20 * losses)
-        .as("%d attempts were lost", losses)
-        .isLessThan(losses + (long) WRITERS * COMMITS_EACH);
+    return (double) losses / (losses + (long) writers * COMMITS_EACH);
   }
 }

@@ -8,6 +8,9 @@ public interface Contention {
    */
   boolean isContested(long id);
 
+  /** For a contested object, whether that is more than one meeting by chance. */
+  boolean isCrowded(long id);
+
   /** A number below the bound that other transactions are unlikely to get. */
   int choose(int bound);
 

@@ -200,6 +200,11 @@ public final class Tree implements Entries {
     return contention != null && contention.isContested(id);
   }
 
+  /** Whether that is more than chance. */
+  boolean isCrowded(long id) {
+    return contention != null && contention.isCrowded(id);
+  }
+
   /** Has the view throw if it has ended. It has read or written the root already. */
   void checkOpen() {
     view.read(root(), NO_BYTES);

@@ -18,8 +18,8 @@ public final class TreeWriter {
   /** How full a bulk load leaves nodes, so that the next single puts do not all split one. */
   private static final int FILL_ENTRIES = MAX_ENTRIES * 3 / 4;
 
-  /** The fewest entries in a piece of a contested leaf. */
-  private static final int CONTESTED_ENTRIES = 3;
+  /** A leaf on which writers meet is split if it has this many. */
+  private static final int CONTESTED_ENTRIES = 6;
 
   private final Tree nodes;
   private final long root;
@@ -164,20 +164,23 @@ public final class TreeWriter {
 
   /**
    * Into how many pieces a node goes that has taken in this key, among others. A leaf on which
-   * writers meet goes into small ones, so that they meet less. That is no use if they all append to
-   * it, or if they would meet on its parent instead.
+   * writers meet is halved, so that they meet less. If that is no chance, each entry gets a leaf.
+   * Neither is any use if they all append, and a small leaf is not worth meeting on its parent.
    *
    * @param parent 0 for the root
    */
   private int piecesOf(Node node, long id, long parent, Object added) {
-    boolean isScattered =
+    int size = node.size();
+    boolean splits =
         node.isLeaf()
+            && size >= CONTESTED_ENTRIES
             && nodes.isContested(id)
-            && node.search(added) < node.size() - 1
-            && (parent == 0 || !nodes.isContested(parent));
-    return Math.max(
-        piecesFor(node.size()),
-        isScattered ? Math.min(node.size(), MAX_ENTRIES) / CONTESTED_ENTRIES : 1);
+            && node.search(added) < size - 1
+            && (parent == 0 || size >= MIN_ENTRIES || !nodes.isContested(parent));
+    if (!splits) {
+      return piecesFor(size);
+    }
+    return Math.max(piecesFor(size), nodes.isCrowded(id) ? Math.min(size, MAX_ENTRIES) : 2);
   }
 
   private static int piecesFor(int size) {

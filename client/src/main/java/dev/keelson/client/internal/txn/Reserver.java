@@ -127,6 +127,10 @@ final class Reserver {
     return contested.contains(id);
   }
 
+  boolean hasLostTwice() {
+    return losses >= 2;
+  }
+
   /** What the commit of this attempt says of itself. See {@link Request.Commit}. */
   boolean defers(Tx tx) {
     return reservation != null

@@ -478,6 +478,11 @@ public sealed class Tx extends Attempt
   }
 
   @Override
+  public boolean isCrowded(long id) {
+    return hotReads.contains(id) || (reserver != null && reserver.hasLostTwice());
+  }
+
+  @Override
   public int choose(int bound) {
     return Math.floorMod(
         reserver == null ? session.platform.randomLong() : reserver.choice(), bound);
