@@ -21,6 +21,28 @@ The first four were measured only together. `./keelson bench features TABLE --si
 
 In the simulation with 200 writers it went from 1.2% to 0.5%.
 
+## A crowd with one value
+
+On six busy cores, the first round still lost 10.9% of its attempts, with a p99 of 1.4 s. Every loser halved its leaf, and so wrote the one branch above all of that value's leaves, on which the losers then met again.
+In the simulation, with an item that has 100 users at first (`TableWritersTest`, one seed), the share of lost attempts was:
+
+| a contested leaf is | 1,000 writers, 500 a second | 3,000, 500 a second | 3,000, 1,000 a second |
+|---|---|---|---|
+| Halved | 17.0% | 6.7% | 24.8% |
+| Cut into threes, unless its parent is contested or the key is its last | 9.9% | 3.7% | 16.5% |
+| The same into twos, or into single entries | 7.6%, 6.9% | | |
+| Cut into single entries if it has six, and with 16 whatever its parent | 5.2% | | |
+| **The same if it is hot or the update has lost twice, and otherwise halved** | 7.4% | 2.5% | **7.5%** |
+
+The best row was turned down, since one loss by chance would make 48 leaves for good. The last figure misses the target: it is six seconds that begin with three leaves.
+With the second row, that first round on six busy cores lost 2.2%, with a p99 of 80 ms.
+
+**Overload is another matter.** Those cores carry about 1,000 such commits a second. Offered 2,000, over half of the attempts are lost, and a trace shows on what: nine in ten on the last leaves of the 131 trees of tags, and one in ten on the item's.
+With over a thousand writers in flight and 131 places, no split helps. Their reservations then form convoys, and 620 to 840 commits a second get through, where 345 did. No call timed out in those two runs.
+A third, whose cores also ran several simulations on a machine with a load of 140, timed out in its first round: the sequencer had too much waiting.
+The 64 parts of one sum do the same after a stall. Only adding at the servers would end that.
+Fetching the table's leaves before reading the sum's part took the simulated losses from 8.7% to 7.2%. It derives all keys twice, and was not kept.
+
 ## Sums
 
 A session must not see the parts. A sum clashes as one object, whose version is the newest of its root and its parts. To the offline picture, spreading looks like the split of a root.
@@ -47,9 +69,4 @@ The sums were thought to be the cause, and were only one. A run that got worse w
 In a profile the collector took twice what the transactions did. An edit takes about 1.5 ms and a save 1.3 ms. A save that was held up then counted as long, reserved all that it had read, and held up the plan.
 The last three changes were measured only together.
 
-## Left to do
-
-- The remaining stalls of about a second were not traced. The generators' heaps still stood at 7.4 of 8.8 GB for 3.4 GB of caches, probably with evicted decoded values. Try more processes first.
-- The benchmark fills caches with parts and not with leaves, so a transaction waits for 1.8 fetches where `drift` waits for 0.9. Eight times as many reads of the plan reach its shard.
-- `bench features TABLE` still times out on four busy cores. Its 3,000 connections alone fill three of them. Holders of reservations are then late, hundreds queue for a few leaves, and 40% of attempts are lost.
-- Its two rounds in which all writers add to one sum have not been run to their end. `SavesBesideThePlanTest` has about 100 saves a second on one sum, with a p99 of 35 ms.
+The remaining stalls [were traced later](the-tail-of-tool.md).
