@@ -87,6 +87,7 @@ class IndexUndoTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCommitOfAnEarlierReleaseIsUndoneOnlyIfItsNodesAreUntouched(boolean isTouched) {
+    storeLeavesAsEarlierReleasesDid();
     long old =
         db.write(
             tx -> {
@@ -99,24 +100,22 @@ class IndexUndoTest {
             });
     if (isTouched) {
       add(71, 71);
-      assertThatThrownBy(() -> db.history().undo(old)).isInstanceOf(UndoRefusedException.class);
+      assertRefusedForGood(old, "written since");
     } else {
-      db.history().undo(old);
+      assertRefusedForGood(db.history().undo(old), "itself an undo");
       assertThat(keys()).hasSize(64);
     }
   }
 
+  private void assertRefusedForGood(long commit, String reason) {
+    assertThatThrownBy(() -> db.history().undo(commit))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContainingAll(reason, "Undoing later commits will not help");
+  }
+
   @Test
   void aJoinWithALeafOfAnEarlierReleaseIsUndone() {
-    db.raw()
-        .write(
-            tx -> {
-              for (var child : Document.decode(tx.get(index.id())).fields().path("refs")) {
-                Document leaf = Document.decode(tx.get(Document.target(child)));
-                leaf.fields().remove("root");
-                tx.put(Document.target(child), leaf.encode());
-              }
-            });
+    storeLeavesAsEarlierReleasesDid();
     long join = remove(1, 60);
     add(100, 200);
     db.history().undo(join);
@@ -198,6 +197,18 @@ class IndexUndoTest {
           db.read(view -> keys.stream().allMatch(key -> index.get(view, key).isPresent()));
       assertThat(areFound).as("step %d", step).isTrue();
     }
+  }
+
+  private void storeLeavesAsEarlierReleasesDid() {
+    db.raw()
+        .write(
+            tx -> {
+              for (var child : Document.decode(tx.get(index.id())).fields().path("refs")) {
+                Document leaf = Document.decode(tx.get(Document.target(child)));
+                leaf.fields().remove("root");
+                tx.put(Document.target(child), leaf.encode());
+              }
+            });
   }
 
   private long remove(int first, int last) {

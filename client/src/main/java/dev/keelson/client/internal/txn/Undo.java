@@ -145,7 +145,7 @@ public final class Undo implements Function<Tx, Boolean> {
         revertRoots(tx, rootsIn(change.before()), rootsIn(change.after()));
       }
     }
-    wholeNodes.forEach(node -> revertNode(tx, node));
+    revertWholeNodes(tx);
     indexes.forEach(difference -> revertEntries(tx, difference));
     revertSums(tx);
     if (isRefused()) {
@@ -170,11 +170,29 @@ public final class Undo implements Function<Tx, Boolean> {
     }
   }
 
-  private void revertNode(Tx tx, History.Change node) {
-    boolean stands = !wasUndo && tx.version(node.id()) == commit;
-    revert(tx, node, stands);
-    if (stands && node.before() instanceof byte[] value) {
-      tx.put(node.id(), value); // Even if its bytes stay, its range may change.
+  /** This refusal is final: undoing later commits would only write the nodes again. */
+  private void revertWholeNodes(Tx tx) {
+    List<Long> inTheWay =
+        wholeNodes.stream()
+            .map(History.Change::id)
+            .filter(id -> wasUndo || tx.version(id) != commit)
+            .toList();
+    if (!inTheWay.isEmpty()) {
+      throw new UndoRefusedException(
+          commit,
+          "Its index changes cannot be reversed by key %s, and %s. Undoing later commits will not help"
+              .formatted(
+                  StoredForms.ifInstalled().isPresent()
+                      ? "in the format of release 0.4.0 or earlier"
+                      : "without the library keelson-objects",
+                  wasUndo ? "it is itself an undo" : "their nodes have been written since"),
+          inTheWay);
+    }
+    for (History.Change node : wholeNodes) {
+      tx.restore(node.id(), node.before());
+      if (node.before() instanceof byte[] value) {
+        tx.put(node.id(), value); // Even if its bytes stay, its range may change.
+      }
     }
   }
 
