@@ -202,6 +202,12 @@ class DataCommandsTest {
   }
 
   @Test
+  void aSpreadsheetsCsvIsRefusedByName() throws IOException {
+    Path file = Files.writeString(folder.resolve("Pipes.CSV"), "\uFEFFtag;bore\r\nV-1;80\r\n");
+    assertThat(run(1, "import", file.toString())).contains("CSV cannot be imported");
+  }
+
+  @Test
   void gzippedFilesAreReadAndWrittenAndDamageIsNamed() throws IOException {
     Path file = folder.resolve("in.jsonl.gz");
     try (var gzip = new GZIPOutputStream(Files.newOutputStream(file))) {

@@ -10,6 +10,7 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectHistory.Difference;
 import dev.keelson.objects.Ref;
 import dev.keelson.testkit.TestDatabase;
@@ -40,6 +41,17 @@ class HistoryCommandsTest {
   final String cluster = at(source);
 
   @Test
+  void aDiffListsATablesMembersAndNotItsIndexNodes() {
+    Keelson db = Keelson.of(database);
+    var pipes =
+        db.update(tx -> tx.createTable(Pipe.class, KeyIndex.of(Pipe.class, "bore", Integer.class)));
+    long empty = db.history().newest();
+    Ref<Pipe> pipe = db.update(tx -> pipes.create(tx, new Pipe(80)));
+    assertThat(keelson("diff", empty, cluster).succeeds().lines())
+        .containsExactly("added " + pipe.id() + " Pipe");
+  }
+
+  @Test
   void baselinesAreKeptReadComparedExportedAndDropped() throws IOException {
     Keelson db = Keelson.of(database);
     Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(80)));
@@ -63,7 +75,8 @@ class HistoryCommandsTest {
         .contains("\": 80");
     keelson("get", pipe.id(), "--at", "baseline:4d", cluster).failsWith("no baseline");
     assertThat(keelson("diff", "baseline:3d", cluster).succeeds().lines())
-        .containsExactlyInAnyOrder("changed " + pipe.id(), "removed " + valve.id());
+        .containsExactlyInAnyOrder(
+            "changed " + pipe.id() + " Pipe", "removed " + valve.id() + " Valve");
     assertThat(keelson("diff", 3, "baseline:3d", "--values", cluster).succeeds())
         .contains("added " + valve.id())
         .containsSubsequence("- {", ":100", "+ {", ":80");

@@ -1,11 +1,15 @@
 package dev.keelson.cli.commands.data;
 
+import static dev.keelson.cli.console.Printable.printable;
+
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
+import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.transfer.LineWriter;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
+import dev.keelson.client.internal.table.Membership;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Iterator;
@@ -18,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "diff",
     description = "List the objects that differ between two baselines or commits.",
-    footer = "%nRoots are not compared.")
+    footer = "%nRoots and the entries of tables' indexes are not compared.")
 public final class DiffCommand extends Subcommand {
   @Parameters(
       index = "0",
@@ -48,20 +52,31 @@ public final class DiffCommand extends Subcommand {
     try (Database database = connection.connect()) {
       History history = database.history();
       Iterator<History.Change> changes =
-          history.between(from.commitIn(history), to.commitIn(history)).iterator();
+          history
+              .between(from.commitIn(history), to.commitIn(history))
+              .filter(change -> !isDerived(lastValue(change)))
+              .iterator();
       while (changes.hasNext()) {
         History.Change change = changes.next();
+        String kind =
+            change.before() == null ? "added" : change.after() == null ? "removed" : "changed";
         out()
             .println(
-                (change.before() == null
-                        ? "added "
-                        : change.after() == null ? "removed " : "changed ")
-                    + change.id());
+                kind + " " + change.id() + " " + printable(ObjectNames.typeOf(lastValue(change))));
         printValue("- ", change.id(), change.before());
         printValue("+ ", change.id(), change.after());
       }
     }
     return 0;
+  }
+
+  private static byte @Nullable [] lastValue(History.Change change) {
+    return change.after() == null ? change.before() : change.after();
+  }
+
+  /** A table's index entries follow from its members. */
+  private static boolean isDerived(byte @Nullable [] value) {
+    return Membership.isInternal(value) && !Membership.isDefinition(value);
   }
 
   private void printValue(String mark, long id, byte @Nullable [] value) throws IOException {

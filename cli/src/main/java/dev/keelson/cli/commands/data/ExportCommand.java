@@ -65,7 +65,7 @@ public final class ExportCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     // JSON Lines under that name would be opened in a spreadsheet, with their formulas.
-    csv |= String.valueOf(target.file()).matches("(?is).*\\.csv(\\.gz)?");
+    csv |= target.file() != null && TransferOptions.isCsv(target.file());
     if (csv && type == null) {
       throw new CommandException("A CSV file holds the objects of one type. Add --type NAME.");
     }

@@ -40,6 +40,10 @@ public final class ImportCommand extends Subcommand {
     Path file = source.file();
     if (file != null && Files.isDirectory(file)) {
       throw new CommandException(file + " is a folder. Give a JSON Lines file.");
+    } else if (file != null && TransferOptions.isCsv(file)) {
+      throw new CommandException(
+          "CSV cannot be imported. Convert %s to JSON Lines, as in docs/develop/import.md."
+              .formatted(file));
     }
     try (var job = new InterruptibleJob(progress());
         InputStream input = file == null ? System.in : Files.newInputStream(file);

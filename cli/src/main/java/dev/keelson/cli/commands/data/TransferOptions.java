@@ -17,6 +17,10 @@ final class TransferOptions {
         .formatted(objects, objects == 1 ? "" : "s", roots, roots == 1 ? "" : "s");
   }
 
+  static boolean isCsv(Path file) {
+    return file.toString().matches("(?is).*\\.csv(\\.gz)?");
+  }
+
   static boolean isGzip(Path file) {
     return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
   }
