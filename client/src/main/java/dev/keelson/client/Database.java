@@ -216,11 +216,11 @@ public interface Database extends AutoCloseable {
    *       while the added nodes fit in the cache's free space and in an eighth of the cache. Each
    *       counts as full until it is deleted or evicted. Objects that new entries refer to are not
    *       fetched.
-   *   <li>A view never hides the client's own commits or edits, nor anything that it has read. To
-   *       ensure that, a transaction waits up to a second for the background fetches. So does an
-   *       open snapshot or {@code begin} after each fetch and when it closes, and a watch before it
-   *       calls its listener. If the fetches take longer, the view can lack those objects. A commit
-   *       in doubt counts once it is resolved.
+   *   <li>A view never hides the client's own commits or edits. It may be a few seconds older than
+   *       what the client has read since. A transaction waits up to a second for the background
+   *       fetches. So does an open snapshot or {@code begin} after each fetch and when it closes,
+   *       and a watch before it calls its listener. If the fetches take longer, the view can lack
+   *       those objects. A commit in doubt counts once it is resolved.
    *   <li>After a crash, the view is that of the file's last successful save.
    * </ul>
    *

@@ -200,8 +200,9 @@ public interface EditingSession extends AutoCloseable {
    *       n-th keeps the n-th id. It may read more than before, or find another last key with
    *       {@code findFirst}. This does not apply if one now has the value that another had, or if
    *       an element has moved in a list that the body read.
-   *   <li>Otherwise an object keeps its id only by its unchanged value. If the body goes on to give
-   *       such an object another value than before, none of its type keeps its id.
+   *   <li>Otherwise, or if it creates its types in another order, an object keeps its id only if
+   *       its value is unchanged and no other had it. If the body goes on to give such an object
+   *       another value than before, none of its type keeps its id.
    *   <li>Plain bytes always get new ids.
    * </ul>
    *
