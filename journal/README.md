@@ -585,6 +585,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The record check of 0.5.0](record-check-of-0.5.0.md)
 - [The promises](promises.md)
 - [The audit of 0.5.0](audit-of-0.5.0.md)
+- [A new user, four upgrades and the shorter manual](a-first-try-of-0.5.0.md)
 - [Trying to break the new store](store-review.md)
 - [What was checked after the last fixes](checks-of-the-last-fixes.md)
 - [Suspected stops that did not show (K18, K24)](not-reproduced.md)
