@@ -605,6 +605,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The figures of 0.1.0](release-figures.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-of-0.4.0-cost.md)
 - [Against 0.4.0 on one machine](against-0.4.0-on-one-machine.md)
+- [Slower than 0.4.0 at ordinary load](ordinary-load.md)
+- [The goals for the peak](peak-goals.md)
 - [Making the peers strong](peers.md)
 - [Separate machines](separate-machines.md)
 - [Carrying the peak on six servers](carrying-the-peak.md)

@@ -94,6 +94,6 @@ So these runs do not show that the four are no worse than in 0.4.0.
 
 ## Left to do
 
-- Nothing was profiled, so no cause is established.
+- Nothing was profiled here. [A later entry](ordinary-load.md) has the causes.
 - Repeat the last four alone, at full size and on a quiet host, and `peak-b` with a longer warm-up.
 - `drift --typed` was not compared, nor were `swarm` and `tool`.

@@ -116,7 +116,7 @@ But a fail-over leaves arrears, and mere load leaves none. So a gateway that hol
 
 Counting those 2 s from the first backlog was wrong: a few writers in a closed loop always have one, and `CommitWindowTest` saw refusals 1 s into a burst.
 
-`CommitWindowTest` had come to wait 12 s for refusals after a pause, where it first waited 8. They come after about 4 s, with or without this change, so it waits 8 s again.
+`CommitWindowTest` had come to wait 12 s for refusals after a pause, where it first waited 8. They already came after about 4 s before this change, so it waits 8 s again.
 
 ## Left to do
 

@@ -34,7 +34,7 @@ Refreshes fell from 0.19 to 0.013 a transaction, and to 0.055 at 13 transactions
 We expected the rerun to be cheap, since its data has just been read. It is not, perhaps because it wakes on another core: the benchmark's threads took 10 to 60 µs more.
 
 **Half the batches on a follower.** A batch costs about 80 µs however little it holds, and quorum reads are 0.9 ms apart anyway. A lone client that calls in a loop must not pay for that, nor must commits.
-So `Crowd` counts the calls that come long after their connection's last answer, against all others.
+So `Crowd` counts the calls that come long after their connection's last answer, against all others. It was [later deleted](ordinary-load.md).
 
 One run each, with `-Dkeelson.threading=shared`. The host was busy in the first row's four runs, which also differ in the compiler's options:
 

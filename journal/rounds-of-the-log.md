@@ -40,6 +40,8 @@ A gateway asks ahead only where a majority have stored its last six batches, sin
 
 ## What each gains
 
+Rounds now apply [only above 4,000 commits a second](ordinary-load.md). The simulation uses them at any rate.
+
 `./keelson simulate capacity`, seed 1, one run each, with graces. Times are p50/p99 in ms.
 
 | | at 33,000 | the leader's card there | at 40,000 | carried of 84,000 | `--uneven` at 36,000: carried, and p50 |
