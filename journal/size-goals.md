@@ -46,6 +46,22 @@ The earlier 22,000 to 33,000 a second did not hold for `bench features follow`, 
 
 Two thirds of what is left finds the values that a commit replaced: a block of a directory, a block of a file and a read of the table for each. That is the price of not reading the old value at each write. The client's one thread takes 12 µs a commit.
 
+Those figures also show the limit: 29,900 commits at 103 µs are three busy threads, one for each batch under way. So a gateway now cuts a large batch into four queries, between pages, which are read side by side.
+A query is waited for four times as long for each version, so that the smaller ones are hedged no sooner than the whole was. From profiles of 200,000 commits, on five cores of a machine whose load was 60 to 120:
+
+| | CPU for a commit | roofline, commits a second |
+|---|---|---|
+| Nodes, catching up, on three threads | 113 µs | 27,000 |
+| The same on twelve, as now | about 120 µs | 100,000, or 67,000 on a node with eight cores to spare |
+| Nodes, for a follower that keeps up, whose new values are in memory | about 30 µs | |
+| The client's thread, with the benchmark's checks | 13 µs | 75,000 |
+
+**The new rate has not been timed on quiet cores.** On these it was 6,600 and 8,200, against 10,300 and 17,700 before, while the machine's load doubled. That says nothing either way.
+`bench features follow` now also follows while the writers run. They reached only 4,500 a second there, and the follower ended 9 ms after them.
+
+A quarter of the nodes' time decodes the entries before the wanted one in a directory's block. Reading them from an array in place of a `ByteBuffer` gained nothing (12.2 s and 12.4), and was left out. Smaller blocks for directories were not tried.
+All of this is from the page cache. On a cold ship each replaced value is a read of the disk, or 240,000 a second at `peak-b`, shared among the nodes.
+
 ## Importing
 
 Five million objects took 12.6 s with the JVM's start, or 400,000 a second, on 32 cores. Parsing had seemed not to scale. But its first two or three seconds finish almost no chunk, probably because all threads still run uncompiled code.
@@ -60,12 +76,52 @@ With 0.3 µs an object for the join and the layout, a long import would by calcu
 | 8 cores | 6.9; 7.9 |
 
 We had guessed at the lock that each name takes on its bucket. Gathering names first gained nothing, so it was left out.
+The slow start was partly misread, too: the file begins with its assemblies, which are a fiftieth of its lines and have half of its references.
+
+Profiles of 4 million objects, on the same five busy cores, give each stage's roofline. Times are µs for an object.
+
+| stage | CPU in all | its busiest serial part | at best on 32 cores, taken as 22 whole ones |
+|---|---|---|---|
+| Parse | 6.7 | 0.12 to cut the text, and up to 0.14 to write scratch files | 0.30 |
+| Join | 0.7 | | 0.03 |
+| Lay out | 0.11 | all of it | 0.11 |
+| Store on three nodes | about 4 | 0.45 for a node's checkpoints, and their waits for the disk. One shared disk needs 0.5 for six copies | 0.5 to 0.7 |
+
+That makes 0.9 to 1.05 million a second, so the goal is this machine's roofline. A run of 5 million cannot come near it: the compilers of the four new JVMs took over 50 s of CPU in two such imports and an export.
+Storing is the largest part, and it alone shrinks with more nodes. `bench features import` times a longer run without the export.
+
+| change | before | after |
+|---|---|---|
+| An object is encoded once. Its gaps are found by their tags, and only data with the same bytes needs the second encoding | 1.42 µs | 1.02 |
+| A checkpoint sorts a page's versions by merging, which takes one pass if they were written in order. With the walk that gathers them | 0.10 µs | 0.06 to 0.08 |
+
+Together that is about 5% of an import. Parsing still builds a tree for each line, but without one the whole would gain a tenth at most.
 
 ## Restoring
 
 A restore writes each byte six times: to the log and a checkpoint of three replicas. So 150 MB/s is near all that one shared disk can do, however many nodes share it.
 With the data folders in memory, 2 GB went in at 120 MB/s from one file and 229 from three parts on three nodes, and at 183 and 229 on six. Those nodes were seconds old: in a profile on four cores, half of all CPU went to their compilers.
-So growth has not been shown for `restore` itself. `bench load` makes the same blind writes, and 24 separate machines took 4.5 million small objects a second.
+`bench load` makes the same blind writes, and 24 separate machines took 4.5 million small objects a second.
+
+A later profile found no serial step that would stop a restore from growing. For an object of 400 bytes the check takes 0.2 µs, and the client's workers 0.45 of CPU.
+On the nodes, 57% of the checkpoints' CPU and 12% of the logic's went to the kernel's clearing of fresh pages, which is slow in a virtual machine. That may be why folders in memory were no faster.
+Writing tables past the page cache would save the first, but leave every read after a load cold. It was not tried.
+
+One busy machine cannot show the growth. `bench features restore` put 0.8 GB into three nodes in 42 s and into nine in 75 s, on five crowded cores, and the busiest node took 18 and 21 s of CPU, compilers included. Its log's thread took half as much among nine.
+The simulation gives each node a disk. With a restore's batches of 1 MB, its connections and its order of shards, and logs that take 100 MB/s:
+
+| nodes | roofline, MB/s | loaded, in runs of under a second |
+|---|---|---|
+| 3 | 100 | 78 |
+| 6 | 200 | 178 |
+| 12 | 400 | 313 |
+
+So credits, staging and the sequencer let it grow, and `LoadGrowthTest` holds that at a smaller scale. That model charges nothing for CPU, links or checkpoints. **`restore` itself has not been timed on separate machines.**
+
+## A cold miss
+
+A page that draws on k runs takes k reads for its blocks, and up to k more for parts of indexes that are not cached. [After 11 unmerged checkpoints](index-summaries.md) k was 3.4, so even an index that took no reads would miss the goal.
+Two reads need each changed page to be written whole, which is 26 KB for a change of 400 bytes, or else more merging. Both work against the next goal, so nothing was changed.
 
 ## Bytes written for a commit
 
@@ -100,11 +156,11 @@ Seven nodes with TLS took 40 million small objects from four slices. Six took 26
 | It reads no large neighbours | 400 MB | under 1 MB | yes |
 | A rebuild at 500 MB/s, within the load's limits | 170 | 507, and 320 for the history, beside one writer | for the data; not tried at the peak |
 | A planned absence rebuilds nothing | | [`maintenance`](rebuilds-and-idle-shards.md) | yes |
-| A parallel import that resumes, at a million a second | 50,000 | 400,000 | not the rate |
-| Backup and restore in parts, faster with more nodes | 140 MB/s | In parts. Backups run at 700 to 1,100 MB/s, and restores at 120 to 230 | growth is not shown |
+| A parallel import that resumes, at a million a second | 50,000 | 400,000 for 5 million objects. The roofline with three nodes on the same machine is about a million | not the rate |
+| Backup and restore in parts, faster with more nodes | 140 MB/s | In parts. Backups run at 700 to 1,100 MB/s, and restores at 120 to 230. In the simulation, four times the nodes load four times as fast | growth is shown only there |
 | One old version in under 10 reads, and catching up reads what was missed | 1,400 | [8 to 21](history-files.md) with those of the sockets, and twice what was missed | nearly |
 | Differences in the history, and `status` says how far undo reaches | | Differences within a file, which gain `peak-b` little. `status` says it | yes, but it still reaches only hours |
-| A follower at 40,000 commits a second | 400 | 26,000 to 30,000, before the last change | no |
+| A follower at 40,000 commits a second | 400 | 26,000 to 30,000, before the last two changes. The roofline is now 75,000 | not timed |
 | 2,000 idle shards cost nothing that shows | 45% of a thread | 5 to 6%, against 4 to 5 with six. A commit costs no more | yes |
 | Commit numbers last | 318 days | [Tested past 2⁵²](commit-log-ids.md), which is 3,500 years | yes |
 
