@@ -20,3 +20,5 @@ A small node fetches history whenever a replica has left and made room, and so a
 The fixes were measured together there. Apart, `HistoryOnASmallDiskTest` fetched 20 MiB into 1 MiB of room before, and `ObjectStoreTest.mergingDeepTiersKeepsToTheFoldersLimit` doubled its store.
 
 **Left as it is.** A table that the history shares by a hard link counts twice in `disk_used_bytes`. That is the gap between the two columns. It holds the room that the table will really take once it is merged.
+
+**Why the class takes 110 to 150 s.** Its six cases run in turn, and each starts its own nodes. We timed the two longest, and found no single long wait. One writes 400 MB at 10 to 20 MB a second, since a disk so near its limit takes only a commit or two for each checkpoint. In the other, on starved cores, starting JVMs took 36 s of 82.

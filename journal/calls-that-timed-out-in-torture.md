@@ -32,6 +32,27 @@ On two cores, with only `add-node`, that seed gave four errors like its first fo
 All four calls read and wrote the same object, by its traffic a hot one. Of all four desks' 34 calls that took over 3.3 s around then, 31 touched that or one other. They took up to 8.7 s, and ran their bodies only one to four times.
 So they waited, and did not lose again and again. The patient desks suffered as much, and only their longer timeout hid it. The records do not show whether a reservation, a lock or a claim held them.
 
+## Further runs
+
+These ran on five shared cores, at a load of 60 to 150 on the machine's 32. A node's JVM took about 10 s to start. None lost a commit, and the only violations were `CALLER_ERROR`s. Two more were cut short because their jars lay outside the checkout, which `upgrade` needs.
+
+| seed | nodes | seconds | faults | violations |
+|---|---|---|---|---|
+| 3 | 3 | 40 | 5 of `backup`, `cut-site` and `kill` | None |
+| 564151 | 5 | 150 | All, but `small-disks` took the whole time | 3, as the clients started, before any fault |
+| 564151 | 5 | 60 | 4 of `full-disk` and `add-node` | None |
+| 210801 | 3 | 150 | 8 of all | 2 just after all nodes had restarted, and 2 in a hot object's queue |
+| 210802 | 3 | 150 | 12 of all | None |
+| 210803 | 5 | 150 | 3 of all | None |
+| 210804 | 3 | 150 | 9 of all | 4 in a hot object's queue |
+| 210805 | 5 | 150 | 17 of all but the three longest and the restore | None |
+| 210806 | 3 | 120 | 8 of all | None |
+
+Seed 3 had once counted 33 errors, and now 26. Each was a call during its first episode, in which `kill` and `backup` each kill one node of three, and which is rightly excused.
+
+The six in the queue wrote one of the hottest objects. All desks' writers of those committed about in order of arrival, some six a second, after 2 to 5.5 s and mostly two runs.
+So no holder was stuck: about twenty threads queued for turns that the starved cores had slowed. Four of the six said "The sequencer has too much waiting", which is also the answer to a reservation that is cancelled or lapses.
+
 ## Left to do
 
 - Have the run report how long each node's loop waited for a core, and which request a call was waiting on.
