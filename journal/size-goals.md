@@ -56,8 +56,9 @@ A query is waited for four times as long for each version, so that the smaller o
 | Nodes, for a follower that keeps up, whose new values are in memory | about 30 µs | |
 | The client's thread, with the benchmark's checks | 13 µs | 75,000 |
 
-**The new rate has not been timed on quiet cores.** On these it was 6,600 and 8,200, against 10,300 and 17,700 before, while the machine's load doubled. That says nothing either way.
-`bench features follow` now also follows while the writers run. They reached only 4,500 a second there, and the follower ended 9 ms after them.
+**The new rate has not been timed on quiet cores.** These have none to spare, and showed no gain: second passes ran at 8,200, 34,000 and 20,200, against 17,700, 31,000 and 33,500 before.
+The first of each was under the profiler, and the machine's load doubled between those two. If quiet cores show no gain either, take the cut out.
+`bench features follow` now also follows while the writers run. They reached only 4,500 to 14,000 a second there, and the follower ended 9 to 43 ms after them.
 
 A quarter of the nodes' time decodes the entries before the wanted one in a directory's block. Reading them from an array in place of a `ByteBuffer` gained nothing (12.2 s and 12.4), and was left out. Smaller blocks for directories were not tried.
 All of this is from the page cache. On a cold ship each replaced value is a read of the disk, or 240,000 a second at `peak-b`, shared among the nodes.
