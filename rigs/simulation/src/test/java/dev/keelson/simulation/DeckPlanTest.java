@@ -119,6 +119,20 @@ final class DeckPlanTest {
     assertSerial();
   }
 
+  @Test
+  void aDistantSaveIsLateOnlyOnceWhenItsLinkHasBecomeMuchSlower() {
+    Engineer far = engineers(1, 30 * MILLIS).getFirst();
+    offer(5, 4, () -> others.add(save(far)));
+    offer(1, 0, () -> {});
+    scene.cluster.moveAway(far.user.workstation, 280 * MILLIS);
+
+    Supplier<Done> save = save(far);
+    offer(5, 0, () -> {});
+
+    assertThat(save.get().attempts).isLessThanOrEqualTo(3);
+    assertSerial();
+  }
+
   /** Each change also copies the plan's count to one of many stamps, none of which is hot. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -59,6 +59,9 @@ final class Reserver {
    */
   private static final int CHANCE_DELAYS = 3;
 
+  /** A few misses do not explain an attempt this long. Its link has become slower. */
+  private static final int VERY_LATE_HOLDS = 4;
+
   private static final double ROUND_SLACK = 1.25;
 
   private static final long SLACK = 8;
@@ -95,6 +98,7 @@ final class Reserver {
   /** How many attempts have outlasted their reservations, for whatever cause. */
   private int timesLate;
 
+  private boolean wasVeryLate;
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean keptUnused;
@@ -304,6 +308,7 @@ final class Reserver {
         tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
     boolean wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
     timesLate += wasLate ? 1 : 0;
+    wasVeryLate |= wasLate && now() - tx.beganNanos > VERY_LATE_HOLDS * usualHoldNanos();
     // Under a reservation, waits for the cluster count too: they may be why it ran out.
     holdNanos =
         (isDistant() ? wasLate && !isHurried() : tx.ranReserved())
@@ -326,7 +331,7 @@ final class Reserver {
   }
 
   private boolean isHurried() {
-    return isDistant() && timesLate < CHANCE_DELAYS;
+    return isDistant() && timesLate < CHANCE_DELAYS && !wasVeryLate;
   }
 
   private long usualHoldNanos() {
