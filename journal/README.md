@@ -44,6 +44,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Pulled pages, shared pages and compression](pulled-pages.md). A page that changes faster than it is read is fetched with the read index.
 - [A review of pulled pages](pulled-pages-review.md). Only a rerun may skip its round trip, and the simulation pulls at random.
 - [Busy pages, a plan that starved, and the end of graces](busy-pages.md). Contended writes ride in the log, slow holders stop no writer, and what is still missed.
+- [A third of the time for slow updates](a-third-for-slow-updates.md). Distant updates wait outside the order, and no number of them starves a hot object.
 - [A table for 500 full caches, and a crowd with old ones](a-table-for-500-caches.md). A scattered object takes 16 bytes, and checks of old caches go two at a time.
 - [Three cliffs of the client](three-cliffs.md). Batches larger than the cache, a decoded value beside a scan, and many small watches.
 - [Reading ahead](read-ahead.md). The client guesses what a tool will read next, and fetches it ahead.
