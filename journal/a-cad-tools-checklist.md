@@ -19,11 +19,11 @@ and `./keelson bench features TABLE --nodes 1 --size 3000000` on four busy ones.
 | A database that uses none of it pays nothing | **Not quite:** a raw `overwrite`, or a write of a large object that was not read, [reads one root](ids-through-a-redo.md#the-root-that-a-blind-write-reads) | `TableTest` |
 | Each part is in the simulation and the torture run | Yes. `Shipyard` adds builds and copies to the latter | `TableWork`, `LastingWork`, `Historian` |
 | An example with no upkeep of its own | `Outfitting` | `OutfittingTest` |
-| `tool` takes at most twice the server CPU of `drift --typed` | 1.4 times, but in a run that missed the limits | `bench` |
-| `tool` holds the limits | **No:** p99 of 381 ms for reads and 717 for updates, at medians of 5.5 and 17 | `bench` |
+| `tool` takes at most twice the server CPU of `drift --typed` | 1.3 times, in runs an hour apart | `bench` |
+| `tool` holds the limits | **Not shown:** [p99 of 14 ms for reads and 52 for updates](the-tail-of-tool.md), against 25 and 50, before two last changes | `bench` |
 | A warm query on 3 million objects takes one round trip | 1.00 requests and 0.4 to 0.7 ms, by tag, range, item and box | `bench features` |
 | Sessions with different keys never clash | None of 1,000 with neighbouring tags and boxes, one item and one sum | `bench features` |
-| 3,000 writers lose under one attempt in twenty | 0.6 to 4.9% on 32 cores. **About 40% on four overloaded ones, and then a timeout** | `bench features` |
+| 3,000 writers lose under one attempt in twenty | 0.4 to 3.6% on 32 cores. **[Half on overloaded ones](writers-of-a-table.md#a-crowd-with-one-value), and 11 to 22% if all add to one sum** | `bench features` |
 
 ## An independent model review
 
@@ -34,7 +34,7 @@ and `./keelson bench features TABLE --nodes 1 --size 3000000` on four busy ones.
 | A route lost its ids if it looked up the last tag for each leg | Its own entries counted as sources, by their keys | They count by their objects |
 | `LocalDate.MAX` sorted before today, and a range up to it was refused. So was a member with `Instant.MAX` | Dates were indexed as text, and that instant lies beyond all dates | Both are indexed as times |
 | A part's id passed for a sum's, so the bridge could delete a part | Both decode alike | Refused |
-| A deleted sum gives an edit 65 clashes | Only its root says which parts it had | A known issue |
+| A deleted sum gives an edit 65 clashes | Only its root says which parts it had | The history tells, unless it has expired |
 
 Validating only leaves held. `TableRaceTest` lets a colleague split, join and empty leaves between a query and its commit, and passed 4,500 rounds once.
 Eight threads with updates and sessions, beside repeated builds and drops of an index, made 1,018 commits that replayed in order, with the right sum.

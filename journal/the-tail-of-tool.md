@@ -21,7 +21,7 @@ A session may stand for hours, so edits reserved nothing. But a program that sav
 
 | option | result |
 |---|---|
-| Read the plan in the body of `save` | It changes what the edit means, and would have made the workload easier |
+| Read the plan in the body of `save` | Not tried. It changes what the edit means, and would make the workload easier |
 | After a clash on a hot object, the next try reserves that from its first call | At most 2 tries with 10 workstations, and 4 with 150. But 43% of the edits that read the plan still ran twice, and those were the p99 of all updates |
 | **And a first edit reserves at its first hot read, if this client's last save ended within 100 ms of its edit** | The save takes that reservation over, so there is no further round trip. In `SavesBesideThePlanTest`, edits of 40 ms clash 3 or 4 times in 50 |
 
@@ -33,6 +33,10 @@ Edits that write the hot object reserve nothing: its writers would queue for who
 | Before | no result within 110 s | | | |
 | The box, and reserving after a clash | 6.4, 76 | 21, 197 | 152 | 932 |
 | And the collector's options, which were only measured together | 5.0, 14 | 16, 52 | 21 | 1,237 |
+| And the first edit's reservation, and unchanged keys | no result: stopped after 125 s, in its audit | | | |
+| `drift --typed` in that last state, an hour after the first three rows | 3.0, 9.7 | 5.4, 15 | 11 | 1,608 |
+
+The first three rows ran with the tracing patch. In the third, updates that read the plan had a p99 of 70 ms, and the others 38. That is what the last changes aim at, **but they have not been measured at this size.**
 
 ## Wrong guesses
 
@@ -41,6 +45,7 @@ Edits that write the hot object reserve nothing: its writers would queue for who
 
 ## Left to do
 
+- Run `./keelson bench --workload tool --workstations 150 --warm-up-seconds 35` on 32 quiet cores. It takes over two minutes.
 - Decoding a member copies its bytes three times: out of the page, without its mark, and into its `Blob`. That is 40% of what the generator allocates.
 - The rest of a session's CPU is flat, about 5 ms for 1,100 reads and 27 writes.
 - A look-up by tag misses in two of three cases, since neighbouring tags lie in 131 trees.

@@ -36,6 +36,7 @@ In the simulation, with an item that has 100 users at first (`TableWritersTest`,
 
 The best row was turned down, since one loss by chance would make 48 leaves for good. The last figure misses the target: it is six seconds that begin with three leaves.
 With the second row, that first round on six busy cores lost 2.2%, with a p99 of 80 ms.
+With the last, on 32 quiet cores, 3,000 writers lost 2.2, 0.4, 1.1 and 3.6% at 250, 500, 1,000 and 2,000 a second. When all also added to one sum, they lost 10.8% at 500 and 21.6% at 1,000.
 
 **Overload is another matter.** Those cores carry about 1,000 such commits a second. Offered 2,000, over half of the attempts are lost, and a trace shows on what: nine in ten on the last leaves of the 131 trees of tags, and one in ten on the item's.
 With over a thousand writers in flight and 131 places, no split helps. Their reservations then form convoys, and 620 to 840 commits a second get through, where 345 did. No call timed out in those two runs.
