@@ -24,13 +24,12 @@ import java.util.stream.IntStream;
  * the main thread, which the core never leaves. While that thread has no time to rest, one gateway
  * after another moves to a thread of its own, sockets and all, then the connections with other
  * nodes do, and last the sequencer. Each moves back once it would have fitted for a second. A
- * thread that is busy only because it gets little CPU stays as it is, since more threads would get
- * no more.
+ * thread that is busy only because it gets little CPU stays as it is, unless cores are idle. Then
+ * it is the host of a virtual machine that takes its time, and more threads get more.
  *
  * <p>Every transaction waits for the leader's core. Updates that queue there during a pause doom
  * one another, so it needs slack to catch up. A leader with many commits and idle cores therefore
- * moves its sockets away sooner, once the main thread is half busy. Its sequencer stays until that
- * thread is full, since moving it saves the core little.
+ * moves its sockets away sooner, once the main thread is half busy, and its sequencer soon after.
  */
 public final class Scheduler {
   private static final long SAMPLE_MICROS = 100_000;
@@ -51,6 +50,7 @@ public final class Scheduler {
 
   // The same for a leader that keeps slack, whose main thread counts as busy by its CPU time.
   private static final double LEADER_SPREAD_ABOVE = 0.55;
+  private static final double SEQUENCER_SPREAD_ABOVE = 0.7;
   private static final double LEADER_GATHER_BELOW = 0.55;
 
   /** With fewer, a backlog is mostly reads, which cost less each the more of them wait. */
@@ -66,7 +66,11 @@ public final class Scheduler {
   private static final class Metered {
     final Loop loop;
     long cpuNanos;
+    long busyMicros;
     double load;
+
+    /** The share of the last sample that it spent in its iterations, with or without a core. */
+    double busyShare;
 
     /** Whether its runner is to go back to the main thread. */
     volatile boolean recalled;
@@ -75,9 +79,12 @@ public final class Scheduler {
       this.loop = loop;
     }
 
-    void sample(long micros) {
+    void sample(long micros, boolean coresAreIdle) {
       long now = THREADS.getThreadCpuTime(loop.thread.threadId());
-      load = (now - cpuNanos) / (1000.0 * micros);
+      long busy = loop.busyMicros;
+      busyShare = (busy - busyMicros) / (double) micros;
+      load = Math.max((now - cpuNanos) / (1000.0 * micros), coresAreIdle ? busyShare : 0);
+      busyMicros = busy;
       cpuNanos = now;
     }
   }
@@ -101,7 +108,6 @@ public final class Scheduler {
   private final IdleCores idleCores = new IdleCores();
   private volatile boolean stopping;
   private long sampledMicros;
-  private long sampledBusyMicros;
   private long sampledCommitNumber;
   private double commitsASecond;
   private int fullSamples;
@@ -162,7 +168,7 @@ public final class Scheduler {
       if (now - sampledMicros >= SAMPLE_MICROS) {
         sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
         boolean ordersMany = leading.getAsBoolean() && hasManyCommits();
-        balance(now - sampledMicros, ordersMany && idleCores.arePlenty(now));
+        balance(now - sampledMicros, ordersMany, idleCores.arePlenty(now));
         sampledMicros = now;
       }
     }
@@ -253,19 +259,19 @@ public final class Scheduler {
         (Math.min(rate, 8 * MANY_COMMITS_A_SECOND) - commitsASecond) / SAMPLES_TO_GATHER;
   }
 
-  private void balance(long micros, boolean keepsSlack) {
-    main.sample(micros);
+  private void balance(long micros, boolean ordersMany, boolean coresAreIdle) {
+    boolean keepsSlack = ordersMany && coresAreIdle;
+    main.sample(micros, coresAreIdle);
     List<Movable> apart = movables.stream().filter(this::isApart).toList();
-    apart.forEach(movable -> movable.own.sample(micros));
+    apart.forEach(movable -> movable.own.sample(micros, coresAreIdle));
     Movable idlest =
         apart.stream()
             .filter(movable -> threading == Threading.RESTLESS || fits(movable, keepsSlack))
             .min(Comparator.comparingDouble(movable -> movable.own.load))
             .orElse(null);
-    boolean full =
-        main.loop.busyMicros - sampledBusyMicros > FULL_ABOVE * micros && main.load > STARVED_BELOW;
-    boolean lacksSlack = keepsSlack && main.load > LEADER_SPREAD_ABOVE && mainHasSockets();
-    sampledBusyMicros = main.loop.busyMicros;
+    boolean full = main.busyShare > FULL_ABOVE && main.load > STARVED_BELOW;
+    boolean lacksSlack =
+        keepsSlack && main.load > (mainHasSockets() ? LEADER_SPREAD_ABOVE : SEQUENCER_SPREAD_ABOVE);
     fullSamples = full || lacksSlack ? fullSamples + 1 : 0;
     roomySamples = idlest != null ? roomySamples + 1 : 0;
     boolean spread =
