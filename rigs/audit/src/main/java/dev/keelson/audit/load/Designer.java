@@ -16,15 +16,14 @@ public final class Designer {
   /** The exit code of such a death. */
   public static final int CRASHED = 9;
 
+
+
   private final Connection connection;
   private final Desk desk;
   private final Path file;
   private final Path copy;
   private final long doomedFrom;
-  private long commitBegan;
 
-  /** How long the last save took from the end of its body. */
-  private int commitMillis;
 
   Designer(Connection connection, Desk desk, Path folder) {
     this.connection = connection;
@@ -42,7 +41,7 @@ public final class Designer {
       Editor editor = new Editor(connection, session);
       list(editor, true);
       for (int i = Chance.below(3); i >= 0 && editor.labels().size() < 5; i--) {
-        perhapsCrashWithin(20, 8);
+        perhapsCrashAfter(8, () -> Chance.sleep(Chance.below(20)));
         editor.edit();
         list(editor, false);
       }
@@ -67,9 +66,7 @@ public final class Designer {
     boolean hasEdits = !editor.labels().isEmpty();
     Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
     Call save = editor.save(this::beforeCommit);
-    if (save.number > 0) {
-      commitMillis = (int) ((System.nanoTime() - commitBegan) / 1_000_000);
-    }
+    
     list(editor, false);
     if (save.number > 0 && hasEdits) {
       try (ObjectEditingSession twin = connection.db().edit(copy)) {
@@ -94,24 +91,24 @@ public final class Designer {
     }
   }
 
-  private void beforeCommit() {
-    commitBegan = System.nanoTime();
-    if (commitMillis > 0) {
-      perhapsCrashWithin(commitMillis, 1);
-    }
-  }
+  /** Half of the deaths wait until the client has counted the commit, which it does before it clears the file. */
+private void beforeCommit() {
+long commits = connection.db().stats().commits();
+perhapsCrashAfter(1, () -> {
+if (Chance.oneIn(2)) { Chance.sleep(Chance.below(Chance.among(10, 40, 200))); } else {
+while (connection.db().stats().commits() == commits) { LockSupport.parkNanos(100_000); } }
+}); }
 
-  private void list(Editor editor, boolean reopened) {
+private void list(Editor editor, boolean reopened) {
     connection.tape().add(new FileListed(desk.label(), reopened, editor.labels()));
   }
 
-  private void perhapsCrashWithin(int millis, int oneIn) {
+  private void perhapsCrashAfter(int oneIn, Runnable delay) {
     if (System.nanoTime() > doomedFrom && !Loops.isStopping() && Chance.oneIn(oneIn)) {
       Thread.ofPlatform()
           .start(
               () -> {
-                Chance.sleep(Chance.below(millis));
-                Runtime.getRuntime().halt(CRASHED);
+                delay.run(); if (!Loops.isStopping()) { Runtime.getRuntime().halt(CRASHED); }
               });
     }
   }
