@@ -38,7 +38,7 @@ An id keeps its subject from one release to the next. Exceptions drop their suff
 | C16 | A cached copy holds back no writer; silence ends a reservation in about 1 s, and a lock in about 7 s and within 10 s. | |
 | C17 | A client in contact keeps its locks through commits in doubt, long uploads, busy or interrupted threads and any number of other clients. Contact means a round trip to the leader of under 5 s, or 0.9 s behind a large transfer. | weaker: contact is defined |
 | C18 | A lock takes all its objects or none; others can read but not write or lock them; any thread may close it at any time without failing another's commit. | |
-| C19 | A lock survives a restart of all nodes if its holder returns within the lease. | |
+| C19 | A lock survives a restart of all nodes if its holder returns within the lease, or within two minutes if nobody else has needed its objects. | stronger, since `957b990f` |
 | C20 | From a lock's expiry until its checkout is closed, the holder's commits that read or wrote its objects fail with `Locked` or `Conflict`; `isHeld` answers for that checkout. | |
 | C21 | `lock` throws `LimitExceeded` at once past 100,000 objects a client (1,000 while all locks cover over 1,000,000 pages), 1,200,000 pages a name or 1,500,000 a cluster. | |
 | C22 | A claim takes all or none, an object is in one claim at most, every client of that name may write, and others get `Locked` at once on write, lock or claim. | |

@@ -32,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -150,6 +151,9 @@ public final class Auditor {
       tape.add(new Count("horizon", oldest));
       try {
         history.commitsAfter(oldest).forEach(commit -> tape.add(new LoggedAgain(describe(commit))));
+        // One after another, so that the client reads ahead in large batches.
+        LongStream.rangeClosed(Math.max(oldest, newest - 2000) + 1, newest)
+            .forEach(historian::listChanges);
         ThreadLocalRandom.current()
             .longs(20, Math.max(data.loaded(), oldest), newest + 1)
             .forEach(commit -> historian.read(commit, Auditor::readWidely));

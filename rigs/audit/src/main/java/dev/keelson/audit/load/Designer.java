@@ -10,20 +10,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.locks.LockSupport;
 
 /** Works on a session in a file, and dies in the middle of an edit or a save. */
 public final class Designer {
   /** The exit code of such a death. */
   public static final int CRASHED = 9;
 
-
-
   private final Connection connection;
   private final Desk desk;
   private final Path file;
   private final Path copy;
   private final long doomedFrom;
-
 
   Designer(Connection connection, Desk desk, Path folder) {
     this.connection = connection;
@@ -66,7 +64,7 @@ public final class Designer {
     boolean hasEdits = !editor.labels().isEmpty();
     Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
     Call save = editor.save(this::beforeCommit);
-    
+
     list(editor, false);
     if (save.number > 0 && hasEdits) {
       try (ObjectEditingSession twin = connection.db().edit(copy)) {
@@ -91,15 +89,26 @@ public final class Designer {
     }
   }
 
-  /** Half of the deaths wait until the client has counted the commit, which it does before it clears the file. */
-private void beforeCommit() {
-long commits = connection.db().stats().commits();
-perhapsCrashAfter(1, () -> {
-if (Chance.oneIn(2)) { Chance.sleep(Chance.below(Chance.among(10, 40, 200))); } else {
-while (connection.db().stats().commits() == commits) { LockSupport.parkNanos(100_000); } }
-}); }
+  /**
+   * Half of the deaths wait until the client has counted the commit, which it does before it clears
+   * the file.
+   */
+  private void beforeCommit() {
+    long commits = connection.db().stats().commits();
+    perhapsCrashAfter(
+        1,
+        () -> {
+          if (Chance.oneIn(2)) {
+            Chance.sleep(Chance.below(Chance.among(10, 40, 200)));
+          } else {
+            while (connection.db().stats().commits() == commits) {
+              LockSupport.parkNanos(100_000);
+            }
+          }
+        });
+  }
 
-private void list(Editor editor, boolean reopened) {
+  private void list(Editor editor, boolean reopened) {
     connection.tape().add(new FileListed(desk.label(), reopened, editor.labels()));
   }
 
@@ -108,7 +117,10 @@ private void list(Editor editor, boolean reopened) {
       Thread.ofPlatform()
           .start(
               () -> {
-                delay.run(); if (!Loops.isStopping()) { Runtime.getRuntime().halt(CRASHED); }
+                delay.run();
+                if (!Loops.isStopping()) {
+                  Runtime.getRuntime().halt(CRASHED);
+                }
               });
     }
   }

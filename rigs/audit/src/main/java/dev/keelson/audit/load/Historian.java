@@ -48,7 +48,7 @@ final class Historian {
     try {
       switch (Chance.below(9)) {
         case 0 -> listVersions();
-        case 1 -> compared(commit - 1, commit, history.changes(commit).stream());
+        case 1 -> listChanges(commit);
         case 2 -> askForTime(history.commit(commit));
         case 3 -> {
           long asked = System.nanoTime();
@@ -73,6 +73,10 @@ final class Historian {
       Call call = connection.call(Kind.AS_OF).at(commit);
       call.make(() -> call.run(view, body));
     }
+  }
+
+  void listChanges(long commit) {
+    compared(commit - 1, commit, history.changes(commit).stream());
   }
 
   private long anyCommit() {
