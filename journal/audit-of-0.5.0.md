@@ -1,3 +1,79 @@
 # The audit of 0.5.0
 
-An independent model tester held the code against [the promises](promises.md), with [the audit rig](../rigs/audit/README.md).
+An independent model tester, who wrote none of the product, held it against [the promises](promises.md) with [the audit rig](../rigs/audit/README.md).
+No record and no power cut showed a lost commit or a wrong answer. A script found [one lost edit](resolution-dropped-a-change-of-table.md), which is fixed.
+On overloaded cores, updates failed after 30 s although at most one node was away. That breaks C35, and is not fixed.
+
+Each run is listed, and none was repeated to make it pass, though two that stopped early were started again. Two or three ran at once on six cores, at times beside other work that had priority, so they say nothing about speed.
+
+## The promises
+
+The list for 0.3.0 had 149. One is gone, five are weaker, ten stronger and 17 changed otherwise, and 29 are new. The brief's eight stand.
+The weaker ones: a quick rerun of a `read` needs no new answer (C15), contact has a longest round trip (C17), commits can be undated (C38), and a full disk refuses shrinking and stops its shards sooner (O23, O24).
+
+## The record check
+
+[The earlier load and checker](record-check-of-0.5.0.md) ran first, as they were, on `7906e282`. They passed on three nodes (17 faults, 23,528 commits) and on six (14 faults, 12,865 commits).
+They were then rewritten, with tables, sums, sets, sessions in files, baselines, a site node, a flood and mixed releases. The *wide* load adds nested reads, roots, alternatives, discards, more writers of the tables, distant ones too, and nodes with threads of their own.
+
+| commit | scene | load | faults | commits | result |
+|---|---|---|---|---|---|
+| `7906e282` | `site`, a trial | first | 2 | 3,923 | The checker did not know the commit with which a reopened file cancels its save |
+| `7906e282` | `site` | first | 13 | 17,508 | Passed |
+| `7906e282` | `history` | first | 3 | 23,067 | Stopped early: the rig gave a new node one setting twice |
+| `7906e282` | `releases` | first | 11 | 15,727 | Passed |
+| `7906e282` | `six` | wide | 14 | 26,386 | 180 calls past their timeout (1) |
+| `f154aa17` | `three` | wide | 16 | 24,107 | 363 calls past their timeout (1) |
+| `f154aa17` | `history` | wide | 11 | 16,190 | One save past its timeout (2) |
+| `5fcf20d8` | `six`, overloaded | wide | 14 | 22,152 | Passed |
+| `5fcf20d8` | `site`, overloaded | wide | 13 | 17,091 | **Failed:** five errors beside one fault (3). No designer died just after a commit |
+| `f154aa17` | `site`, far overloaded | wide | 4 | 5,947 | **Failed:** 15 such errors (3), and a client in contact lost its lock |
+| `e3c8f434` | `site`, far overloaded | wide | 4 | not kept | **Failed:** 46 such errors (3) |
+
+Every group of promises that the last column does not name held: durability, serializability, aborts, leases, availability, history, watches, tables, sessions and releases.
+In the two records that stop early, the last few commits are not in the copy of the log, and so could not be checked.
+
+1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It now takes off the stalls that each process measures in itself, and half a second. The later floods pass.
+2. The manual gives each fetch a timeout of its own, and a save fetches outside its body. The checker now allows two such timeouts where the library fetches. Nobody else has reviewed these two changes.
+3. Updates gave up after 30 s, at the head office too, while the median took 0.2 to 2 s. Distant workstations wrote the same leaves and objects as near ones, so this looks like the known issue in which all writers of an object wait for tens of seconds. It was not traced further.
+   It shows both before and after the change to slow rounds in `f9aa5b98`. The load was left as it is.
+
+**What was reached.** A run fails unless its counters show its subject. Some of them:
+
+| scene, at | counters |
+|---|---|
+| `six`, `7906e282` | 49,560 batches of staged writes, 401 referrals, 7,200 answers held back, 490 updates refused as overloaded, 14 commits in doubt |
+| `site`, `7906e282` | 968 deferred commits, 484 deferred values shown, 5,586 pulls, 8,615 fetches that the site node answered alone, and four to six workstations at it before each of its faults. 707 updates refused by a constraint, 23 builds of an index under load |
+| `site`, `fa69e059` | 30 deaths in a save, of which 15 had committed |
+| `history`, `f154aa17` | The horizon rose to commit 14,912, and baselines behind it were read 181 times |
+
+No counter says that a gateway called a page busy. The rig counts the pulls of a new client, which has seen too little to choose them itself: 4 to 23 a run.
+
+**Planted errors.** There are 67. At first one was missed, a commit whose caller was told that it wrote nothing, and one found no place. Both were mended.
+An error is tried in up to three places, since in some it is none. The rules that a process judges on the spot, those of releases and of a claim's holder, have no planted error.
+
+**What the checker allows.** Errors while several nodes are away or in a flood, and for clients with a timeout of 3 s. A lapsed lock of a holder that was frozen or cut off. Undated commits in a fault of several nodes. In `history`, a rising horizon. Half a second, and the stalls, on a timeout.
+
+## Power cuts
+
+| commit | scenes | cuts | commits | result |
+|---|---|---|---|---|
+| `7906e282`, the earlier rig | All but three | 44 | 16,624 | Passed. `commands` lacked the new option of `promote`, and `five` drew one port twice, so neither ended and `one` did not run |
+| `7906e282` | `session`, `commands`, `six`, `one` | 16, and 24 of a workstation | 5,488 | Passed |
+| `e3c8f434` | `moves`, `salvage`, `vouch`, `bulk`, `founding` | 21 | 4,818 | Passed |
+| `fa69e059` | `small`, `heavy`, `wiped`, `four` | 12 | 6,375 | Passed |
+
+The rig now also checks baselines, cuts at the store's manifest, has six nodes, and cuts a workstation's power amid a session in a file.
+
+## Reading
+
+The tester read where the features meet: the upkeep of tables beside deferred values and repeated bodies, undo, sessions' files and alternatives, the site node's cache and link, the gateway's commit, the sequencer's validation, baselines and lapsed locks.
+A script then tried 29 suspicions. Beside the lost edit it found two lesser faults, now known issues: a second undo of a merge, and the exceptions for a dropped table.
+
+## Not checked
+
+- **By the record:** that `begin` or a save conflicts only with cause, so L24 and the "never" of L49 and L55. An edit over a later version than was displayed (L27), resolving by value (L60), `copy` (L54), and a crash of an alternative's writer (L59).
+- Limits and memory (C21, C26, C33, L39 to L44), C20, C24, C25, costs and rates (C27, C31, C32, C53), C34, and more than one wrong clock.
+- Typed values and older tools (L14 to L22), threads that share a transaction (L11), Python (L61), access (O10 to O15), zones, full disks beyond one small one, import and export.
+- Upgrades of stored data (O45, O46), ledgers that differ (O50), and O52 to O55. The next release is this one with other layouts, and not other logic.
+- More than about 220 connections, narrow or lossy links, anything that takes hours, and real machines and disks.

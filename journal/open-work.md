@@ -36,6 +36,6 @@ Perhaps the room of replicas that have left is cleared late, or several moves to
 - These tests ask less than they did, and should be tightened or confirmed. `SixServersTest` allows 3 s for recovery where it allowed 1.5, and `CommitWindowTest` waits 12 s for refusals where it waited 8.
   `ReliefTest` has lost a failed leaver beside a failed and a dead replica. `SessionPropertyTest` allows new ids to a redone body that lost a source.
   [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](busy-pages.md) changed with the design. [The simulation's checks](lax-checks.md) were reviewed.
-- [The record check](record-check-of-0.5.0.md) is from before all of the redesigns above.
+- [The audit](audit-of-0.5.0.md) lists what it did not check. On overloaded cores its distant writers make updates time out.
 - Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.

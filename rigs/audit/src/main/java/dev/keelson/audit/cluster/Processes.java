@@ -95,7 +95,8 @@ final class Processes {
     running.forEach(
         (party, process) -> {
           if (!process.isAlive() && process.exitValue() != Designer.CRASHED) {
-            throw new IllegalStateException(party + " died unasked: see " + log(party));
+            throw new IllegalStateException(
+                party + " exited unasked with " + process.exitValue() + ": see " + log(party));
           }
         });
   }
