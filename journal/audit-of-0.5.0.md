@@ -2,7 +2,7 @@
 
 An independent model tester, who wrote none of the product, held it against [the promises](promises.md) with [the audit rig](../rigs/audit/README.md).
 No record and no power cut showed a lost commit or a wrong answer. A script found [one lost edit](resolution-dropped-a-change-of-table.md), which is fixed.
-On overloaded cores, updates failed after 30 s although at most one node was away. That breaks C35, and is not fixed.
+On overloaded cores, updates failed after 30 s although at most one node was away. And in a flood there, calls returned seconds after their timeouts. These break C35 and C29, and are known issues.
 
 Each run is listed, and none was repeated to make it pass, though two that stopped early were started again. Two or three ran at once on six cores, at times beside other work that had priority, so they say nothing about speed.
 
@@ -28,12 +28,17 @@ They were then rewritten, with tables, sums, sets, sessions in files, baselines,
 | `5fcf20d8` | `six`, overloaded | wide | 14 | 22,152 | Passed |
 | `5fcf20d8` | `site`, overloaded | wide | 13 | 17,091 | **Failed:** five errors beside one fault (3). No designer died just after a commit |
 | `f154aa17` | `site`, far overloaded | wide | 4 | 5,947 | **Failed:** 15 such errors (3), and a client in contact lost its lock |
-| `e3c8f434` | `site`, far overloaded | wide | 4 | not kept | **Failed:** 46 such errors (3) |
+| `e3c8f434` | `site`, far overloaded | wide | 4 | 4,931 | **Failed:** 46 such errors (3) |
+| `fa69e059` | `site` | wide | 13 | 21,053 | Passed |
+| `fa69e059` | `three` | wide | 1 | 9,535 | Stopped early: a frozen node was told to stop by a signal that the rig did not send, just as the run's shell ended |
+| `fa69e059` | `three`, overloaded, the same seed | wide | 16 | 18,991 | **Failed:** 1,613 calls past their timeout (1) |
+| `33ebeedb` | `history`, overloaded | wide | 11 | 16,491 | Passed |
+| `33ebeedb` | `releases`, overloaded | wide | 11 | 21,721 | **Failed:** seven errors beside one fault (3) |
 
 Every group of promises that the last column does not name held: durability, serializability, aborts, leases, availability, history, watches, tables, sessions and releases.
 In the two records that stop early, the last few commits are not in the copy of the log, and so could not be checked.
 
-1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It now takes off the stalls that each process measures in itself, and half a second. The later floods pass.
+1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It now takes off the stalls that each process measures in itself, and half a second. One later flood passed, and in one, calls with a timeout of 3 s still took 9 s. Whether that is the JVM's scheduling or the library was not traced.
 2. The manual gives each fetch a timeout of its own, and a save fetches outside its body. The checker now allows two such timeouts where the library fetches. Nobody else has reviewed these two changes.
 3. Updates gave up after 30 s, at the head office too, while the median took 0.2 to 2 s. Distant workstations wrote the same leaves and objects as near ones, so this looks like the known issue in which all writers of an object wait for tens of seconds. It was not traced further.
    It shows both before and after the change to slow rounds in `f9aa5b98`. The load was left as it is.
@@ -49,7 +54,7 @@ In the two records that stop early, the last few commits are not in the copy of 
 
 No counter says that a gateway called a page busy. The rig counts the pulls of a new client, which has seen too little to choose them itself: 4 to 23 a run.
 
-**Planted errors.** There are 67. At first one was missed, a commit whose caller was told that it wrote nothing, and one found no place. Both were mended.
+**Planted errors.** There are 67. At first one was missed, a commit whose caller was told that it wrote nothing, and one found no place. Both were mended. In the record of `site` at `fa69e059`, all 67 were caught.
 An error is tried in up to three places, since in some it is none. The rules that a process judges on the spot, those of releases and of a claim's holder, have no planted error.
 
 **What the checker allows.** Errors while several nodes are away or in a flood, and for clients with a timeout of 3 s. A lapsed lock of a holder that was frozen or cut off. Undated commits in a fault of several nodes. In `history`, a rising horizon. Half a second, and the stalls, on a timeout.
@@ -63,7 +68,7 @@ An error is tried in up to three places, since in some it is none. The rules tha
 | `e3c8f434` | `moves`, `salvage`, `vouch`, `bulk`, `founding` | 21 | 4,818 | Passed |
 | `fa69e059` | `small`, `heavy`, `wiped`, `four` | 12 | 6,375 | Passed |
 
-The rig now also checks baselines, cuts at the store's manifest, has six nodes, and cuts a workstation's power amid a session in a file.
+The rig now also checks baselines, cuts at the store's manifest, has six nodes, and cuts a workstation's power amid a session in a file. `heavy` fails as it must when fsync does nothing, or nothing for folders. That control of `session` showed nothing, since on overloaded cores its workstation never started in time.
 
 ## Reading
 
