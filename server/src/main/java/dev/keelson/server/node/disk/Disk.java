@@ -353,10 +353,10 @@ public final class Disk implements Closeable {
     // Before and after, so that no file which comes or goes meanwhile is taken for data.
     Space.Clearable before = clearable();
     long historyWritten = history.writtenBytes();
-    long ownBytes = store.bytes() + history.bytes();
+    long ownBytes = ownBytes();
     Space now = measureSpace();
-    if (ownBytes == store.bytes() + history.bytes()) {
-      lostCapacity.onMeasured(ownBytes + now.roomBytes(), store.liveBytes());
+    if (ownBytes == ownBytes()) {
+      lostCapacity.onMeasured(capacityBytes(now, ownBytes), store.liveBytes());
     }
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
@@ -370,6 +370,24 @@ public final class Disk implements Closeable {
       store.wakeMerging();
     }
     return now;
+  }
+
+  /** What the node's finished files take of the device. */
+  private long ownBytes() throws IOException {
+    return store.bytes()
+        + history.unsharedBytes()
+        + Space.sizeOf(folder.log(), Set.of())
+        + reserve.bytes();
+  }
+
+  /** What others leave to the node, on the device and below the folder's limit. */
+  private long capacityBytes(Space now, long ownBytes) throws IOException {
+    long strayBytes =
+        Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history(), folder.log()))
+            - reserve.bytes();
+    return Math.min(
+        ownBytes + now.freeBytes() - Space.leastReserve(device.getTotalSpace()),
+        totalBytes() - strayBytes);
   }
 
   private long totalBytes() throws IOException {

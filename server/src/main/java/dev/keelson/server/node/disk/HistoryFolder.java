@@ -61,6 +61,12 @@ final class HistoryFolder implements HistoryStore, Closeable {
   private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong writtenBytes = new AtomicLong();
 
+  /** The files that are links to tables which the store still has. */
+  private final Set<Long> shared = ConcurrentHashMap.newKeySet();
+
+  /** The store's size when {@link #shared} was last checked. Deleting a table changes it. */
+  private long checkedStoreBytes = -1;
+
   /** As last measured. Its spare bytes include all of {@link #writtenBytes} until then. */
   private volatile Budget budget = new Budget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
 
@@ -82,7 +88,11 @@ final class HistoryFolder implements HistoryStore, Closeable {
     for (Path file : Files.exists(folder) ? DurableFiles.list(folder) : List.<Path>of()) {
       String name = String.valueOf(file.getFileName());
       if (name.matches("[0-9a-f]{16}")) {
-        open(HexFormat.fromHexDigitsToLong(name));
+        long number = HexFormat.fromHexDigitsToLong(name);
+        if (Tables.isShared(file)) {
+          shared.add(number);
+        }
+        open(number);
       }
     }
   }
@@ -168,6 +178,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
         if (Tables.isShared(store.pathOf(table))) {
           DurableFiles.syncFolderOf(link);
           long bytes = Files.size(link);
+          shared.add(file);
           open(file);
           return bytes;
         }
@@ -204,6 +215,23 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   long bytes() {
     return files.values().stream().mapToLong(Table::bytes).sum();
+  }
+
+  /** What the files take of the device beside the store's. */
+  synchronized long unsharedBytes() throws IOException {
+    long storeBytes = store.bytes();
+    if (storeBytes != checkedStoreBytes) {
+      for (long file : shared) {
+        if (!Tables.isShared(pathOf(file))) {
+          shared.remove(file);
+        }
+      }
+      checkedStoreBytes = storeBytes;
+    }
+    return files.entrySet().stream()
+        .filter(file -> !shared.contains(file.getKey()))
+        .mapToLong(file -> file.getValue().bytes())
+        .sum();
   }
 
   Space.Clearable clearable() {

@@ -7,9 +7,9 @@ import dev.keelson.server.node.disk.io.Space;
  * Tells a disk that another program has filled from one that the data has outgrown. The first is
  * one node's fault, and must not stop its shards from growing.
  *
- * <p>A folder's <em>capacity</em> is what its store and history take, plus its room. Only others
- * lessen that by much. They are to blame if, since any moment of this run, the capacity has fallen
- * by several margins more than the data has grown.
+ * <p>A folder's <em>capacity</em> is what the node's own files really take, plus what they could.
+ * Only others lessen that by much. They are to blame if, since any moment of this run, the capacity
+ * has fallen by several margins more than the data has grown.
  */
 final class LostCapacity {
   private long peakCapacityBytes = Long.MIN_VALUE;

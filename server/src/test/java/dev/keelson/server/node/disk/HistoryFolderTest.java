@@ -2,16 +2,45 @@ package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
+import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryFolderTest {
   private static final int MIB = 1 << 20;
+
+  @Test
+  void aTableThatIsSharedTakesNoRoomUntilTheStoreDeletesIt(@TempDir Path folder) throws Exception {
+    ObjectStore.create(folder);
+    Path files = folder.resolve("history");
+    LogPosition cut = new LogPosition(3, 8192, 17);
+    try (ObjectStore store = ObjectStore.open(folder, StoreLimits.ofThisProcess());
+        var history = new HistoryFolder(files, store, HistoryLimits.DEFAULT, 4)) {
+      store.store(
+          new Checkpoint(
+              () -> new byte[0], List.of(), to -> to.visit(64, 1, new byte[MIB], 0, MIB)),
+          cut);
+      long tableBytes = history.share(7, 1);
+      assertThat(tableBytes).isPositive().isEqualTo(history.bytes());
+      assertThat(history.unsharedBytes()).isZero();
+      try (var reopened = new HistoryFolder(files, store, HistoryLimits.DEFAULT, 4)) {
+        assertThat(reopened.unsharedBytes()).isZero();
+      }
+
+      store.store(new Checkpoint(() -> new byte[0], List.of(0), _ -> {}), cut);
+      for (boolean worked = true; worked; ) {
+        worked = store.merge(() -> new Space(0, 100 * MIB, 90 * MIB));
+      }
+      assertThat(history.unsharedBytes()).isEqualTo(tableBytes);
+    }
+  }
 
   @Test
   void aNewFileCountsBeforeTheDiskIsMeasuredAgain(@TempDir Path folder) throws IOException {

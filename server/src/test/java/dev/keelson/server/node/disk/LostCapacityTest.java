@@ -8,25 +8,28 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LostCapacityTest {
   private static final long MARGIN = 50;
 
   private final LostCapacity lost = new LostCapacity();
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({"other, OVERFULL", "log/spares, FULL"})
   @Timeout(120)
-  void aFolderThatAnotherFileTakesJustPastItsLimitIsOverfull(@TempDir Path folder)
-      throws Exception {
+  void aFolderJustPastItsLimitIsOverfullUnlessItsOwnLogTookItThere(
+      String file, DiskSpace.State state, @TempDir Path folder) throws Exception {
     long limit = 64 << 20;
     var settings = new Disk.Settings(folder, 1, 0, limit, HistoryLimits.DEFAULT);
     try (Disk disk = Disk.open(settings, _ -> {}, _ -> {});
-        var other = new RandomAccessFile(folder.resolve("other").toFile(), "rw")) {
+        var other = new RandomAccessFile(folder.resolve(file).toFile(), "rw")) {
       other.setLength(limit);
       while (!disk.space().isFull()) {
         Thread.sleep(10);
       }
-      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.OVERFULL);
+      assertThat(disk.space().state()).isEqualTo(state);
     }
   }
 

@@ -150,7 +150,8 @@ public record Space(long usedBytes, long freeBytes, long roomBytes, long allowed
     return leastReserve(totalBytes) / WORKING_SHARE;
   }
 
-  private static long leastReserve(long totalBytes) {
+  /** What is kept free however small the store and the log are. */
+  public static long leastReserve(long totalBytes) {
     return Math.min(MAX_RESERVE_BYTES, totalBytes / 10);
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.server.node.disk.io.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Deque;
@@ -126,9 +127,12 @@ public final class Tables implements Closeable {
 
   /** Whether the file is known to have a second name. */
   public static boolean isShared(Path file) throws IOException {
-    return file.getFileSystem().supportedFileAttributeViews().contains("unix")
-        && Files.exists(file)
-        && (Integer) Files.getAttribute(file, "unix:nlink") > 1;
+    try {
+      return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+          && (Integer) Files.getAttribute(file, "unix:nlink") > 1;
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
   }
 
   private long spareBytes() {
