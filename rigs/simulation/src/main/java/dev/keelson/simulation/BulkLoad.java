@@ -32,7 +32,7 @@ final class BulkLoad {
   private long steppedMicros;
   private long pausedMicros;
   private int runs;
-  private int batchStepsLeft;
+  private int batchPagesLeft;
 
   BulkLoad(World world, LongSupplier distanceMicros) {
     this.world = world;
@@ -51,19 +51,19 @@ final class BulkLoad {
   }
 
   void onStep() {
-    batchStepsLeft = 0;
+    batchPagesLeft = 0;
     advance();
   }
 
   /** A small cache takes many objects in many round trips, and the body sees none of those. */
   void onBatch(int objects) {
-    batchStepsLeft = objects;
+    batchPagesLeft = objects;
   }
 
-  /** An answer with several of a batch's pages is a step, until each object has had one. */
+  /** An answer with several of a batch's pages is a step, until each object has had a page. */
   void onFetched(int pages) {
-    if (pages > 1 && batchStepsLeft > 0) {
-      batchStepsLeft--;
+    if (pages > 1 && batchPagesLeft > 0) {
+      batchPagesLeft -= pages;
       advance();
     }
   }

@@ -34,12 +34,12 @@ class BulkLoadTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1000, 24, 12, true",
-    "1000, 24, 14, false",
+    "24000, 24, 12, true",
+    "24000, 24, 14, false",
     "1000, 1, 12, false",
-    "800, 24, 12, false"
+    "19200, 24, 12, false"
   })
-  void aBatchIsHeldToThatPaceAndToOneAnswerForEachObject(
+  void aBatchIsHeldToThatPaceAndToOnePageForEachObject(
       int objects, int pages, long answerMillis, boolean passes) {
     World world = new World(1, null);
     BulkLoad load = new BulkLoad(world, () -> 0);

@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The past outlasts the nodes that first held it. */
@@ -324,13 +325,12 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeWithNoRoomForAPinStopsWaitingForIt(boolean cannotCheckpoint) {
+  @CsvSource({"false, 0", "true, 0", "true, 5"})
+  void aNodeWithNoRoomForAPinStopsWaitingForIt(boolean cannotCheckpoint, int roomySeconds) {
     Snapshot snapshot = pinLargeValuesAndOutlive();
     Machine small = scene.followers().getFirst();
     int[] ranges = {0};
-    // What has been fetched and cannot be saved rightly counts as lacking.
-    long restSavedMicros = scene.world.nowMicros() + (cannotCheckpoint ? 5 * SECONDS : 0);
+    long restSavedMicros = scene.world.nowMicros() + roomySeconds * SECONDS;
     scene.cluster.addTap(
         new Tap() {
           @Override
@@ -352,6 +352,15 @@ class HistoryTest {
     small.start();
     scene.await("a copy for the pin", () -> ranges[0] > 0);
     scene.world.run(15 * SECONDS);
+    if (cannotCheckpoint && roomySeconds == 0) {
+      // Its other fetches count as lacking until they are saved. The pin's has been given up.
+      int asked = ranges[0];
+      assertThat(scan(snapshot)).hasSize(8);
+      scene.world.run(15 * SECONDS);
+      assertThat(ranges[0]).isEqualTo(asked);
+      small.setDiskFull(false);
+      scene.world.run(5 * SECONDS);
+    }
     assertThat(small.measure("history_fetching")).isZero();
     assertThat(scan(snapshot)).hasSize(8);
   }
@@ -570,6 +579,7 @@ class HistoryTest {
           .isInstanceOf(UnavailableException.class);
     }
     assertOldReadsFail(user, 2, counters[0], UnavailableException.class);
+    assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
     work(1);
     Instant late = now();
     assertThat(user.<Long>call(db -> db.history().commitAt(late))).isEqualTo(states.size() - 1);

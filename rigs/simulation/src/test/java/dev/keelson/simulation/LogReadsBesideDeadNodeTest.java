@@ -44,6 +44,16 @@ class LogReadsBesideDeadNodeTest {
     scene.world.run(100 * MILLIS);
 
     assertThat(replies).hasSize(64);
+    if (ofAnObject) {
+      assertThat(replies).containsOnly(new Reply.Scanned(List.of(), 0));
+    } else {
+      // A gateway reads only so many records at once.
+      replies.removeIf(
+          reply -> reply instanceof Reply.Refused no && no.reason() == Reply.Reason.OVERLOADED);
+      assertThat(replies)
+          .hasSizeGreaterThanOrEqualTo(32)
+          .allMatch(reply -> reply instanceof Reply.Earliest first && first.number() >= oldest);
+    }
     assertThat(scene.ask(probe, new Request.Log(newest - 1, 1))).isInstanceOf(Reply.Scanned.class);
   }
 }
