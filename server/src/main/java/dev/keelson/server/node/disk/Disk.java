@@ -355,9 +355,7 @@ public final class Disk implements Closeable {
     long historyWritten = history.writtenBytes();
     long ownBytes = ownBytes();
     Space now = measureSpace();
-    if (ownBytes == ownBytes()) {
-      lostCapacity.onMeasured(capacityBytes(now, ownBytes), store.liveBytes());
-    }
+    measureCapacity(now, ownBytes);
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
     long marginBytes = Space.marginBytes(totalBytes);
@@ -380,14 +378,20 @@ public final class Disk implements Closeable {
         + reserve.bytes();
   }
 
-  /** What others leave to the node, on the device and below the folder's limit. */
-  private long capacityBytes(Space now, long ownBytes) throws IOException {
+  /**
+   * Notes what others leave to the node, on the device and below the folder's limit, unless its own
+   * files have changed that figure while the space was measured.
+   */
+  private void measureCapacity(Space now, long ownBytesBefore) throws IOException {
     long strayBytes =
         Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history(), folder.log()))
             - reserve.bytes();
-    return Math.min(
-        ownBytes + now.freeBytes() - Space.leastReserve(device.getTotalSpace()),
-        totalBytes() - strayBytes);
+    long inFolder = totalBytes() - strayBytes;
+    long freeBytes = now.freeBytes() - Space.leastReserve(device.getTotalSpace());
+    long capacityBytes = Math.min(inFolder, freeBytes + ownBytesBefore);
+    if (capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
+      lostCapacity.onMeasured(capacityBytes, store.liveBytes());
+    }
   }
 
   private long totalBytes() throws IOException {
