@@ -637,3 +637,4 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Sites on separate machines](sites-on-separate-machines.md)
 - [Checks that had grown lax, and tests on a starved machine](lax-checks.md)
 - [A node passed its limit](a-node-passed-its-limit.md)
+- [A review of full disks, the work on size, and their checks](review-of-disks-and-size.md)

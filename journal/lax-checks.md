@@ -18,7 +18,7 @@ Distant clients then failed it, since a step was allowed 12 ms. A step now also 
 An independent model review accepted that: nothing changes for a near client. A distant one's late probe may waste up to those round trips unseen.
 
 Seed 510022 failed it with a client 60 ms away, whose tiny cache took one call's objects 24 pages at a time. The check saw no step for over a second, though each round trip brought an answer.
-Such an answer is now a step, at the same pace, and at most once for each object. Nobody else has reviewed that yet.
+Such an answer is now a step, at the same pace. [An independent model review](review-of-disks-and-size.md) held those answers to one page for each object.
 
 ## Clocks
 
