@@ -221,7 +221,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
   synchronized long unsharedBytes() throws IOException {
     long storeBytes = store.bytes();
     if (storeBytes != checkedStoreBytes) {
-      for (long file : shared) {
+      for (long file : List.copyOf(shared)) {
         if (!Tables.isShared(pathOf(file))) {
           shared.remove(file);
         }
