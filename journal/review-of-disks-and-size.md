@@ -22,7 +22,7 @@ Files that are still being written count as others', which matters only where on
 **All disks filled in turn.** Another file filled one tmpfs of three, then two, then all, under a baseline. Writes passed with one, and were refused with two. A deletion passed with three.
 After a kill of all nodes and the files' removal, writes resumed, and all 1,000 objects were right in the present and in the baseline. That held before and after the fix.
 
-`torture --seconds 60 --nodes 3 --seed 5 --faults full-disk` lost no commit and was refused no write. It failed on three calls of one client that timed out after 4 s, one of them outside any fault. The load above ran on the same cores. They were not traced.
+`torture --seconds 60 --nodes 3 --seed 5 --faults full-disk` lost no commit and was refused no write. It failed on three calls of one client that timed out after 4 s, one of them outside any fault. The machine had a load of about 120 on 32 cores. They were not traced. Seed 77, with one `small-disks`, had no violation.
 
 ## Is each check as strict?
 
@@ -34,7 +34,7 @@ After a kill of all nodes and the files' removal, writes resumed, and all 1,000 
 | `HistoryTest`, the rest | Stricter | Yes, given that the horizon makes some calls too old that were unavailable. `oldest()` beside a dead keeper had lost its assertion. **Restored** |
 | `ReliefTest` | Stricter | Yes, the failed leaver is back. A full replica must now fail before writes pass, as promised |
 | `UnequalDisksTest` | The same | The same bound. Weaker in that shrinking objects no longer has to free a node. We tried that in the simulation, and it does not, [by design](no-growth.md). Its test of moves still looks only at the end |
-| `FailedReplicasTest` | The same | It replaced `StarvedReplicasTest`, and we did not compare the two line by line |
+| `FailedReplicasTest` | The same | Yes. It has every line of `StarvedReplicasTest`, on disks that fail when full |
 | The torture run's checks | The same | Weaker by two new promises: `small-disks` may refuse growth, and commits may be undated while clocks are wrong or in an outage. The first does not ask whether the refused shard is on the full node. `full-disk` has no such excuse |
 | `BulkLoad` | No: it allowed an answer for each object, so one with 24 pages could come 24 times. **Tightened** to a page for each object. Seed 510022 passes so at its commit, and fails if answers do not count, so the old check was wrong | |
 
