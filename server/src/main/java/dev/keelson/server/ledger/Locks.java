@@ -135,6 +135,11 @@ public final class Locks {
     return holders.isEmpty();
   }
 
+  /** Whether the client has locks that keep nobody out until they are renewed. */
+  public boolean haveLapsed(long client) {
+    return holders.get(client) instanceof Holder holder && hasLapsed(holder);
+  }
+
   public boolean anyHaveLapsed() {
     return holders.values().stream().anyMatch(this::hasLapsed);
   }

@@ -79,6 +79,19 @@ final class LockLeases {
     return Reply.DONE;
   }
 
+  /**
+   * Says that a lock is held only while it keeps others out. The holder of a lapsed one backs off
+   * and asks again, until its heartbeats have restored the lock or somebody else has ended it.
+   */
+  Reply confirm(long client, long lock) {
+    if (!ledger.locks().stands(client, lock)) {
+      return new Reply.Refused(Reply.Reason.LOCK_LOST, "That lock has ended");
+    }
+    return ledger.locks().haveLapsed(client)
+        ? new Reply.Refused(Reply.Reason.OVERLOADED, "That lock has lapsed, and is not yet renewed")
+        : Reply.DONE;
+  }
+
   void onLinkDown() {
     owesGrace = true;
   }

@@ -16,13 +16,17 @@ final class LockQuota {
 
   private LockQuota() {}
 
-  /** The limit that the lock would pass, or null. */
-  static @Nullable Refused check(Locks locks, String name, Request.Lock request) {
-    int objects = locks.objectsHeldBy(request.client()) + request.objects().size();
+  /** The client's own limit if the lock would pass it, whatever others hold. Otherwise null. */
+  static @Nullable Refused checkOwn(Locks locks, Request.Lock request) {
+    return objectsAfter(locks, request) > Limits.LOCKED_OBJECTS
+        ? limit("A client may lock " + Limits.LOCKED_OBJECTS + " objects at most")
+        : null;
+  }
+
+  /** The limit that the lock would pass together with other clients' locks, or null. */
+  static @Nullable Refused checkShared(Locks locks, String name, Request.Lock request) {
     int pages = request.objects().pageCount();
-    if (objects > Limits.LOCKED_OBJECTS) {
-      return limit("A client may lock " + Limits.LOCKED_OBJECTS + " objects at most");
-    } else if (objects > SequencerLimits.SMALL_HOLDER_OBJECTS
+    if (objectsAfter(locks, request) > SequencerLimits.SMALL_HOLDER_OBJECTS
         && locks.pages() > SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS) {
       return limit(
           "While the cluster's locks cover over %d pages, a client may lock %d objects at most"
@@ -41,6 +45,10 @@ final class LockQuota {
           "The cluster's locks may cover " + SequencerLimits.MAX_LOCKED_PAGES + " pages at most");
     }
     return locks.checkRoomForHolder(request.client());
+  }
+
+  private static int objectsAfter(Locks locks, Request.Lock request) {
+    return locks.objectsHeldBy(request.client()) + request.objects().size();
   }
 
   private static Refused limit(String message) {

@@ -378,10 +378,7 @@ final class Sequencer {
       case Request.Resolve resolve -> resolve(forward.principal(), resolve.id());
       case Request.Lock lock -> lock(name, lock);
       case Request.Unlock unlock -> unlock(name, unlock);
-      case Request.CheckLock(long client, long lock) ->
-          speculative.ledger().locks().stands(client, lock)
-              ? Reply.DONE
-              : new Refused(Reason.LOCK_LOST, "That lock has ended");
+      case Request.CheckLock(long client, long lock) -> leases.confirm(client, lock);
       case Request.Claims claims -> ClaimRules.carryOut(speculative, name, claims.call());
       case Request.Inspect inspect ->
           speculative.ledger().locks().holderAgainst(0, inspect.id()) instanceof String holder
@@ -495,10 +492,12 @@ final class Sequencer {
     if (Validator.checkOwner(ledger, request.client(), name) instanceof Refused refusal) {
       return refusal;
     } else if (ledger.locks().stands(request.client(), request.lock())) {
-      return Reply.DONE;
+      return leases.confirm(request.client(), request.lock());
     } else if (ledger.clients().mayHaveEnded(request.client(), request.lock())) {
       return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
-    } else if (LockQuota.check(ledger.locks(), name, request) instanceof Refused refusal) {
+    } else if (LockQuota.checkOwn(ledger.locks(), request) instanceof Refused refusal) {
+      return refusal;
+    } else if (LockQuota.checkShared(ledger.locks(), name, request) instanceof Refused refusal) {
       if (!ledger.locks().anyHaveLapsed()) {
         return refusal;
       }
