@@ -30,7 +30,7 @@ final class Loop {
   long iterations;
   long slowIterations;
 
-  /** The time that its iterations have taken, without their waits. */
+  /** The time that its iterations have taken, without their waits. The main thread samples it. */
   long busyMicros;
 
   private final ManualIoEventLoop io;

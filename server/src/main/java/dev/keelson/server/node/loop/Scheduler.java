@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -48,7 +49,7 @@ public final class Scheduler {
    */
   private static final double GATHER_REST_BELOW = 0.6;
 
-  // The same for a leader that keeps slack, whose main thread counts as busy by its CPU time.
+  // The same for a leader that keeps slack.
   private static final double LEADER_SPREAD_ABOVE = 0.55;
   private static final double SEQUENCER_SPREAD_ABOVE = 0.7;
   private static final double LEADER_GATHER_BELOW = 0.55;
@@ -67,6 +68,9 @@ public final class Scheduler {
     final Loop loop;
     long cpuNanos;
     long busyMicros;
+    double cpuShare;
+
+    /** What it needed. While cores are idle, that includes the time that was taken from it. */
     double load;
 
     /** The share of the last sample that it spent in its iterations, with or without a core. */
@@ -83,7 +87,8 @@ public final class Scheduler {
       long now = THREADS.getThreadCpuTime(loop.thread.threadId());
       long busy = loop.busyMicros;
       busyShare = (busy - busyMicros) / (double) micros;
-      load = Math.max((now - cpuNanos) / (1000.0 * micros), coresAreIdle ? busyShare : 0);
+      cpuShare = (now - cpuNanos) / (1000.0 * micros);
+      load = Math.max(cpuShare, coresAreIdle ? busyShare : 0);
       busyMicros = busy;
       cpuNanos = now;
     }
@@ -105,7 +110,7 @@ public final class Scheduler {
   /** The last is the first to leave the main thread. */
   private final List<Movable> movables = new ArrayList<>();
 
-  private final IdleCores idleCores = new IdleCores();
+  private final LongPredicate coresAreIdleAt;
   private volatile boolean stopping;
   private long sampledMicros;
   private long sampledCommitNumber;
@@ -119,6 +124,16 @@ public final class Scheduler {
    */
   public Scheduler(
       Thread mainThread, IoHandlerFactory handlers, Threading threading, Consumer<Throwable> halt) {
+    this(mainThread, handlers, threading, halt, new IdleCores()::arePlenty);
+  }
+
+  Scheduler(
+      Thread mainThread,
+      IoHandlerFactory handlers,
+      Threading threading,
+      Consumer<Throwable> halt,
+      LongPredicate coresAreIdleAt) {
+    this.coresAreIdleAt = coresAreIdleAt;
     this.handlers = handlers;
     this.threading = threading;
     this.halt = halt;
@@ -168,7 +183,7 @@ public final class Scheduler {
       if (now - sampledMicros >= SAMPLE_MICROS) {
         sampleCommits(commitNumber.getAsLong(), now - sampledMicros);
         boolean ordersMany = leading.getAsBoolean() && hasManyCommits();
-        balance(now - sampledMicros, ordersMany, idleCores.arePlenty(now));
+        balance(now - sampledMicros, ordersMany, coresAreIdleAt.test(now));
         sampledMicros = now;
       }
     }
@@ -202,9 +217,12 @@ public final class Scheduler {
     movables.forEach(movable -> movable.runner.closeStrayChannels());
   }
 
-  /** How much of a core the main thread used in the last sample. Only that thread may ask. */
+  /**
+   * How much of a core the main thread really got in the last sample, which tells a busy node from
+   * a starved one. Only that thread may ask.
+   */
   public int mainLoadPercent() {
-    return (int) (100 * main.load);
+    return (int) (100 * main.cpuShare);
   }
 
   public List<Measure> counters() {
