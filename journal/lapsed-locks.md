@@ -27,3 +27,24 @@ In the last run 708 calls still timed out. The rule does not make reconnecting f
 **Costs.** While anybody holds a lock, each node looks up every written id in the table of locks. A holder whose commits have moved to a new incarnation, after a commit in doubt, ends its own lapsed locks if it writes before its renewal counts.
 
 **Tests.** In `LocksTest`: `aClientThatIsLateToReconnectAfterAFailOverKeepsALockThatNobodyNeeded` and `aLapsedLockKeepsNobodyOutAndIsThenLost`. `LapsedLocksTest` has the ledger's side.
+
+## An independent model review
+
+It found no way to commit on a lock whose objects somebody else had used, and none for a silent client's lock to keep others out beyond its lease. `LateHoldersTest` tries blind writes, undo, a lock or claim that is released again, and a namesake's write, each followed by a restart of all nodes.
+Deferred commits, bulk loads, revocation and forgotten clients were only read. It found two faults, and that test showed both:
+
+- **A lapsed lock was confirmed.** `isHeld` said true, and `lock` returned after a lost first answer, before any renewal had counted. A colleague's `lock` then succeeded at once, so two clients in contact had both just been told that they held the object. Commits were safe.
+  The sequencer now answers both with a passing refusal until the lock is restored or ended. A commit without writes waits in the same way.
+- **One client's request past its own 100,000 objects ended everybody's lapsed locks,** although that freed nothing for it. Only the shared limits do so now, and they still do not ask whether it would help.
+
+By reading only: lapsed holders still count towards the lanes of all holders. That can refuse a live holder's 33rd concurrent commit for two minutes, but only once one name's holders have two million lanes.
+
+The same review covered these:
+
+| change | result |
+|---|---|
+| The scheduler counts time that a host takes | It also reported that time as used CPU: 99% for a thread that got 1%. The judge of slow nodes excuses a busy one for 5 s, or altogether if its peers are busy, where it names a starved one after 0.15 s. The report is CPU time again (`SchedulerTest`) |
+| The index of reservations remembers its longest reader | No decision changed. A build that also ran the old searches, and compared, passed the tests of reservations, deferral and hot objects |
+| Rounds only while commits are many, and refusals after 2 s | Read, with no finding. The simulation always uses rounds |
+| `SixServersTest` and `CommitWindowTest` | Both have their first waits again. The peak lasts 1.5 s instead of 1, which is stricter |
+| The replay of a log of 0.4.0 with staged writes | Five nodes of that release were killed under 16 writers of 1 KB to 2.4 MB a commit, and started with this build, twice. Every writer's last acknowledged commit was there and whole, after 11,377 in all |
