@@ -9,3 +9,9 @@
 **Fix.** The table is merged three ways by itself (`Marks.merged`): the side that changed it wins. If both did and disagree, or the base is no longer known, the resolution is refused.
 
 **Tests.** `TableTest.aResolutionKeepsAChangeOfMembershipByEitherSide` and the next. Both failed first.
+
+## The first fix took the wrong base
+
+An independent model review found two more wrong answers, both in `TableEditsTest`, which failed first. A merge's base is the version that the display showed, but an edit takes its table from the version that it replaces, which may be later.
+So a colleague's removal between the two passed for the edit's own, and was repeated after the colleague had undone it. And an edit that put the object back seemed to have changed nothing, and was lost.
+The table is now merged from the replaced version (`Resolver.replacedValue`). The record is still merged from the shown one.

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +178,12 @@ public final class Editor implements EditingSession {
   @Override
   public Edit resolve(Clash clash, Merge<byte[]> merge) {
     return resolveWith(clash, resolver -> resolver.mergeValues(merge));
+  }
+
+  /** The committed value over which the edits wrote a clashing object. Null if no longer known. */
+  public byte @Nullable [] replacedValue(Clash clash) {
+    return lock.online(() -> Optional.ofNullable(new Resolver(state, clash).replacedValue()))
+        .orElse(null);
   }
 
   @Override

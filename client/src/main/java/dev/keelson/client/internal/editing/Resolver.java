@@ -236,7 +236,20 @@ final class Resolver {
     if (stored >= 0) {
       return bases.get(stored).kind() == Write.Kind.DELETE ? null : bases.get(stored).value();
     }
-    long version = versionRead(first);
+    return valueOf(first, versionRead(first));
+  }
+
+  /** Like {@link #base}, but that may be an earlier version, which the display had shown. */
+  byte @Nullable [] replacedValue() {
+    UnsavedObjects.State unsaved = log.objects.latest(id);
+    RecordedEdit first = firstWriter(unsaved);
+    return unsaved != null && first.versionReplaced(id) > versionRead(first)
+        ? valueOf(first, first.versionReplaced(id))
+        : base(unsaved);
+  }
+
+  /** The value of a version that an edit rests on. Null if the history no longer has it. */
+  private byte @Nullable [] valueOf(RecordedEdit first, long version) {
     for (long commit : new long[] {clash.currentVersion() - 1, first.objects.snapshot(), version}) {
       if (version > 0 && commit >= version) {
         try (Snapshot then = state.history.asOf(commit)) {

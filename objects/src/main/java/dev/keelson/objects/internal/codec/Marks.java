@@ -8,6 +8,7 @@ import dev.keelson.objects.internal.cbor.CborInput;
 import dev.keelson.objects.internal.cbor.CborOutput;
 import dev.keelson.protocol.Limits;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and removes the field by which a member names its table. No record ever sees it. */
@@ -37,11 +38,13 @@ public final class Marks {
    * A value that was merged from two versions, in the table of whichever has changed that. Their
    * records could not show it.
    *
-   * @param base null if it is not known
+   * @param replaced gives the value from which mine took its table, or null if that is not known
    */
-  public static byte[] merged(byte @Nullable [] base, byte[] mine, byte[] theirs, byte[] next) {
+  public static byte[] merged(
+      Supplier<byte @Nullable []> replaced, byte[] mine, byte[] theirs, byte[] next) {
     long own = Membership.tableOf(mine);
     long other = Membership.tableOf(theirs);
+    byte[] base = own == other ? null : replaced.get();
     if (own == other || (base != null && own == Membership.tableOf(base))) {
       return carriedOver(theirs, next);
     } else if (base != null && other == Membership.tableOf(base)) {

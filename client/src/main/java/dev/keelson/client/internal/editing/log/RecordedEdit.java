@@ -112,6 +112,11 @@ public final class RecordedEdit implements Edit {
             * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
   }
 
+  /** See {@link #replaced}, for an object that it writes. */
+  public long versionReplaced(long id) {
+    return replaced[indexOf(objects.writes(), id)];
+  }
+
   @Override
   public String label() {
     return label;
