@@ -218,10 +218,10 @@ public final class SiteNode implements Session.Participant {
 
   /** A session that was turned away for its release connects again only for a new call. */
   private void keepConnecting() {
-    if (!session.isOpen()) {
-      if (!hasWarned) {
-        LOG.warn("Still trying to reach the cluster: {}", session.trouble());
-      }
+    if (!session.isOpen() && !hasWarned) {
+      LOG.warn("Still trying to reach the cluster: {}", session.trouble());
+    }
+    if (session.isOutdated()) {
       session.submit(null, Request.Heartbeat.PING, null);
     }
     hasWarned = !session.isOpen();

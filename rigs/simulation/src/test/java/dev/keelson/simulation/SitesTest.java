@@ -104,6 +104,19 @@ final class SitesTest {
   }
 
   @Test
+  void aSiteNodeThatIsCutOffPilesUpNoCalls() {
+    world.run(SECONDS);
+    cutOff(site.host());
+    world.run(120 * SECONDS);
+    List<Reply> pings = scene.repliesTo(Request.Heartbeat.class, site.host()::equals);
+
+    cluster.network().mendAll();
+    world.run(5 * SECONDS);
+
+    assertThat(pings).hasSizeBetween(1, 15);
+  }
+
+  @Test
   void aChangeCrossesTheLinkOnce() {
     long[] parts = createParts();
     List<User> office = Stream.of("ann", "bob", "cy", "di").map(this::engineer).toList();

@@ -327,6 +327,13 @@ public final class Session {
     }
   }
 
+  /** Whether it was turned away for its release, and has not tried again since. */
+  public boolean isOutdated() {
+    try (var held = lock()) {
+      return outdated != null;
+    }
+  }
+
   /** In plain words, why a call may have gone unanswered. */
   public String trouble() {
     try (var held = lock()) {
