@@ -631,6 +631,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The floor started by the clock](floor-start.md)
 - [The peak on six servers, after the redesign](six-servers.md)
 - [Five failed seeds](five-failed-seeds.md)
+- [A review of slow updates' rounds, site nodes and tables](review-of-rounds-and-tables.md)
 - [Real traffic on six servers](real-traffic-on-six-servers.md)
 - [Was the load itself the bottleneck?](the-load-was-the-bottleneck.md)
 - [The two trials of size](trials-of-size.md)
