@@ -380,6 +380,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [An undo took four times its size in the client](an-undo-took-four-times-its-size.md)
 - [A large deletion cannot be undone (K76)](undo-of-a-large-deletion.md)
+- [A second undo took from a sum again](a-second-undo-took-from-a-sum.md)
 
 **Undo by an index's nodes**
 

@@ -171,8 +171,8 @@ public interface History {
    *
    * <p>Indexes and sets are undone by entry, so only a later change of the same key is in the way.
    * A sum loses what the commit added, and keeps later additions, even one that was meant as a
-   * correction. If the commit changed nothing else, the sum records the undo and refuses a second
-   * one.
+   * correction. The sum records the undo, and refuses a second one unless the first has been
+   * undone. It keeps the newest 1,000 undone commits, and then refuses to undo any older one.
    *
    * <p>Later references to an object that the commit created are left dangling. If that or anything
    * else would break a table's constraint, {@link UndoRefusedException#objects} names the members

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -293,6 +294,77 @@ class AdditionsTest {
     bob.history().undo(bare);
     assertThatThrownBy(() -> bob.history().undo(bare)).isInstanceOf(UndoRefusedException.class);
     assertThat(bob.read(this::weigh)).isEqualTo(4);
+  }
+
+  @Test
+  void aMergeIsNotUndoneAgainOnceItsAlternativeIsDropped() {
+    long merge;
+    try (var alternative = bob.alternative("heavier")) {
+      alternative.write("add", tx -> tank.weight.add(tx, 5));
+      merge = alternative.save();
+    }
+    bob.history().undo(merge);
+    bob.dropAlternative("heavier");
+    assertUndoIsRefused(merge, 0);
+  }
+
+  @Test
+  void aCommitIsNotUndoneAgainOnceItsOtherObjectsAreSetBack() {
+    long commit = addAndPut(5);
+    bob.history().undo(commit);
+    bob.write(tx -> tx.put(other, new Pipe(5)));
+    assertUndoIsRefused(commit, 0);
+  }
+
+  @Test
+  void anUndoOfTheUndoAllowsOneMore() {
+    long commit = addAndPut(5);
+    long undo = bob.history().undo(commit);
+    long back = bob.history().undo(undo);
+    bob.write(tx -> tx.put(other, new Pipe(0)));
+    assertUndoIsRefused(undo, 5);
+    bob.write(tx -> tx.put(other, new Pipe(5)));
+    bob.history().undo(commit);
+    bob.write(tx -> tx.put(other, new Pipe(5)));
+    assertUndoIsRefused(commit, 0);
+    assertUndoIsRefused(back, 0);
+  }
+
+  @Test
+  void aLongRunOfCommitsIsUndoneNewestFirst() {
+    List<Long> commits = IntStream.rangeClosed(1, 40).mapToObj(this::addAndPut).toList();
+    commits.reversed().forEach(bob.history()::undo);
+    assertThat(bob.read(tank.weight::get)).isZero();
+  }
+
+  @Test
+  void anUndoThatTheSumMayHaveForgottenIsRefused() {
+    List<Long> notes = LongStream.range(0, 998).map(i -> (1L << 40) + i).boxed().toList();
+    bob.raw().write(tx -> new StoredSums(tx).setUndone(tank.weight.id(), notes));
+    long forgotten = bob.write(tx -> tank.weight.add(tx, 5));
+    List<Long> later = List.of(addAndPut(1), addAndPut(2), addAndPut(3));
+    bob.history().undo(forgotten);
+    bob.write(tx -> tx.put(other, new Pipe(1)));
+    bob.history().undo(later.getFirst());
+    bob.write(tx -> tx.put(other, new Pipe(3)));
+    bob.history().undo(bob.history().undo(later.getLast()));
+    assertUndoIsRefused(forgotten, 5);
+  }
+
+  private long addAndPut(int grams) {
+    return bob.write(
+        tx -> {
+          tank.weight.add(tx, grams);
+          tx.put(other, new Pipe(grams));
+        });
+  }
+
+  private void assertUndoIsRefused(long commit, long total) {
+    assertThatThrownBy(() -> bob.history().undo(commit))
+        .isInstanceOfSatisfying(
+            UndoRefusedException.class,
+            refusal -> assertThat(refusal.objects()).containsExactly(tank.weight.id()));
+    assertThat(bob.read(tank.weight::get)).isEqualTo(total);
   }
 
   private long lay(Keelson db, int way) {

@@ -75,7 +75,7 @@ final class ShipModel {
   final NavigableMap<Long, Long> members = new TreeMap<>();
   long sum;
 
-  /** The commits that changed only the sum and are undone, by the states after them. */
+  /** The commits that changed the sum and are undone, by the states after them. */
   final Set<ShipModel> undone = new HashSet<>();
 
   ShipModel copy() {
@@ -95,10 +95,10 @@ final class ShipModel {
         || !stands(members, before.members, after.members)) {
       return false;
     }
-    boolean revertsMore = revert(bores, before.bores, after.bores);
-    revertsMore |= revert(index, before.index, after.index);
-    revertsMore |= revert(members, before.members, after.members);
-    if (!revertsMore && before.sum != after.sum) {
+    revert(bores, before.bores, after.bores);
+    revert(index, before.index, after.index);
+    revert(members, before.members, after.members);
+    if (before.sum != after.sum) {
       if (!undone.add(after)
           || !before.undone.stream()
               .allMatch(one -> after.undone.contains(one) || undone.add(one))) {
@@ -193,10 +193,8 @@ final class ShipModel {
         .allMatch(key -> Objects.equals(now.get(key), after.get(key)));
   }
 
-  private static <K, V> boolean revert(Map<K, V> now, Map<K, V> before, Map<K, V> after) {
-    Set<K> keys = changed(before, after);
-    keys.forEach(key -> set(now, key, before.get(key)));
-    return !keys.isEmpty();
+  private static <K, V> void revert(Map<K, V> now, Map<K, V> before, Map<K, V> after) {
+    changed(before, after).forEach(key -> set(now, key, before.get(key)));
   }
 
   private static <K, V> void set(Map<K, V> map, K key, @Nullable V value) {

@@ -435,6 +435,23 @@ class TableTest {
   }
 
   @Test
+  void anUndoIsRefusedIfItsValueNoLongerFitsOrItsTableIsDropped() {
+    record Memo(String text) {}
+    Table<Memo> memos = ann.update(tx -> tx.createTable(Memo.class));
+    Ref<Memo> memo = ann.update(tx -> memos.create(tx, new Memo("q".repeat(2000))));
+    long deletion = ann.write(tx -> tx.delete(memo));
+    ann.addIndex(memos, KeyIndex.of(Memo.class, "text", String.class));
+    assertThatThrownBy(() -> ann.history().undo(deletion))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContaining("does not fit");
+    ann.dropTable(memos);
+    assertThatThrownBy(() -> ann.history().undo(deletion))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContaining("Table#" + memos.id());
+    assertThat(ann.<Optional<Memo>>read(view -> view.find(memo))).isEmpty();
+  }
+
+  @Test
   void aSessionCreatesTablesAndDiscardsWhatRestsOnAQuery() {
     ObjectEditingSession session = ann.edit();
     Yard own = session.update("begin", Yard::create);

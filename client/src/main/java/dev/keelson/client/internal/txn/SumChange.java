@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.History;
+import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a commit did to the objects of one sum, and how an {@link Undo} takes that back. */
 final class SumChange {
-  private static final int MOST_UNDONE = 32;
+  /**
+   * How many notes a sum keeps. A full list stays full, and its first number only rises. Nothing is
+   * known of the commits up to that one.
+   */
+  private static final int MOST_UNDONE = 1000;
 
   final long id;
   final List<History.Change> objects = new ArrayList<>();
@@ -55,43 +60,46 @@ final class SumChange {
   }
 
   /**
-   * Takes back what the commit added, and leaves later additions. Tells whether that is allowed.
-   *
-   * @param isAlone whether nothing else shows that the commit has not been undone already. The sum
-   *     then keeps a note of it.
+   * Takes back what the commit added, and leaves later additions. No value shows whether that has
+   * been done before, so the sum keeps a note of it.
    */
-  boolean revertAddition(Tx tx, long commit, boolean isAlone) {
-    if (!StoredSums.isSum(tx.get(id)) || (isAlone && !noteUndone(tx, commit))) {
-      return false;
-    }
-    new StoredSums(tx).add(id, Math.negateExact(added()));
-    return true;
+  void revertAddition(Tx tx, long commit) {
+    StoredSums sums = new StoredSums(tx);
+    sums.setUndone(id, notesAfterUndo(sums.load(id).undone(), commit));
+    sums.add(id, Math.negateExact(added()));
   }
 
   /** If the commit is an undo itself, its own notes are reversed too. */
-  private boolean noteUndone(Tx tx, long commit) {
-    StoredSums sums = new StoredSums(tx);
-    SumObject now = sums.load(id);
-    SumObject after = decode(root == null ? null : root.after());
+  private List<Long> notesAfterUndo(List<Long> now, long commit) {
     List<Long> before = decode(root == null ? null : root.before()).undone();
-    TreeSet<Long> undone = new TreeSet<>(now.undone());
-    boolean mayBeForgotten = undone.size() >= MOST_UNDONE && commit < undone.first();
-    if (mayBeForgotten) {
-      return now.parts().isEmpty() && now.value() == after.value();
-    } else if (!undone.add(commit)) {
-      return false;
+    List<Long> after = decode(root == null ? null : root.after()).undone();
+    TreeSet<Long> toNote = new TreeSet<>(before);
+    after.forEach(toNote::remove);
+    toNote.remove(horizon(before));
+    toNote.add(commit);
+    TreeSet<Long> toClear = new TreeSet<>(after);
+    before.forEach(toClear::remove);
+
+    TreeSet<Long> notes = new TreeSet<>(now);
+    if (toNote.floor(horizon(now)) != null || toClear.floor(horizon(now)) != null) {
+      throw refusal(commit, "has had too many undos to tell whether this one was made already");
+    } else if (toNote.stream().anyMatch(notes::contains) || !notes.containsAll(toClear)) {
+      throw refusal(commit, "has had this change undone already");
     }
-    for (long earlier : before) {
-      if (!after.undone().contains(earlier) && !undone.add(earlier)) {
-        return false;
-      }
+    notes.addAll(toNote);
+    notes.removeAll(toClear);
+    while (notes.size() > MOST_UNDONE) {
+      notes.removeFirst();
     }
-    after.undone().stream().filter(noted -> !before.contains(noted)).forEach(undone::remove);
-    while (undone.size() > MOST_UNDONE) {
-      undone.removeFirst();
-    }
-    sums.setUndone(id, List.copyOf(undone));
-    return true;
+    return List.copyOf(notes);
+  }
+
+  private static long horizon(List<Long> notes) {
+    return notes.size() < MOST_UNDONE ? 0 : notes.getFirst();
+  }
+
+  private UndoRefusedException refusal(long commit, String reason) {
+    return new UndoRefusedException(commit, "Sum#" + id + " " + reason, List.of(id));
   }
 
   private long added() {

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.History;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.index.Entry;
@@ -151,15 +152,23 @@ public final class Undo implements Function<Tx, Boolean> {
     if (isRefused()) {
       throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
     }
+    additions.forEach(sum -> sum.revertAddition(tx, commit));
     try {
       tx.keepTables(true);
     } catch (ConstraintException e) {
-      var refusal = new UndoRefusedException(commit, String.valueOf(e.getMessage()), e.members());
-      refusal.initCause(e);
-      throw refusal;
+      throw refusal(e, e.members());
+    } catch (NoSuchObjectException | IllegalArgumentException e) {
+      // A member's table has been dropped, or its earlier value does not fit a later index.
+      throw refusal(e, List.of());
     }
     tx.setMessage(MESSAGE + commit);
     return true;
+  }
+
+  private UndoRefusedException refusal(RuntimeException cause, List<Long> inTheWay) {
+    var refusal = new UndoRefusedException(commit, String.valueOf(cause.getMessage()), inTheWay);
+    refusal.initCause(cause);
+    return refusal;
   }
 
   private void revert(Tx tx, History.Change change, boolean stands) {
@@ -236,9 +245,8 @@ public final class Undo implements Function<Tx, Boolean> {
         changedObjects.add(sum.id);
       }
     }
-    boolean areAlone = tx.writes.isEmpty() && !isRefused();
     for (SumChange sum : additions) {
-      if (!sum.revertAddition(tx, commit, areAlone)) {
+      if (!StoredSums.isSum(tx.get(sum.id))) {
         changedObjects.add(sum.id);
       }
     }
