@@ -25,6 +25,9 @@ final class Reservation {
 
   private static final int MAX_SLOW_PASSES = 8;
 
+  /** Where every hold is long, a count of passes alone would let a request wait out its timeout. */
+  private static final long LONG_AFTER_MICROS = 2_000_000;
+
   /** The first few of a queue are enough to show that their objects are contested. */
   private static final int LOOK_AHEAD = 4;
 
@@ -207,10 +210,15 @@ final class Reservation {
         : other.isReader() && other.state != State.ASIDE;
   }
 
-  /** Whether the other, which has no place either, came first and has been passed often enough. */
+  /** Whether the other, which has no place either, came first and has been passed enough. */
   boolean mayNotPass(Reservation other) {
     return other.arrival < arrival
-        && other.timesPassed >= (isSlow() ? MAX_SLOW_PASSES : MAX_PASSES);
+        && (other.timesPassed >= (isSlow() ? MAX_SLOW_PASSES : MAX_PASSES) || isLatecomerTo(other));
+  }
+
+  /** Whether this is a quick reader that came so long after the other that it must let that go. */
+  boolean isLatecomerTo(Reservation other) {
+    return isReader() && !isSlow() && askedMicros - other.askedMicros > LONG_AFTER_MICROS;
   }
 
   /**

@@ -116,7 +116,10 @@ final class SlowAdmission {
             : !Reservation.goesBeside(own, other));
   }
 
-  /** No quick request waits for two rounds, and no member for what another slow holder holds up. */
+  /**
+   * No member waits for what another slow holder holds up, and no quick request for two rounds.
+   * Latecomers may, since in a backlog each round leaves new ones behind.
+   */
   private @Nullable Reservation findImpassable(Reservation request, long now) {
     long round = rounds.number(now);
     return index.findClash(
@@ -124,7 +127,9 @@ final class SlowAdmission {
         (own, other) ->
             meetsQuick(own, other, now)
                 && other.reservation.wasHeldUp
-                && ((other.reservation.round != 0 && other.reservation.round != round)
+                && ((other.reservation.round != 0
+                        && other.reservation.round != round
+                        && !other.reservation.isLatecomerTo(request))
                     || Reservation.waitsInRoundFor(own, other)));
   }
 }

@@ -440,6 +440,36 @@ class ReservationsTest {
   }
 
   @Test
+  void aReaderThatCannotGoYetIsPassedOnlyForTwoSeconds() {
+    reserve(1, ObjectSet.EMPTY, ObjectSet.of(KEEL), 20, NO_LIMIT);
+    reserve(2, ObjectSet.EMPTY, ObjectSet.of(KEEL, PLAN), 20, NO_LIMIT);
+    pass(1_900_000);
+    read(101, PLAN);
+    release(101);
+    pass(200_000);
+    read(102, PLAN);
+    release(1);
+    release(2);
+    assertThat(granted).containsExactly(1L, 101L, 2L, 102L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowRequestPassesAReaderLeftFromTheLastRoundOnlyIfThatCameLate(boolean late) {
+    reserve(101, ObjectSet.EMPTY, ObjectSet.of(PLAN), 20, NO_LIMIT);
+    reserve(102, ObjectSet.EMPTY, ObjectSet.of(PLAN), 20, NO_LIMIT);
+    reserveSlowly(1, ObjectSet.EMPTY, ObjectSet.of(PLAN), NO_LIMIT);
+    reserveSlowly(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), NO_LIMIT);
+    release(101);
+    pass(late ? 2_100_000 : 1_900_000);
+    reserve(103, ObjectSet.EMPTY, ObjectSet.of(PLAN), 20, NO_LIMIT);
+    release(1);
+    pass(2_000_000);
+    release(102);
+    assertThat(granted).containsExactly(101L, 1L, 102L, late ? 2L : 103L);
+  }
+
+  @Test
   void writersThatNeverLetUpGiveWayToAllWaitingReadersAtOnce() {
     write(100, PLAN);
     read(1, PLAN);
