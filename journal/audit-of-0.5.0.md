@@ -40,7 +40,7 @@ In the two records that stop early, the last few commits are not in the copy of 
 
 1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It now takes off the stalls that each process measures in itself, and half a second. One later flood passed, and in one, calls with a timeout of 3 s still took 9 s. Whether that is the JVM's scheduling or the library was not traced.
 2. The manual gives each fetch a timeout of its own, and a save fetches outside its body. The checker now allows two such timeouts where the library fetches. Nobody else has reviewed these two changes.
-3. Updates gave up after 30 s, at the head office too, while the median took 0.2 to 2 s. Distant workstations wrote the same leaves and objects as near ones, so this looks like the known issue in which all writers of an object wait for tens of seconds. It was not traced further.
+3. Updates gave up after 30 s, at the head office too, while the median took 0.2 to 2 s. [The queue of reservations starved them](#the-updates-that-gave-up), at least where this was reproduced.
    It shows both before and after the change to slow rounds in `f9aa5b98`. The load was left as it is.
 
 **What was reached.** A run fails unless its counters show its subject. Some of them:
@@ -58,6 +58,38 @@ No counter says that a gateway called a page busy. The rig counts the pulls of a
 An error is tried in up to three places, since in some it is none. The rules that a process judges on the spot, those of releases and of a claim's holder, have no planted error.
 
 **What the checker allows.** Errors while several nodes are away or in a flood, and for clients with a timeout of 3 s. A lapsed lock of a holder that was frozen or cut off. Undated commits in a fault of several nodes. In `history`, a rising horizon. Half a second, and the stalls, on a timeout.
+
+## The updates that gave up
+
+**They were passed over.** In the records of `site` at `5fcf20d8` and `releases` at `33ebeedb`, 550 to 1,400 other updates committed while one waited its 30 s, and its own process stalled for 1.1 s at most.
+Lack of CPU made the queue: a commit took about 110 ms there on average, and 8 ms on eight cores.
+
+`site` on two cores failed likewise, with a sequencer that printed each request and its blocker four times a second. Some 20 to 50 reservations were held or waiting in a backlog. Those that lasted over 4 s spent their time so:
+
+| share | waiting for | why that was unfair |
+|---|---|---|
+| Over 41% | As a quick reader, other readers that it clashes with | It could be passed 32 times, and holds took tenths of a second |
+| 22% | As a slow request, a quick one that had already waited for a round | Each round left new ones behind. One request of the head office waited 28 s and 14 rounds, behind readers that came up to 26 s after it |
+| 17% | As a slow request, the next round | It is not |
+
+On such cores near requests often count as slow, and distant ones as quick.
+
+**The fix:** a quick reader that comes over 2 s after another request no longer goes ahead of it in either way. Quick writers keep their rights, and the pauses stay.
+The 2 s were not tuned, and the two halves were not measured apart. Each row is one run of the unchanged load and checker, on cores that other work shared. The last two have the same seed.
+
+| `site` at `f11965c8` | cores | near updates, p50/p99 in s | longest wait for one grant | errors beside one fault |
+|---|---|---|---|---|
+| As it was | 8 | 0.01/0.37 | Not traced | 0 |
+| As it was | 3 | 0.07/1.7 | 12 s | 0 |
+| As it was | 2 | 0.18/4.6 | 28 s | **3** |
+| With the fix | 2 | 0.15/4.3 | 11 s | 0 |
+
+Both runs on two cores also **failed** `RUN_REACHES`, since no workstation was at the site node before one of its faults. With the fix, the slowest update still took 26 s.
+
+**What is left.** An update queues anew for each attempt, so its waits add up, and cores that are slower still will time it out. The fix was not measured in the benchmark.
+
+**The lost lock was not traced,** since its record was deleted, and no run here lost one. That run's cores were the most starved: a commit took 154 ms on average, a read index 90 ms against 8, and four faults saw 11 campaigns and 11 lapsed sessions.
+The checker calls a holder "in contact" unless the rig froze it or cut it off, and does not look at its round trips. So the failure shows neither that the promise was broken nor that it held.
 
 ## Power cuts
 
