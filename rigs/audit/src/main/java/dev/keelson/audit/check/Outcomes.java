@@ -21,12 +21,10 @@ import java.util.stream.LongStream;
 
 /** Checks how each call ended. */
 record Outcomes(Recording recording, Replay replay, Verdict verdict) {
-  /**
-   * The second that resolving may add, and half of one for waits for a core that are too short to
-   * be noted.
-   */
-  private static final long GRACE = 3 * Span.SECOND / 2;
+  /** For the work of returning, and for stalls that are too short to be noted. */
+  private static final long RETURNING = Span.SECOND / 10;
 
+  private static final long RESOLVING = Span.SECOND;
   private static final long DEFAULT_TIMEOUT = 30 * Span.SECOND;
   private static final int A_FEW = 8;
   private static final Set<String> NO_ANSWER = Set.of("Unavailable", "Overloaded");
@@ -98,12 +96,7 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
 
   private void checkError(Ended end) {
     List<Faulted> faults = recording.faultsDuring(end.time());
-    long excess = end.time().to() - end.time().from() - end.allowedNanos() - GRACE;
-    verdict.require(
-        excess <= 0 || excess <= recording.stalledNanos(end.call(), end.time()),
-        Rule.TIMEOUT_HOLDS,
-        end,
-        faults);
+    checkTime(end, faults);
     if (end.kind() == Kind.SNAPSHOT || end.kind() == Kind.AS_OF || end.kind() == Kind.BASELINE) {
       verdict.require(
           end.ok() || NO_ANSWER.contains(end.outcome()),
@@ -133,12 +126,36 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
     verdict.require(end.runs() <= mostRuns, Rule.FEW_ATTEMPTS, end, faults);
   }
 
+  private void checkTime(Ended end, List<Faulted> faults) {
+    long resolving = commits(end) && end.runs() > 0 ? RESOLVING : 0;
+    long excess = end.time().to() - end.time().from() - end.allowedNanos() - resolving - RETURNING;
+    verdict.require(excess <= 0 || excess <= delayByStalls(end), Rule.TIMEOUT_HOLDS, end, faults);
+    verdict.count("calls_overdue", excess > 0 ? 1 : 0);
+  }
+
+  /**
+   * A stall delays a call only while its timeout is not running: before the library has set the
+   * deadline, and after that has passed. A call of several steps may be between two at any time.
+   */
+  private long delayByStalls(Ended end) {
+    Span time = end.time();
+    if (end.kind() != Kind.READ && end.kind() != Kind.UPDATE) {
+      return recording.stalledNanos(end.call(), time);
+    }
+    long running = recording.runningFrom(end.call(), time.from());
+    Span overdue = new Span(running + end.allowedNanos(), time.to());
+    return running - time.from() + recording.stalledNanos(end.call(), overdue);
+  }
+
+  private static boolean commits(Ended end) {
+    return end.kind() == Kind.UPDATE
+        || end.kind() == Kind.BEGIN
+        || end.kind() == Kind.SAVE
+        || end.kind() == Kind.UNDO;
+  }
+
   private static boolean isDocumented(Ended end) {
-    boolean commits =
-        end.kind() == Kind.UPDATE
-            || end.kind() == Kind.BEGIN
-            || end.kind() == Kind.SAVE
-            || end.kind() == Kind.UNDO;
+    boolean commits = commits(end);
     return switch (end.outcome()) {
       case Ended.OK, Ended.DELIBERATE, "Unavailable", "Overloaded" -> true;
       case Ended.IN_DOUBT, "Locked" -> commits;

@@ -307,6 +307,12 @@ public final class Plants {
   }
 
   private void addSessions() {
+    add(
+        "a cancellation of no save",
+        Rule.FAILURE_HAS_NO_EFFECT,
+        Logged.class,
+        commit -> commit.message().equals(Replay.CANCEL),
+        commit -> List.of(logged(commit, Replay.CANCEL, "crowd", commit.nanos())));
     Predicate<Attempt> saved =
         attempt -> attempt.kind() == Kind.SAVE && !attempt.edits().isEmpty() && stands(attempt);
     Set<String> savedEdits =

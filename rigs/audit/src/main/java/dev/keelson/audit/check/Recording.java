@@ -67,13 +67,22 @@ final class Recording {
   }
 
   long stalledNanos(String caller, Span time) {
-    return all(Stalled.class).stream()
-        .filter(stall -> caller.startsWith(stall.process()))
-        .map(Stalled::time)
+    return stallsOf(caller)
         .mapToLong(
             stall ->
                 Math.max(0, Math.min(stall.to(), time.to()) - Math.max(stall.from(), time.from())))
         .sum();
+  }
+
+  /** This time, or the end of the stall that it lies in. */
+  long runningFrom(String caller, long time) {
+    return stallsOf(caller).filter(Span.at(time)::meets).mapToLong(Span::to).max().orElse(time);
+  }
+
+  private Stream<Span> stallsOf(String caller) {
+    return all(Stalled.class).stream()
+        .filter(stall -> caller.startsWith(stall.process()))
+        .map(Stalled::time);
   }
 
   boolean wasFrozen(String caller, Span time) {

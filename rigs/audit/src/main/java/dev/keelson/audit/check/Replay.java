@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
  * each commit.
  */
 final class Replay {
+  static final String CANCEL = "Cancel an interrupted save";
   private static final String UNDO = "Undo commit ";
 
   final Model model = new Model();
@@ -36,6 +38,7 @@ final class Replay {
   private final NavigableMap<Long, Long> sent = new TreeMap<>();
 
   private final Set<String> savedEdits = new HashSet<>();
+  private final Set<String> cancelledSaves = new HashSet<>();
   private final Recording recording;
   private final Verdict verdict;
 
@@ -58,18 +61,20 @@ final class Replay {
           lastLine.startsWith(UNDO) ? undos.get(lastLine) : recording.attempts.get(lastLine);
       if (maker != null) {
         apply(commit, maker);
-      } else {
+      } else if (!commit.message().equals(CANCEL)) {
         // The library's own commits, such as those for the admin's index, change nothing in the
         // model.
         verdict.require(
-            commit.author().equals("admin")
-                || commit.message().matches("Cancel an interrupted save|.* the alternative .*"),
+            commit.author().equals("admin") || commit.message().matches(".* the alternative .*"),
             Rule.FAILURE_HAS_NO_EFFECT,
             "nobody made",
             commit);
         checkListedIds(commit, Map.of());
       }
     }
+    log.values().stream()
+        .filter(commit -> commit.message().equals(CANCEL))
+        .forEach(this::checkCancellation);
     Recording.keepRunningMaximum(sent);
     verdict.count("commits_logged", log.size());
   }
@@ -163,6 +168,35 @@ final class Replay {
         maker);
     checkListedIds(commit, effect);
     model.apply(number, effect);
+  }
+
+  /**
+   * A cancellation deletes one id that had no object. Each needs an earlier save of its author that
+   * got no answer, and never commits.
+   */
+  private void checkCancellation(Logged commit) {
+    Optional<String> save =
+        recording.all(Attempt.class).stream()
+            .filter(attempt -> attempt.kind() == Kind.SAVE)
+            .filter(attempt -> recording.acknowledgedBefore(attempt.time().to()) < commit.number())
+            .map(Attempt::call)
+            .filter(call -> call.startsWith(commit.author() + "-") && isUnanswered(call))
+            .filter(call -> !numbers.containsKey(call) && !cancelledSaves.contains(call))
+            .findFirst();
+    save.ifPresent(cancelledSaves::add);
+    verdict.require(save.isPresent(), Rule.FAILURE_HAS_NO_EFFECT, "no save to cancel", commit);
+    verdict.require(
+        commit.written().isEmpty() && commit.deleted().size() == 1,
+        Rule.FAILURE_HAS_NO_EFFECT,
+        "more than a cancellation",
+        commit);
+    checkListedIds(commit, Map.of());
+    verdict.count("saves_cancelled", 1);
+  }
+
+  private boolean isUnanswered(String call) {
+    Ended end = recording.ends.get(call);
+    return end == null || end.outcome().equals(Ended.IN_DOUBT);
   }
 
   /** The log may also list objects that the model lacks, such as the nodes of indexes. */

@@ -4,6 +4,7 @@ import dev.keelson.audit.record.Event.Attempt;
 import dev.keelson.audit.record.Event.Ended;
 import dev.keelson.audit.record.Event.Kind;
 import dev.keelson.audit.record.Span;
+import dev.keelson.client.ClientStats;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.ObjectTransaction;
@@ -33,15 +34,19 @@ final class Call {
   private Supplier<List<String>> edits = List::of;
   private int runs;
   private long bodyNanos;
-  private boolean libraryFetches;
+
+  /** The client's count of fetches when the library could first fetch for this call, or -1. */
+  private long fetchesBefore = -1;
+
   private List<Long> created = List.of();
   private @Nullable RuntimeException failure;
 
   Call(Connection connection, Kind kind) {
     this.connection = connection;
     this.kind = kind;
-    libraryFetches =
-        kind == Kind.UNDO || kind == Kind.SAVE || kind == Kind.EDIT || kind == Kind.DISPLAY;
+    if (kind == Kind.SAVE || kind == Kind.EDIT || kind == Kind.DISPLAY) {
+      fetchesBefore = fetches();
+    }
     id = connection.name() + "." + CALLS.incrementAndGet();
   }
 
@@ -79,8 +84,10 @@ final class Call {
       }
       body.accept(run);
       created = run.created;
-      libraryFetches |=
-          run.steps.stream().anyMatch(step -> step.writes() && !step.key().startsWith("b"));
+      if (fetchesBefore < 0
+          && run.steps.stream().anyMatch(step -> step.writes() && !step.key().startsWith("b"))) {
+        fetchesBefore = fetches();
+      }
       return -1;
     } finally {
       connection
@@ -112,13 +119,28 @@ final class Call {
               ? doubt.transactionId()
               : String.valueOf(e.getMessage());
     }
-    // A begin and its commit are two calls. Each fetch has a timeout of its own, and of those that
-    // the library makes beside the body, two are allowed for.
-    int timeouts = (kind == Kind.BEGIN ? 2 : 1) + (libraryFetches ? 2 : 0);
-    long allowed = bodyNanos + timeouts * connection.timeout().toNanos();
-    connection
-        .tape()
-        .add(new Ended(id, runs, kind, outcome, number, Span.since(start), allowed, detail));
+    Span time = Span.since(start);
+    long allowed = bodyNanos + timeouts() * connection.timeout().toNanos();
+    connection.tape().add(new Ended(id, runs, kind, outcome, number, time, allowed, detail));
     return failure == null;
+  }
+
+  /**
+   * A begin and its commit are two calls, and an undo first asks for a commit and its changes. Each
+   * fetch beside the body has a timeout of its own: up to two count, if the client made them.
+   */
+  private long timeouts() {
+    int calls =
+        switch (kind) {
+          case BEGIN -> 2;
+          case UNDO -> 3;
+          default -> 1;
+        };
+    return calls + (fetchesBefore < 0 ? 0 : Math.min(2, fetches() - fetchesBefore));
+  }
+
+  private long fetches() {
+    ClientStats stats = connection.db().stats();
+    return stats.fetchWaits() + stats.pulls();
   }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Event.Count;
-import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Tape;
 import dev.keelson.client.ClientOptions;
@@ -58,12 +57,14 @@ public final class Workstation {
             .orElseThrow()
             .onExit()
             .thenRun(() -> Runtime.getRuntime().halt(1));
-    new Workstation(arguments).run();
+    Workstation workstation = new Workstation(arguments);
+    Stalls stalls = new Stalls(workstation.name, workstation.tape);
+    workstation.run();
+    stalls.end();
     System.exit(0);
   }
 
   private void run() throws IOException, InterruptedException {
-    Thread.startVirtualThread(this::noteStalls);
     if (desk == Desk.CROWD) {
       flood();
       return;
@@ -161,16 +162,6 @@ public final class Workstation {
                 }
               }
             });
-      }
-    }
-  }
-
-  private void noteStalls() {
-    while (true) {
-      long due = System.nanoTime() + Span.SECOND / 100;
-      Chance.sleep(10);
-      if (System.nanoTime() - due > Span.SECOND / 20) {
-        tape.add(new Stalled(name, Span.since(due)));
       }
     }
   }
