@@ -24,6 +24,9 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
   /** For the work of returning, and for stalls that are too short to be noted. */
   private static final long RETURNING = Span.SECOND / 10;
 
+  /** An edit or a save also computes and syncs its file, which is no wait for the cluster. */
+  private static final long SESSION_WORK = Span.SECOND / 2;
+
   private static final long RESOLVING = Span.SECOND;
   private static final long DEFAULT_TIMEOUT = 30 * Span.SECOND;
   private static final int A_FEW = 8;
@@ -128,7 +131,8 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
 
   private void checkTime(Ended end, List<Faulted> faults) {
     long resolving = commits(end) && end.runs() > 0 ? RESOLVING : 0;
-    long excess = end.time().to() - end.time().from() - end.allowedNanos() - resolving - RETURNING;
+    long work = end.kind() == Kind.EDIT || end.kind() == Kind.SAVE ? SESSION_WORK : RETURNING;
+    long excess = end.time().length() - end.allowedNanos() - resolving - work;
     verdict.require(excess <= 0 || excess <= delayByStalls(end), Rule.TIMEOUT_HOLDS, end, faults);
     verdict.count("calls_overdue", excess > 0 ? 1 : 0);
   }
@@ -143,8 +147,18 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
       return recording.stalledNanos(end.call(), time);
     }
     long running = recording.runningFrom(end.call(), time.from());
-    Span overdue = new Span(running + end.allowedNanos(), time.to());
-    return running - time.from() + recording.stalledNanos(end.call(), overdue);
+    long deadline =
+        running + end.allowedNanos() - end.bodies().stream().mapToLong(Span::length).sum();
+    long inLateBodies = 0;
+    for (Span body : end.bodies()) {
+      if (body.from() < deadline) {
+        deadline += body.length();
+      } else {
+        inLateBodies += recording.stalledNanos(end.call(), body);
+      }
+    }
+    long overdue = recording.stalledNanos(end.call(), new Span(deadline, time.to()));
+    return running - time.from() + overdue - inLateBodies;
   }
 
   private static boolean commits(Ended end) {

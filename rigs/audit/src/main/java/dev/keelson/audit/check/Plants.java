@@ -164,6 +164,7 @@ public final class Plants {
                     end.number(),
                     end.time(),
                     -3 * Span.SECOND,
+                    end.bodies(),
                     "")));
     Predicate<Ended> calmRead =
         end ->
@@ -197,6 +198,7 @@ public final class Plants {
                     -1,
                     end.time(),
                     end.allowedNanos(),
+                    end.bodies(),
                     "")));
     add(
         "no commit after a fault",
@@ -646,7 +648,15 @@ public final class Plants {
 
   private static Ended ended(Ended end, String outcome, long number) {
     return new Ended(
-        end.call(), end.runs(), end.kind(), outcome, number, end.time(), end.allowedNanos(), "");
+        end.call(),
+        end.runs(),
+        end.kind(),
+        outcome,
+        number,
+        end.time(),
+        end.allowedNanos(),
+        end.bodies(),
+        "");
   }
 
   private static Logged logged(Logged commit, String message, String author, long nanos) {

@@ -9,6 +9,7 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -33,7 +34,7 @@ final class Call {
   private long at = -1;
   private Supplier<List<String>> edits = List::of;
   private int runs;
-  private long bodyNanos;
+  private final List<Span> bodies = new ArrayList<>();
 
   /** The client's count of fetches when the library could first fetch for this call, or -1. */
   private long fetchesBefore = -1;
@@ -93,7 +94,7 @@ final class Call {
       connection
           .tape()
           .add(new Attempt(id, runs, kind, Span.since(start), at, edits.get(), run.steps));
-      bodyNanos += System.nanoTime() - began;
+      bodies.add(Span.since(began));
     }
   }
 
@@ -120,8 +121,11 @@ final class Call {
               : String.valueOf(e.getMessage());
     }
     Span time = Span.since(start);
+    long bodyNanos = bodies.stream().mapToLong(Span::length).sum();
     long allowed = bodyNanos + timeouts() * connection.timeout().toNanos();
-    connection.tape().add(new Ended(id, runs, kind, outcome, number, time, allowed, detail));
+    connection
+        .tape()
+        .add(new Ended(id, runs, kind, outcome, number, time, allowed, bodies, detail));
     return failure == null;
   }
 

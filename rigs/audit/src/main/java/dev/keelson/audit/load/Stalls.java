@@ -35,7 +35,7 @@ final class Stalls {
       Chance.sleep(PERIOD_MILLIS);
       Span late = Span.since(ran + PERIOD);
       ran = late.to();
-      if (late.to() - late.from() > PERIOD) {
+      if (late.length() > PERIOD) {
         writer.execute(() -> tape.add(new Stalled(process, late)));
       }
     }

@@ -57,6 +57,7 @@ public sealed interface Event {
       long number,
       Span time,
       long allowedNanos,
+      List<Span> bodies,
       String detail)
       implements Event {
     public static final String OK = "Ok";

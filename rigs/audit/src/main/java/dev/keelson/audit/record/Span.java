@@ -15,6 +15,10 @@ public record Span(long from, long to) {
     return new Span(point, point);
   }
 
+  public long length() {
+    return to - from;
+  }
+
   public boolean meets(Span other) {
     return from <= other.to && to >= other.from;
   }
