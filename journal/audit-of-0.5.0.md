@@ -38,8 +38,8 @@ They were then rewritten, with tables, sums, sets, sessions in files, baselines,
 Every group of promises that the last column does not name held: durability, serializability, aborts, leases, availability, history, watches, tables, sessions and releases.
 In the two records that stop early, the last few commits are not in the copy of the log, and so could not be checked.
 
-1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It now takes off the stalls that each process measures in itself, and half a second. One later flood passed, and in one, calls with a timeout of 3 s still took 9 s. Whether that is the JVM's scheduling or the library was not traced.
-2. The manual gives each fetch a timeout of its own, and a save fetches outside its body. The checker now allows two such timeouts where the library fetches. Nobody else has reviewed these two changes.
+1. Those that were looked at were the flood's, whose process has 4,800 threads and few cores. The checker allowed a flat second for that. It then took off the stalls that each process measures in itself, and half a second. One later flood passed, and in one, calls with a timeout of 3 s still took 9 s. [Their threads got no core](#calls-past-their-timeout), and the rig missed it.
+2. The manual gives each fetch a timeout of its own, and a save fetches outside its body. The checker then allowed two such timeouts where the library may fetch. Both changes have since been [tightened](#calls-past-their-timeout).
 3. Updates gave up after 30 s, at the head office too, while the median took 0.2 to 2 s. [The queue of reservations starved them](#the-updates-that-gave-up), at least where this was reproduced.
    It shows both before and after the change to slow rounds in `f9aa5b98`. The load was left as it is.
 
@@ -54,10 +54,40 @@ In the two records that stop early, the last few commits are not in the copy of 
 
 No counter says that a gateway called a page busy. The rig counts the pulls of a new client, which has seen too little to choose them itself: 4 to 23 a run.
 
-**Planted errors.** There are 67. At first one was missed, a commit whose caller was told that it wrote nothing, and one found no place. Both were mended. In the record of `site` at `fa69e059`, all 67 were caught.
+**Planted errors.** There were 67, and are now 68. At first one was missed, a commit whose caller was told that it wrote nothing, and one found no place. Both were mended. In the record of `site` at `fa69e059`, all 67 were caught.
 An error is tried in up to three places, since in some it is none. The rules that a process judges on the spot, those of releases and of a claim's holder, have no planted error.
 
-**What the checker allows.** Errors while several nodes are away or in a flood, and for clients with a timeout of 3 s. A lapsed lock of a holder that was frozen or cut off. Undated commits in a fault of several nodes. In `history`, a rising horizon. Half a second, and the stalls, on a timeout.
+**What the checker allows.** Errors while several nodes are away or in a flood, and for clients with a timeout of 3 s. A lapsed lock of a holder that was frozen or cut off. Undated commits in a fault of several nodes. In `history`, a rising horizon. Measured stalls and 0.1 s on a timeout, or 0.5 s for an edit or a save.
+
+## Calls past their timeout
+
+An independent model review traced the flood's late calls, and changed neither the library nor the load.
+
+**The probe of stalls was blind.** It wrote to the tape itself, behind 4,800 threads. In the failed record, its stall that ended 5.8 s into the flood was written at least 11.8 s later, and it measured nothing meanwhile. Another thread now writes for it.
+
+**The threads got no core.** These floods ran on `f11965c8` (the first three) and `36fde829`, on cores that other work shared. The carriers of the virtual threads were timed by the kernel's `schedstat`. A call is late past its timeout, its bodies, the second to resolve and 0.1 s.
+
+| run | cores | longest call, less its bodies | stalled | carriers ran | carriers waited for a core | late calls | not explained by stalls |
+|---|---|---|---|---|---|---|---|
+| Flood alone | 8 | 4.5 s | 10.7 of 14.3 s | 6.1 s | 22.6 s | 71 | 0 |
+| `three`, the seed that failed | 8 | 5.6 s | 12.8 of 15.8 s | 4.5 s | 35.1 s | 892 | One save, outside the flood |
+| Flood alone | 4 | 6.5 s | 11.3 of 14.4 s | 3.8 s | 29.5 s | 210 | 0 |
+| `three`, that seed | 6 | 6.3 s | 13.6 of 15.5 s | 3.3 s | 31.4 s | 1,530 | 0 |
+| Flood alone | 2 | 12.4 s | 14.2 of 16.6 s | 1.7 s | 30.7 s | 3,805 | 49 |
+| That flood, under the final rule | 2 | 10.1 s | 15.2 of 17.3 s | 1.9 s | 35.4 s | 2,351 | None of the flood's. **Failed** on one save |
+| `three`, that seed, under the final rule | 6 | 4.2 s | 11.2 of 15.5 s | 6.1 s | 25.7 s | 6 | 0. Passed, with 36,825 commits |
+
+The first two failures were of drafts of the new rule. The first counted only stalls after the deadline, and the save, 117 ms late, had stalled for 93 ms at its start. That record passed once this was counted.
+The second took every body to lie before the deadline. The 49 calls had stalled past it, and then ran a body that waited its own 3 s. The record now has each body's times.
+As a control, a library whose deadlines were 2 s late failed in a flood, 52 times, under the second draft.
+
+**The checker's three allowances:**
+
+- *Stalls and half a second* excused too much: stalls in a body counted twice, and so did those in a wait whose timeout ran on. For a `read` or an `update` only those at its start or after its deadline now count. The margin is 0.1 s, but for edits and saves, which sync a file. Only a call that may have sent a commit gets the second to resolve.
+- *Two more timeouts* follow the manual, but went to calls that fetched nothing. They now need fetches in the client's counters, which its other threads share. An undo keeps both.
+- *The cancellation of a save* is sound, but any commit with that message passed. It must now write nothing, delete one unused id, and match an earlier unanswered save of its author that never commits. A planted error tests that. Commits for alternatives still pass by their message, if they touch nothing in the model.
+
+**Left.** The probe cannot tell who took the CPU, so a library that spins would be excused. On two cores, a save with a timeout of 3 s took 12.2 s to report a conflict, with no fetch counted. It was not traced. Reading shows that a session in a file gives each of its read indexes and allocations a new timeout. That breaks C29, and is a known issue. A reservation inside a body also starts a new timeout, as a request that the body causes.
 
 ## The updates that gave up
 
