@@ -605,6 +605,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [The baseline](baseline.md)
 - [The figures of 0.1.0](release-figures.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-of-0.4.0-cost.md)
 - [Against 0.4.0 on one machine](against-0.4.0-on-one-machine.md)
 - [Slower than 0.4.0 at ordinary load](ordinary-load.md)
