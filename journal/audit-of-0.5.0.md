@@ -2,7 +2,8 @@
 
 An independent model tester, who wrote none of the product, held it against [the promises](promises.md) with [the audit rig](../rigs/audit/README.md).
 No record and no power cut showed a lost commit or a wrong answer. A script found [one lost edit](resolution-dropped-a-change-of-table.md), which is fixed.
-On overloaded cores, updates failed after 30 s although at most one node was away. And in a flood there, calls returned seconds after their timeouts. These break C35 and C29, and are known issues.
+On [the final commit](#the-final-commit), all five records and 12 of the 13 scenes of power cuts passed. `founding` **failed**: a cut in the very first start can leave a new cluster waiting for ever. That is a known issue.
+In earlier runs on overloaded cores, updates failed after 30 s although at most one node was away. And in a flood, calls return seconds after their timeouts, since their threads get no core. These break C35 and C29, and are known issues.
 
 Each run is listed, and none was repeated to make it pass, though two that stopped early were started again. Two or three ran at once on six cores, at times beside other work that had priority, so they say nothing about speed.
 
@@ -136,6 +137,43 @@ The rig now also checks baselines, cuts at the store's manifest, has six nodes, 
 
 The tester read where the features meet: the upkeep of tables beside deferred values and repeated bodies, undo, sessions' files and alternatives, the site node's cache and link, the gateway's commit, the sequencer's validation, baselines and lapsed locks.
 A script then tried 29 suspicions. Beside the lost edit it found two lesser faults, now known issues: a second undo of a merge, and the exceptions for a dropped table.
+
+## The final commit
+
+Another independent model tester ran the whole audit once on `a627cfb4`, with new seeds, six runs at a time on 18 overloaded cores. Nothing was repeated, and neither the product nor the checker was changed.
+
+| scene | faults | commits | result |
+|---|---|---|---|
+| `site` | 13 | 18,182 | Passed. All 68 planted errors were caught |
+| `six` | 14 | 29,641 | Passed. Stalls excused 661 late calls |
+| `releases` | 11 | 16,975 | Passed. Stalls excused one late call |
+| `three` | 16 | 28,926 | Passed. Stalls excused 477 late calls |
+| `history` | 11 | 12,662 | Passed |
+
+| power cuts | cuts | commits | result |
+|---|---|---|---|
+| `commands`, `small` | 11 | 1,986 | Passed |
+| `moves` | 7 | 2,782 | Passed |
+| `founding` | 3 | 0 | **Failed** in its first round, so the round with one node did not run |
+| `six`, `session` | 7, and 16 of a workstation | 673 | Passed |
+| `wiped`, `salvage` | 4 | 3,099 | Passed |
+| `four`, `vouch` | 5 | 4,163 | Passed |
+| `heavy`, `one`, `bulk` | 7 | 7,174 | Passed |
+
+**`founding` found a fault of the product.** After three cuts, all three nodes still waited for one another's database after 90 s. Node 1 had `found-once.json.moved`, and no `found-once.json`.
+`FoundingTicket.isRemovable` renames the ticket and renames it back, with no sync of the folder. A cut kept only the first rename, and no later start looks for that name. A kill between the two would do the same.
+The cluster had never served, so no commit was lost. By reading, renaming the file back and emptying the data folders mends it. A fix must take up the moved ticket, without letting a used one come back.
+
+**Reviews,** by reading alone. None found a lost commit or a wrong answer.
+
+| change | verdict |
+|---|---|
+| The checker's rule for timeouts | It places the deadline rightly, but has one fault. Stalls are matched to calls by a prefix, so `farfile` and `fardesigner` also get those of `far`. It is lax in three more ways: calls other than `read` and `update` count a body's stalls twice, a busy client's other threads earn a call its two extra timeouts, and the time in a body has no bound. The planted error does not probe these excuses |
+| `855eddb9`, late readers | No deadlock. The new wait is of an unplaced reader for a strictly older one, as after 32 passes, and the other half only removes a wait. No quick request waits for one that stands aside. A late reader can now wait for several rounds, which was not measured in the benchmark |
+| `d8c10a77`, a sum's notes | Sound. An undo lengthens the list by one or by none, so a full list stays full. It evicts only the horizon, which is never noted again, and whatever touches a note at or below that is refused. `ShipModel` is as strict: the test demands both its refusals and its successes, and the check of notes to clear, which it lacks, follows from its others. It has no horizon, so one scripted test covers a full list |
+| `e30f70e9`, lapsed locks | Sound. `isHeld` and a repeated request both go through `confirm`, and the client asks again until its timeout, when it throws |
+| `dbe88177`, a member's table | Sound. The replaced version is stored with the edit, and an unknown base refuses the resolution |
+| `9dd2bbcc`, a disk's capacity | Sound, with its later correction. The figure only chooses between full and overfull |
 
 ## Not checked
 
