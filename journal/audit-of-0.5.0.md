@@ -168,7 +168,7 @@ The cluster had never served, so no commit was lost. By reading, renaming the fi
 
 | change | verdict |
 |---|---|
-| The checker's rule for timeouts | It places the deadline rightly, but has one fault. Stalls are matched to calls by a prefix, so `farfile` and `fardesigner` also get those of `far`. It is lax in three more ways: calls other than `read` and `update` count a body's stalls twice, a busy client's other threads earn a call its two extra timeouts, and the time in a body has no bound. The planted error does not probe these excuses |
+| The checker's rule for timeouts | It places the deadline rightly, and is lax in three ways: calls other than `read` and `update` count a body's stalls twice, a busy client's other threads earn a call its two extra timeouts, and the time in a body has no bound. The planted error does not probe these excuses |
 | `855eddb9`, late readers | No deadlock. The new wait is of an unplaced reader for a strictly older one, as after 32 passes, and the other half only removes a wait. No quick request waits for one that stands aside. A late reader can now wait for several rounds, which was not measured in the benchmark |
 | `d8c10a77`, a sum's notes | Sound. An undo lengthens the list by one or by none, so a full list stays full. It evicts only the horizon, which is never noted again, and whatever touches a note at or below that is refused. `ShipModel` is as strict: the test demands both its refusals and its successes, and the check of notes to clear, which it lacks, follows from its others. It has no horizon, so one scripted test covers a full list |
 | `e30f70e9`, lapsed locks | Sound. `isHeld` and a repeated request both go through `confirm`, and the client asks again until its timeout, when it throws |
