@@ -29,3 +29,19 @@ The far machines have the last slices, the administrator's credentials and the a
 
 **The question.** The workstations' machines [were overloaded](the-load-was-the-bottleneck.md), and slow updates escaped their rounds. With both put right, does the head office keep its pace, at 80 ms alone and then with 240?
 80,000 a second need 40 machines for the workstations, so there are 20 sites of 150, and twelve servers as before.
+
+**The head office keeps its pace, and the plan its rate. The tails miss their goals.** It ran `2c2bc8ee` with TLS, caches of 70 MB and slots of 15 s. Both audits passed. Times are p50/p99 in ms.
+
+| sites | offered | carried | head office's reads | its updates | plan, and changes a second | distant reads | distant updates | those that read the plan | links' share | bare round trip |
+|---|---|---|---|---|---|---|---|---|---|---|
+| all at 80 ms | 40,000 | all | 16/99 | 31/222 | 112/791, 52 | 95/198 | 108/477 | 414/1,004 | 6% | 2.9/16 |
+| | 40,000 | all | 14/74 | 26/121 | 57/214, 47 | 93/187 | 102/379 | 403/868 | 6% | 1.9/14 |
+| | 80,000 | 76,843 | 13/2,900 | 24/3,097 | 77/297, 49 | 93/9,961 | 112/9,241 | 524/9,699 | 7% | 2.8/39 |
+| half at 240 | 40,000 | all | 16/89 | 29/195 | 330/2,376, 47 | 247/2,605 | 257/5,407 | 1,778/11,207 | 7% | 1.9/10 |
+| | 40,000 | all | 18/195 | 31/270 | 86/1,475, 47 | 248/860 | 257/2,064 | 946/3,867 | 7% | 1.9/17 |
+| | 80,000 | 78,378 | 16/81 | 30/165 | 181/2,294, 49 | 248/18,219 | 264/21,758 | 2,654/23,986 | 8% | 2.2/11 |
+
+- In the last slot 22 calls gave up after 30 s. None gave up for its link any more.
+- With 240 ms, a change of the plan took up to 0.8 to 2.2 s to be decided, so some rounds last three to nine round trips.
+- At 240 ms the busiest tenth of the workstations must fall behind. Most of one workstation's successive updates conflict, so it commits about four a second, and it is offered 4.4 at 40,000 and 8.9 at 80,000.
+- What held both offices in the third slot was not traced. Its bare round trip was the worst.
