@@ -606,6 +606,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The baseline](baseline.md)
 - [The figures of 0.1.0](release-figures.md)
 - [The figures of 0.5.0](figures-of-0.5.0.md)
+- [The figures before 0.5.0](figures-before-0.5.0.md)
 - [What the fixes of 0.4.0 cost](what-the-fixes-of-0.4.0-cost.md)
 - [Against 0.4.0 on one machine](against-0.4.0-on-one-machine.md)
 - [Slower than 0.4.0 at ordinary load](ordinary-load.md)
@@ -636,6 +637,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A review of slow updates' rounds, site nodes and tables](review-of-rounds-and-tables.md)
 - [Real traffic on six servers](real-traffic-on-six-servers.md)
 - [Was the load itself the bottleneck?](the-load-was-the-bottleneck.md)
+- [The peak on quiet servers](the-peak-on-quiet-servers.md)
 - [The two trials of size](trials-of-size.md)
 - [Sites on separate machines](sites-on-separate-machines.md)
 - [Checks that had grown lax, and tests on a starved machine](lax-checks.md)

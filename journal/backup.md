@@ -45,7 +45,7 @@ shards that it lacks.
 ## Parallel, resumed and incremental
 
 One stream became a connection for each shard, up to 16, which all append to one file. So ids ascend only within a shard. A file for each shard would have spared a lock, and
-made a backup a folder to keep together. [performance.md](../docs/performance.md#history) has the rates.
+made a backup a folder to keep together. [performance.md](figures-before-0.5.0.md#history) has the rates.
 
 The partial file is its own record of progress: its last whole section tells where each shard goes on, and the [history](history.md) still shows its commit.
 

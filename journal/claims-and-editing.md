@@ -2,7 +2,7 @@
 
 A CAD tool could not keep a part overnight, since locks end within 10 s of silence. And a tool that drew a zone inside `begin()` lost its save,
 edits and all, to any colleague's change there. The choices below were reasoned, not built twice. The figures are in
-[performance](../docs/performance.md#claims-and-editing-sessions).
+[performance](figures-before-0.5.0.md#claims-and-editing-sessions).
 
 ## Who holds a claim
 

@@ -89,5 +89,5 @@ With 100 and 150 workstations, `peak-b` and `spiral` queued for seconds there, a
 
 ## Beside the release
 
-Later runs on a quieter machine are in [performance.md](../docs/performance.md#contention-overload-and-threads). Attempts fell by a third in `spiral` and `silent`, and frozen clients no longer hold the plan for a second.
-The price is that a change is acknowledged only after its readers: in `spiral` the plan's p99 rose from 32 to 58 ms. Over [a delay line](../docs/performance.md#separate-machines) the release's writers starved and these did not.
+Later runs on a quieter machine are in [performance.md](figures-before-0.5.0.md#contention-overload-and-threads). Attempts fell by a third in `spiral` and `silent`, and frozen clients no longer hold the plan for a second.
+The price is that a change is acknowledged only after its readers: in `spiral` the plan's p99 rose from 32 to 58 ms. Over [a delay line](figures-before-0.5.0.md#separate-machines) the release's writers starved and these did not.

@@ -1,7 +1,7 @@
 # What a change costs
 
 A zone that everybody caches made each change cost every holder a hash map entry and a whole value. Unless a table says otherwise, the figures are single runs on a shared
-machine, so bytes and counts can be trusted and times cannot. [performance.md](../docs/performance.md#changes) has the result.
+machine, so bytes and counts can be trusted and times cannot. [performance.md](figures-before-0.5.0.md#changes) has the result.
 
     ./keelson bench --workload crowd --nodes 6 --workstations 200 --server-heap-mb 1536 --seconds 20 --warm-up-seconds 16
 

@@ -1,7 +1,7 @@
 # The figures of 0.1.0
 
 Keelson here is `ec8346f`, with three servers and all workstations on a 32-vCPU AMD EPYC virtual machine with 125 GB, over loopback, with fsync and without TLS.
-Latencies are p99 in ms. [performance.md](../docs/performance.md#against-the-peers) has the current comparison. There the release did less per core than here, at
+Latencies are p99 in ms. [performance.md](figures-before-0.5.0.md#against-the-peers) has the current comparison. There the release did less per core than here, at
 fixed rates on a noisy host, while PostgreSQL did about the same on `peak-a`.
 
 ## Against the peers

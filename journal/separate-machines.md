@@ -3,7 +3,7 @@
 Everything here ran with default settings and TLS, on virtual machines joined by tunnels. Each figure is from one run, and every
 run with a figure passed the benchmark's checks and its audit. Processors differ by up to twofold between machines, and the tunnels run on their cores.
 The commands are those of [benchmarks.md](../rigs/bench/README.md#on-many-machines), with `--cache-mb 34`. The latest figures are in
-[performance.md](../docs/performance.md#separate-machines) and [release-figures.md](release-figures.md#larger-clusters).
+[performance.md](figures-before-0.5.0.md#separate-machines) and [release-figures.md](release-figures.md#larger-clusters).
 
 ## What limits it now
 

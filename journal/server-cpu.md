@@ -171,7 +171,7 @@ All of a thread's sockets now read into one buffer, and the log's batches are en
 
 ## The read tail against the release
 
-In the [final rounds](../docs/performance.md#against-the-peers), `peak-a` missed its read limit every time and the release never, and the workstations used three to four more cores. One more pair of that run, on another
+In the [final rounds](figures-before-0.5.0.md#against-the-peers), `peak-a` missed its read limit every time and the release never, and the workstations used three to four more cores. One more pair of that run, on another
 machine and with the workers' collections logged:
 
 | | per server core | workstation µs | read p99 | in each second |

@@ -3,7 +3,7 @@
 ## Problem
 
 With 30 ms of delay on the leader, updates waited up to 13 s at the peak, nothing moved the leader, and `status` said healthy. Timeouts find only the dead.
-[design.md](../docs/design.md#slow-machines) has the scheme, and [performance.md](../docs/performance.md#faults) the latest figures.
+[design.md](../docs/design.md#slow-machines) has the scheme, and [performance.md](figures-before-0.5.0.md#faults) the latest figures.
 
 ## Choices
 

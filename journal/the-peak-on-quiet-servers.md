@@ -35,3 +35,55 @@ A profiler ran on the leader and one follower during the later slots. The last b
    Its thread was full at 60 to 70% of a core, because the host took the rest, and the scheduler left such a thread alone as starved. It now goes by elapsed time wherever cores are idle.
 3. **The sequencer is still the limit,** at about 55,000 commits a second here. Its profile is flat: a sixth probes the recent changes, and most of the rest is the first touch of requests that another core decoded, and of its own tables.
    Beyond that limit a quarter of its decisions lose, so the cluster serves 78% of its capacity, and the plan a third of its rate. 80,000 need a sequencer that takes packed batches, or several of them.
+
+## Other workloads on twelve servers
+
+The last build above. `swarm` had 3,000 workstations, and the others 6,000. Nothing was refused.
+
+| workload | offered | carried | read | update | plan, and changes a second | server cores | bare round trip |
+|---|---|---|---|---|---|---|---|
+| the floor's `peak-a` | 120,000 | all | 14/44 | 31/74 | 57/1,012 | 5.8 | |
+| `drift` | 40,000 | all | 18/94 | 32/182 | 69/324, 44 | 16.6 | 2.8/19 |
+| | 80,000 | all | 26/129 | 43/252 | 74/243, 51 | 18.5 | 3.6/21 |
+| | 80,000 | all | 31/442 | 52/643 | 110/416, 46 | 18.2 | 3.6/31 |
+| `peak-a` | 80,000 | 79,638 | 14/510 | 26/373 | 73/224, 48 | 11.1 | 2.2/32 |
+| | 120,000 | all | 15/59 | 24/123 | 44/204, 44 | 12.1 | 2.2/12 |
+| | 120,000 | all | 13/116 | 22/199 | 63/420, 48 | 12.6 | 2.1/9 |
+| `swarm` | 20,000 | all | 17/160 | 33/299 | 52/163, 47 | 13.2 | 2.0/11 |
+| | 40,000 | 38,971 | 37/4,981 | 79/10,682 | 119/897, 46 | 21.3 | 2.8/13 |
+| | 40,000 | 39,750 | 30/3,490 | 64/8,520 | 86/315, 49 | 21.3 | 2.5/12 |
+
+`swarm` no longer fills the network, and is sent 1.1 to 1.2 times the needed bytes. Its tail is the busy area's reservations, whose p99 was 9.8 s while no other wait at a node passed 360 ms.
+So [reserving later](busy-pages.md#what-fills-in-swarm) is the next thing to try.
+
+## Six servers
+
+`5753b660` on the six quietest of those, with 3,000 workstations on 24 machines.
+
+| workload | offered | carried | read | update | plan, and changes a second | server cores | bare round trip |
+|---|---|---|---|---|---|---|---|
+| the floor's `peak-a` | 40,000 | all | 8/31 | 17/45 | 10/41 | 2.4 | |
+| the floor's `peak-b` | 40,000 | all | | 14/33 | 9/30 | 3.4 | |
+| `drift` | 40,000 | all | 20/92 | 35/207 | 70/199, 51 | 8.8 | 2.8/14 |
+| | 40,000 | 39,581 | 20/2,834 | 35/2,900 | 86/233, 50 | 7.7 | 2.9/41 |
+| | 40,000 | 37,849 | 20/16,253 | 37/16,318 | 101/481, 49 | 8.5 | 3.3/46 |
+| `peak-a` | 40,000 | all | 10/35 | 16/57 | 25/65, 47 | 5.5 | 1.6/7 |
+| | 40,000 | all | 9/34 | 15/56 | 23/61, 50 | 4.9 | 1.9/9 |
+| | 40,000 | all | 9/28 | 15/51 | 22/48, 50 | 4.9 | 1.6/7 |
+
+- **`peak-a` is within the limits that follow the floor,** which are 1.5 times its p99 and twice for the plan. It misses the fixed ones of 25 and 50 ms. The floor ran five minutes earlier.
+- In `drift` one server's host took 20 to 47% of its CPU, and its gateways' threads were full. It never called itself slow, since a node that is busy or moves over 100 MB a second is excused. Workstations are spread by their writes, and not by a gateway's lag.
+
+### Faults and overload in `peak-b`
+
+| event | result |
+|---|---|
+| At 40,000, the leader is killed | Replaced in 0.2 s. The p99 rose from 0.3 to 0.8 s to 2.5 s, and was back after 7 s |
+| It starts again 20 s later | The p99 rose to 2 to 3 s. **It did not count until the load had ended,** 103 s after its start |
+| The next leader freezes for 10 s meanwhile | Replaced in 0.4 s. The p99 stayed at 5 to 8 s until the end. Of those 120 s, 94% was carried and 5% refused. No commit was in doubt |
+| At 30,000, 85,000 are offered for 10 s | 42,754 a second were served, and the plan got 48. The p99 reached 3 s, and was under 0.7 s after 7 s and usual after 13 |
+
+Six such servers have no slack for `peak-b`: their capacity is about 43,000, and a restarted node has no room to catch up in.
+
+- **The first run of five minutes was lost.** One workstation's JVM crashed in the marking of generational Shenandoah (Temurin 25.0.3), which the benchmark chooses. The others waited for it until they were stopped, and sat idle beside the faults' run.
+- Minutes into `peak-b` on these disks of 24 GB, each node said for a quarter of a second that it was fetching history. After the faults, nodes that had had none said so for up to 100 s. That was not traced.
