@@ -4,23 +4,20 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 
 | area | built | missed, or not begun |
 |---|---|---|
-| The peak | [A sequencer of its own](a-leader-that-only-orders.md), two-way links, staged batches, even load, [the window](commit-window.md), [rounds](rounds-of-the-log.md), [fail-over](quick-fail-over.md) | No figure of the goal is met, [on six servers](real-traffic-on-six-servers.md) or [for CPU](cpu-of-a-read.md). Rounds gained only in the simulation. Runs of five minutes, `peak-b` on twelve and 24 servers, [simpler bulk commits](bulk-turns.md), and the locks that a herd loses |
-| Changes and hot objects | [Pulled](pulled-pages.md) and [busy pages](busy-pages.md), the gateway's table, the three cliffs. Graces were tried and deleted | On separate machines the plan starves in `swarm`, and mostly in `drift`. Bytes are 1.5 to 1.7 times the needed. There are no fewer mechanisms than before |
-| Size | The history's horizon in the ledger, [no growth](no-growth.md), backups in parts, parallel import, the hour's run, [both trials](trials-of-size.md) | The trials missed the limits. So do import, restore, a follower, bytes to disk and cold misses: see [the table](size-goals.md) |
-| Distant offices | [Site nodes](site-nodes.md), and bounded rounds for distant readers | The distant p99 is over two round trips. In [the trial](sites-on-separate-machines.md), 3,000 distant workstations fell 40 s behind and starved the head office's plan |
-| Tools | [All of the features](a-cad-tools-checklist.md) | `tool` misses the limits, for no known cause. A raw `overwrite` reads one cached root, also without tables |
-| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C#. The clients' floor has three faults beside site nodes |
-| Manual and code | One topic a page, the changelog, and this journal's index | The audit, one commit's figures, the rest of the rewrite, and separating the API of `objects` from its codec |
+| The peak | [A sequencer of its own](a-leader-that-only-orders.md), staged batches, even load, [the window](commit-window.md), [rounds](rounds-of-the-log.md), [fail-over](quick-fail-over.md), [lapsed locks](lapsed-locks.md) | `peak-b` [has no slack on six servers](the-peak-on-quiet-servers.md), and twelve end at 55,000. [All goals for servers' CPU](peak-goals.md). 24 servers, and [simpler bulk commits](bulk-turns.md) |
+| Changes and hot objects | [Pulled](pulled-pages.md) and [busy pages](busy-pages.md), the gateway's table, the three cliffs. The plan keeps its rate up to capacity | The tails of `drift`, `crowd` and `swarm` on separate machines, and typed runs there. Bytes are 1.5 to 1.7 times the needed in `drift`. There are no fewer mechanisms than before |
+| Size | The history's horizon in the ledger, [no growth](no-growth.md), backups in parts, parallel import, the hour's run, [both trials](trials-of-size.md) | Import's rate, restore's growth, bytes to disk and cold misses: see [the table](size-goals.md). The trials missed the limits, and were not repeated with [enough machines for the load](the-load-was-the-bottleneck.md) |
+| Distant offices | [Site nodes](site-nodes.md), and [a bounded share for slow updates](a-third-for-slow-updates.md). [The trial](sites-on-separate-machines.md#the-third-try) was carried at 40,000 | The distant p99 and the plan's are over two long round trips |
+| Tools | [All of the features](a-cad-tools-checklist.md), and [`tool`'s tail](the-tail-of-tool.md) | Crowds on one sum or on rising keys lose over one attempt in twenty. A raw `overwrite` reads one cached root, also without tables |
+| Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C# |
+| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | `Placer`, and the client's `Session` and `Tx`, are still too large. The client's `txn` and `cache` have circles of classes |
 
 ## Next
 
-**`UnequalDisksTest.replicasLeaveFullNodesForThoseWithRoom` fails now and then, and is not fixed.** It failed one of four whole runs since [no growth](no-growth.md), on an otherwise idle machine. A passing run says nothing about it.
-Perhaps the room of replicas that have left is cleared late, or several moves to one small node overshoot together. Fix the node, and leave the test's bound alone. Then:
-
-1. Medians are [12 to 17% longer than in 0.4.0](against-0.4.0-on-one-machine.md). Time rounds of the log and a follower's longer batches apart, and delete what does not pay.
-2. Find what the busiest workstations of `drift` wait for on separate machines. Each runs four transactions at once, so it falls behind for good once they average 90 ms.
-3. Find why distant workstations starve the plan, and why one full node can still stop a shard in the torture run.
-4. Hot objects' writers once [waited 8.7 s after a fail-over](calls-that-timed-out-in-torture.md), while others went on.
+1. Work through the known issues. Start with the save that outlasts its timeout, and the nodes that fetch history without a fault.
+2. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
+3. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
+4. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
 
 ## Leads
 
@@ -32,10 +29,8 @@ Perhaps the room of replicas that have left is cleared late, or several moves to
 - Three torture runs lost history after `small-disks`, before one node could no longer raise the horizon alone. Only one of their seeds was run again after that (959749; not 811).
   Several runs on overloaded cores had calls time out after 4 s. [Lack of CPU alone does that](calls-that-timed-out-in-torture.md), but not every case is traced.
 - Seed 83715 lost history to three faults at once, which is a known issue.
-- No independent review has read how the window steers, or the replay of older logs beside staged batches. `Replica.saveBeforeCounting` has no test that needs it.
-- These tests ask less than they did, and should be tightened or confirmed. `SixServersTest` allows 3 s for recovery where it allowed 1.5, and `CommitWindowTest` waits 12 s for refusals where it waited 8.
-  `ReliefTest` has lost a failed leaver beside a failed and a dead replica. `SessionPropertyTest` allows new ids to a redone body that lost a source.
-  [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](busy-pages.md) changed with the design. [The simulation's checks](lax-checks.md) were reviewed.
-- [The audit](audit-of-0.5.0.md) lists what it did not check. On overloaded cores its distant writers make updates time out.
+- No independent review has read how the window steers. `Replica.saveBeforeCounting` has no test that needs it. The simulation always works in rounds of the log, though a real node does so only above 4,000 commits a second.
+- These tests ask less than they did, each since its design changed. `SessionPropertyTest` allows new ids to a redone body that lost a source. [`ReservationsTest`](review-of-rounds-and-tables.md) promises a slow request no place after 2 s.
+  [`UnequalDisksTest` and the torture run](review-of-disks-and-size.md) follow the new rule for full disks, and the run's excuse for a refusal does not check the shard. [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](busy-pages.md) changed too.
 - Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.

@@ -70,8 +70,10 @@ So [reserving later](busy-pages.md#what-fills-in-swarm) is the next thing to try
 | `peak-a` | 40,000 | all | 10/35 | 16/57 | 25/65, 47 | 5.5 | 1.6/7 |
 | | 40,000 | all | 9/34 | 15/56 | 23/61, 50 | 4.9 | 1.9/9 |
 | | 40,000 | all | 9/28 | 15/51 | 22/48, 50 | 4.9 | 1.6/7 |
+| `peak-b` for five minutes | 40,000 | 38,973, and 2.6% refused | | 97/7,864 | 1,425/18,874, 50 | 13.5 | 3.5/22 |
 
 - **`peak-a` is within the limits that follow the floor,** which are 1.5 times its p99 and twice for the plan. It misses the fixed ones of 25 and 50 ms. The floor ran five minutes earlier.
+- In `peak-b` the p99 of single seconds ran from 0.17 to 14 s, while the hosts took up to 30% of now this server and now that. A commit took 347 µs of CPU, or four times the floor's, and 1.5 attempts. It wrote 27 KB to the disks.
 - In `drift` one server's host took 20 to 47% of its CPU, and its gateways' threads were full. It never called itself slow, since a node that is busy or moves over 100 MB a second is excused. Workstations are spread by their writes, and not by a gateway's lag.
 
 ### Faults and overload in `peak-b`
