@@ -71,10 +71,23 @@ So [reserving later](busy-pages.md#what-fills-in-swarm) is the next thing to try
 | | 40,000 | all | 9/34 | 15/56 | 23/61, 50 | 4.9 | 1.9/9 |
 | | 40,000 | all | 9/28 | 15/51 | 22/48, 50 | 4.9 | 1.6/7 |
 | `peak-b` for five minutes | 40,000 | 38,973, and 2.6% refused | | 97/7,864 | 1,425/18,874, 50 | 13.5 | 3.5/22 |
+| `crowd` | 40,000 | all | 12/46 | 24/103 | 52/143, 49 | 6.3 | 2.5/12 |
+| | 40,000 | all | 9/47 | 18/94 | 33/90, 51 | 5.7 | 1.7/10 |
+| | 40,000 | all | 11/60 | 22/109 | 38/104, 45 | 6.1 | 2.8/15 |
 
 - **`peak-a` is within the limits that follow the floor,** which are 1.5 times its p99 and twice for the plan. It misses the fixed ones of 25 and 50 ms. The floor ran five minutes earlier.
 - In `peak-b` the p99 of single seconds ran from 0.17 to 14 s, while the hosts took up to 30% of now this server and now that. A commit took 347 µs of CPU, or four times the floor's, and 1.5 attempts. It wrote 27 KB to the disks.
 - In `drift` one server's host took 20 to 47% of its CPU, and its gateways' threads were full. It never called itself slow, since a node that is busy or moves over 100 MB a second is excused. Workstations are spread by their writes, and not by a gateway's lag.
+
+### Faults in `peak-a`
+
+One run of 90 s at 40,000. All was carried, and nothing was refused or in doubt.
+
+| event | result |
+|---|---|
+| The leader is killed | The worst wait was 0.36 s, and waits were usual from the next second |
+| It starts again 20 s later | It counted 13 s after its start. As its workstations returned, the p99 was 0.1 to 0.5 s for 8 s, and the worst wait 1.5 s |
+| The next leader freezes for 10 s | The worst wait was 0.9 s, and reads were usual after 2 s. Five seconds later waits rose to 1.7 s for 4 s, for no known cause |
 
 ### Faults and overload in `peak-b`
 
