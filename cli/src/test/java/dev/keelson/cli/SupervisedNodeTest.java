@@ -58,6 +58,18 @@ class SupervisedNodeTest {
   }
 
   @Test
+  void aFirstStartThatEndedWithTheTicketAsideIsTakenUp() throws Exception {
+    Path ticket = settings.resolveSibling(FoundingTicket.FILE);
+    Path aside = Files.move(ticket, settings.resolveSibling(FoundingTicket.FILE + ".moved"));
+
+    long id = whileRunning(() -> connected(db -> db.update(tx -> tx.create(new byte[] {7}))));
+
+    assertThat(id).isPositive();
+    assertThat(ticket).doesNotExist();
+    assertThat(aside).doesNotExist();
+  }
+
+  @Test
   void readOnlySettingsFoundADatabaseThatServesOnlyOnceItIsOpened() throws Exception {
     Path folder = settings.getParent();
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("r-x------"));

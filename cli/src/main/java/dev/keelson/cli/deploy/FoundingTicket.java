@@ -104,6 +104,9 @@ public record FoundingTicket(
   /** Founds the database if a valid ticket lies beside these settings and the node is unused. */
   public static void redeem(Path configFile, NodeConfig config, Instant now) throws IOException {
     Path file = configFile.resolveSibling(FILE);
+    if (!Files.exists(file) && Files.exists(aside(file))) {
+      moveBack(file); // The last start ended before it had founded anything.
+    }
     if (!Files.exists(file)) {
       return;
     }
@@ -153,14 +156,23 @@ public record FoundingTicket(
 
   /** Only trying tells: a file can be mounted by itself in a folder that is writable. */
   private static boolean isRemovable(Path file) throws IOException {
-    Path aside = file.resolveSibling(FILE + ".moved");
     try {
-      Files.move(file, aside, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(file, aside(file), StandardCopyOption.ATOMIC_MOVE);
     } catch (FileSystemException e) {
       return false;
     }
-    Files.move(aside, file, StandardCopyOption.ATOMIC_MOVE);
+    moveBack(file);
     return true;
+  }
+
+  /** This is durable before the founding begins, so a ticket that lies aside is always unused. */
+  private static void moveBack(Path file) throws IOException {
+    Files.move(aside(file), file, StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.syncFolderOf(file);
+  }
+
+  private static Path aside(Path file) {
+    return file.resolveSibling(FILE + ".moved");
   }
 
   private static boolean isSetUpAs(Topology.Node node, NodeConfig config) {
