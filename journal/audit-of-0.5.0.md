@@ -2,7 +2,7 @@
 
 An independent model tester, who wrote none of the product, held it against [the promises](promises.md) with [the audit rig](../rigs/audit/README.md).
 No record and no power cut showed a lost commit or a wrong answer. A script found [one lost edit](resolution-dropped-a-change-of-table.md), which is fixed.
-On [the final commit](#the-final-commit), all five records and 12 of the 13 scenes of power cuts passed. `founding` **failed**: a cut in the very first start can leave a new cluster waiting for ever. That is a known issue.
+On [the final commit](#the-final-commit), all five records and 12 of the 13 scenes of power cuts passed. `founding` **failed**: a cut in the very first start can leave a new cluster waiting for ever. That is fixed, and [the whole audit then passed](#after-the-last-fix).
 In earlier runs on overloaded cores, updates failed after 30 s although at most one node was away. And in a flood, calls return seconds after their timeouts, since their threads get no core. These break C35 and C29, and are known issues.
 
 Each run is listed, and none was repeated to make it pass, though two that stopped early were started again. Two or three ran at once on six cores, at times beside other work that had priority, so they say nothing about speed.
@@ -174,6 +174,20 @@ The cluster had never served, so no commit was lost. By reading, renaming the fi
 | `e30f70e9`, lapsed locks | Sound. `isHeld` and a repeated request both go through `confirm`, and the client asks again until its timeout, when it throws |
 | `dbe88177`, a member's table | Sound. The replaced version is stored with the edit, and an unknown base refuses the resolution |
 | `9dd2bbcc`, a disk's capacity | Sound, with its later correction. The figure only chooses between full and overfull |
+
+## After the last fix
+
+`7acea6a1` takes up a ticket that lies aside, and syncs the folder before it founds anything. Its author ran the unchanged rig on it once. All five records and all 13 scenes of power cuts passed, and all 68 planted errors were caught. Nobody else has reviewed that fix.
+
+These ran once each on `a627cfb4`, just before it:
+
+| check | result |
+|---|---|
+| The upgrades from all four releases | Passed |
+| 4,000 seeds of the simulation | Passed |
+| `torture --seconds 150 --nodes 5 --seed 564151`, which had once failed on a full disk | 9 faults, no violation |
+| `torture --seconds 150 --nodes 3 --faults all`, seed 902974 | 18 faults, no violation, and 17 errors that the checker allows |
+| `torture --seconds 60 --nodes 3 --seed 5 --faults full-disk` | 10 faults, no violation, and 46 such errors. Three faults filled all disks. On overloaded cores this seed had failed on three timeouts, which were not traced |
 
 ## Not checked
 

@@ -10,7 +10,7 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 | Distant offices | [Site nodes](site-nodes.md), and [a bounded share for slow updates](a-third-for-slow-updates.md). [The trial](sites-on-separate-machines.md#the-third-try) was carried at 40,000 | The distant p99 and the plan's are over two long round trips |
 | Tools | [All of the features](a-cad-tools-checklist.md), and [`tool`'s tail](the-tail-of-tool.md) | Crowds on one sum or on rising keys lose over one attempt in twenty. A raw `overwrite` reads one cached root, also without tables |
 | Fleet | [Rolling upgrades](rolling-upgrades.md), sessions and object pages, the bridge and Python, new addresses, renewal, pins. All [tried from the archives](fleet-by-the-manual.md) | The unit under a running systemd, Excel, Windows, and a program in C# |
-| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | `Placer`, and the client's `Session` and `Tx`, are still too large. The client's `txn` and `cache` have circles of classes |
+| Manual and code | The manual, [a new user's try](a-first-try-of-0.5.0.md), [the audit](audit-of-0.5.0.md), [one commit's figures](figures-of-0.5.0.md), [packages and names](packages-and-names.md) | Three rounds of figures exist only for `peak-a`, and the follower and import were not timed after their last changes. `Placer`, and the client's `Session` and `Tx`, are still too large. The client's `txn` and `cache` have circles of classes |
 
 ## Next
 
