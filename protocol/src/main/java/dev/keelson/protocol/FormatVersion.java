@@ -12,7 +12,8 @@ public enum FormatVersion {
   V0_1("0.1.0", 3, 0, 0),
   V0_2("0.2.0", 4, 0, 0),
   V0_4("0.4.0", 5, 0, 0),
-  V0_5("0.5.0", 6, 7, 7);
+  V0_5("0.5.0", 6, 7, 7),
+  V0_6("0.6.0", 7, 8, 8);
 
   private static final FormatVersion[] ALL = values();
   public static final FormatVersion NEWEST = ALL[ALL.length - 1];
