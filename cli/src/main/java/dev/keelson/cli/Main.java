@@ -40,7 +40,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.ReleaseNumber;
-import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.StartupException;
 import java.io.IOException;
@@ -209,7 +209,7 @@ public final class Main {
   private static String describe(Throwable failure) {
     return switch (failure) {
       case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
-      case DamagedBlockException e when e.getCause() instanceof Exception cause -> describe(cause);
+      case ReadFailedException e when e.getCause() instanceof Exception cause -> describe(cause);
       case NoSuchFileException e -> e.getFile() + ": no such file or folder";
       case FileAlreadyExistsException e -> e.getFile() + " already exists";
       case AccessDeniedException e -> e.getFile() + ": permission denied";

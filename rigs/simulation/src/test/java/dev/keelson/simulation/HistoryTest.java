@@ -341,9 +341,10 @@ class HistoryTest {
               if (scene.world.nowMicros() < restSavedMicros) {
                 return false;
               }
-              ranges[0]++;
-              small.setCapacity(1);
-              small.setDiskFull(cannotCheckpoint);
+              if (ranges[0]++ == 0) {
+                small.setCapacity(1);
+                small.setDiskFull(cannotCheckpoint);
+              }
             }
             return true;
           }

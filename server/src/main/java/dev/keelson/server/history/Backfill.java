@@ -159,7 +159,7 @@ final class Backfill {
       awaitsRoom |=
           state == State.NO_ROOM && context.now() - attempt(want).sinceMicros < MOMENT_MICROS;
       if (want instanceof Hole hole && isLost(hole)) {
-        lostBefore = Math.max(lostBefore, hole.number());
+        lostBefore = Math.max(lostBefore, hole.shard().heldFrom(history.spans, hole.number()));
       } else if (want instanceof Pinned pinned && state == State.NO_ROOM) {
         long[] heard = pins.heard().get();
         mayLack |= pinned.numbers().longStream().anyMatch(pins::isBaseline);

@@ -3,15 +3,14 @@ package dev.keelson.server.history;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.HistoryImage.Stretch;
-import dev.keelson.server.history.files.DamagedHistoryException;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.MergedFiles;
 import dev.keelson.server.history.files.PastObjects;
 import dev.keelson.server.history.files.Ranges;
 import dev.keelson.server.history.files.VersionFinder;
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.PeerMessage;
@@ -327,7 +326,7 @@ final class HistoryReads {
             () -> {
               try {
                 return work.get();
-              } catch (DamagedBlockException | DamagedHistoryException e) {
+              } catch (ReadFailedException e) {
                 return new ReadResult(asked.call, Status.NOT_READY, List.of(), 0);
               }
             },

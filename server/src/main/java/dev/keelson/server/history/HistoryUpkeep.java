@@ -37,6 +37,7 @@ public final class HistoryUpkeep {
   private final IntToLongFunction applied;
   private final Retention retention;
   private final FileMerger merger;
+  private final HistoryScrubber scrubber;
   private final Backfill backfill;
   private final HistoryReads reads;
 
@@ -68,6 +69,7 @@ public final class HistoryUpkeep {
     this.applied = applied;
     retention = new Retention(context, history);
     merger = new FileMerger(context, history);
+    scrubber = new HistoryScrubber(context, history);
     backfill =
         new Backfill(new Fetch.Setting(context, history, retention, this::pins, peers), applied);
     reads = new HistoryReads(context, feed, history, served);
@@ -82,6 +84,7 @@ public final class HistoryUpkeep {
     hasSeenPresent = isCurrent;
     retention.collect(pins(), isCurrent);
     merger.tick();
+    scrubber.tick();
     if (isCurrent) {
       backfill.tick();
     }

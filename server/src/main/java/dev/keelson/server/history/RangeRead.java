@@ -3,9 +3,8 @@ package dev.keelson.server.history;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
-import dev.keelson.server.history.files.DamagedHistoryException;
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.wire.PeerMessage.RangeAt;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
@@ -57,7 +56,7 @@ public final class RangeRead {
   public ReadResult gather(long call) {
     try {
       addAll();
-    } catch (DamagedBlockException | DamagedHistoryException e) {
+    } catch (ReadFailedException e) {
       long reachedId = Math.max(visitedId, versions.isEmpty() ? 0 : versions.getLast().id() + 1);
       if (reachedId == range.fromId()) {
         throw e;

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,21 +153,39 @@ final class ShardHistory {
 
   /** The stretches in which these spans and the patches have every version. */
   Ranges ranges(List<Span> spans) {
-    return ranges(spans, patches);
+    return ranges(spans, _ -> false, patches);
   }
 
-  /** The same, without what has a damaged file. */
+  /** The same, without what is read from a damaged file or store snapshot. */
   Ranges soundRanges(List<Span> spans) {
-    return ranges(spans.stream().filter(span -> !span.isDamaged()).toList(), soundPatches());
+    return ranges(spans, span -> span.isDamaged(shard), soundPatches());
+  }
+
+  /**
+   * Where the commits begin that lead up to this one without a break. Damaged ones count, since
+   * most of their versions can still be read.
+   */
+  long heldFrom(List<Span> spans, long number) {
+    return ranges(spans).atOrBelow(number) instanceof Ranges.Range range
+            && range.through() >= number
+        ? range.from()
+        : number;
   }
 
   List<Patch> soundPatches() {
     return patches.stream().filter(patch -> !patch.isDamaged()).toList();
   }
 
-  private Ranges ranges(List<Span> spans, List<Patch> patches) {
+  private Ranges ranges(List<Span> spans, Predicate<Span> isLeftOut, List<Patch> patches) {
     Ranges ranges = new Ranges();
-    spans.forEach(span -> ranges.add(span.from.get(shard), span.through.get(shard)));
+    for (Span span : spans) {
+      long from = span.from.get(shard);
+      if (!isLeftOut.test(span)) {
+        ranges.add(from, span.through.get(shard));
+      } else if (span.covers(shard)) {
+        ranges.remove(from, from + 1); // A commit on the edge is read from the newer span.
+      }
+    }
     long[] ends = gaps();
     for (int i = 0; i < ends.length; i += 2) {
       ranges.remove(ends[i], ends[i + 1]);

@@ -180,8 +180,14 @@ final class Span {
         List.of(new VersionFinder.Base(storeSnapshot(), from.get(shard))));
   }
 
+  /** Whether a file is damaged, which may harm any shard. */
   boolean isDamaged() {
     return files.isDamaged();
+  }
+
+  /** Whether a file is damaged, or the store snapshot's part of this shard. */
+  boolean isDamaged(int shard) {
+    return isDamaged() || (hasStoreSnapshot() && storeSnapshot().damagedShards().contains(shard));
   }
 
   /** Not across a copy of a shard that both cover, since no file has the copied versions. */

@@ -14,10 +14,14 @@ import java.util.stream.Collectors;
  */
 final class SuspectShards {
   private record Basis(
-      long coverageChanges, List<Span> soundSpans, long horizon, List<Long> oldPins) {}
+      long coverageChanges,
+      List<Span> soundSpans,
+      long damagedSnapshots,
+      long horizon,
+      List<Long> oldPins) {}
 
   private final History history;
-  private Basis basis = new Basis(-1, List.of(), 0, List.of());
+  private Basis basis = new Basis(-1, List.of(), 0, 0, List.of());
   private Set<ShardHistory> suspects = Set.of();
 
   SuspectShards(History history) {
@@ -30,6 +34,7 @@ final class SuspectShards {
         new Basis(
             history.coverageChanges(),
             history.spans.stream().filter(span -> !span.isDamaged()).toList(),
+            damagedSnapshots(),
             pins.horizon(),
             Arrays.stream(pins.all()).takeWhile(pin -> pin < pins.horizon()).boxed().toList());
     if (!now.equals(basis)) {
@@ -44,5 +49,13 @@ final class SuspectShards {
               .collect(Collectors.toCollection(LinkedHashSet::new));
     }
     return suspects;
+  }
+
+  /** Counts each store snapshot once for each of its shards that is damaged. */
+  private long damagedSnapshots() {
+    return history.spans.stream()
+        .filter(Span::hasStoreSnapshot)
+        .mapToLong(span -> span.storeSnapshot().damagedShards().size())
+        .sum();
   }
 }

@@ -1,7 +1,7 @@
 package dev.keelson.server.host;
 
-/** A block of a page could not be read, or failed its checksum. */
-public final class DamagedBlockException extends RuntimeException {
+/** A block of a page is missing or has failed its checksum, in two reads. */
+public final class DamagedBlockException extends ReadFailedException {
   private static final long serialVersionUID = 1;
 
   /** For the page, if a stopped node's store has lost an index or a file, and so many pages. */

@@ -85,7 +85,11 @@ public interface HistoryStore {
   /** Lets this one file be written from the reserve, where others are refused. */
   default void favour(long file) {}
 
-  /** Fills the array, or returns false if those bytes cannot be read. Waits, on any thread. */
+  /**
+   * Fills the array, or returns false if those bytes are lost. Waits, on any thread.
+   *
+   * @throws ReadFailedException on an error that may pass
+   */
   default boolean read(long file, long offset, byte[] into) {
     return false;
   }

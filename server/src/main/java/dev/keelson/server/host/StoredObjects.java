@@ -2,11 +2,13 @@ package dev.keelson.server.host;
 
 import dev.keelson.protocol.Ids;
 import java.util.List;
+import java.util.Set;
 
 /**
  * An unchanging snapshot of the store, with one version of each object. Any thread may read it, and
  * a read may wait for the disk. A read that finds a damaged page reports it for repair, and throws
- * {@link DamagedBlockException}. Other damage stops the node.
+ * {@link DamagedBlockException}. Other damage stops the node. An error that may pass throws a plain
+ * {@link ReadFailedException}.
  */
 public interface StoredObjects {
   /** Visits, in order, the objects from one id up to but not including another. */
@@ -40,7 +42,15 @@ public interface StoredObjects {
     lookups.forEach(PageLookup::giveUp);
   }
 
-  /** The pages in which the store has come upon damage since the last call. Never waits. */
+  /**
+   * The shards of which it is known to show a damaged block that the newest store snapshot does not
+   * show. Repairing the present's pages does not mend that. Never waits.
+   */
+  default Set<Integer> damagedShards() {
+    return Set.of();
+  }
+
+  /** The pages of the present that were found damaged since the last call. Never waits. */
   default List<Long> takeDamagedPages() {
     return List.of();
   }

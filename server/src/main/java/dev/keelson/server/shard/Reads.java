@@ -11,8 +11,7 @@ import dev.keelson.server.history.ExactVersions;
 import dev.keelson.server.history.History;
 import dev.keelson.server.history.PageSource;
 import dev.keelson.server.history.RangeRead;
-import dev.keelson.server.history.files.DamagedHistoryException;
-import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.ShardLimits;
 import dev.keelson.server.support.CoreContext;
@@ -323,20 +322,20 @@ final class Reads {
             context.count(Counter.READS_DECLINED);
             finish.accept(new ReadResult(request.read.call(), Status.BUSY, List.of(), 0));
           } else if (views.stream().anyMatch(History.ReadView::isPast)) {
-            context.host().readHistory(() -> unlessDamaged(request, work), finish);
+            context.host().readHistory(() -> unlessUnreadable(request, work), finish);
           } else {
-            context.host().read(() -> unlessDamaged(request, work), finish);
+            context.host().read(() -> unlessUnreadable(request, work), finish);
           }
         };
     claim[0] =
         accounts.computeIfAbsent(request.from, _ -> credits.newAccount()).await(bytes, start);
   }
 
-  /** Leaves a damaged page to the other replicas, until {@link PageRepairs} has replaced it. */
-  private static ReadResult unlessDamaged(Waiting request, Supplier<ReadResult> work) {
+  /** Leaves what this disk cannot read to the other replicas, or to a later try. */
+  private static ReadResult unlessUnreadable(Waiting request, Supplier<ReadResult> work) {
     try {
       return work.get();
-    } catch (DamagedBlockException | DamagedHistoryException e) {
+    } catch (ReadFailedException e) {
       return new ReadResult(request.read.call(), Status.NOT_READY, List.of(), 0);
     }
   }

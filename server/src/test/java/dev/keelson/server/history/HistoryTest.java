@@ -283,6 +283,18 @@ class HistoryTest {
   }
 
   @Test
+  void bytesThatAreWrongInOnlyOneReadAreNoDamage() {
+    writeGenerations(1);
+    for (int read = 1; read <= 3; read++) {
+      restart();
+      disk.garbledRead = disk.reads + read;
+      assertReadsAsItWas(3);
+      assertThat(disk.reads).isGreaterThan(disk.garbledRead);
+      assertThat(history.spans).noneMatch(Span::isDamaged);
+    }
+  }
+
+  @Test
   void thePastIsReadAroundAPageThatWasRepairedSince() {
     long quiet = Ids.of(1, 0);
     write(quiet, 10);
@@ -747,6 +759,7 @@ class HistoryTest {
     boolean refusesWrites;
     boolean hasReserve = true;
     int reads;
+    int garbledRead;
     long favoured;
     int longestRead;
     boolean clearable;
@@ -803,6 +816,9 @@ class HistoryTest {
       reads++;
       longestRead = Math.max(longestRead, into.length);
       System.arraycopy(files.get(file), (int) offset, into, 0, into.length);
+      if (reads == garbledRead) {
+        into[0]++;
+      }
       return true;
     }
 

@@ -20,6 +20,10 @@ public final class ManualHost implements Host {
   public long wallAheadMillis;
   public DiskSpace space = DiskSpace.ENOUGH;
   public HistoryStore history = HistoryStore.NONE;
+  public Consumer<PeerMessage> peers =
+      _ -> {
+        throw new AssertionError();
+      };
   private final SplittableRandom random = new SplittableRandom(1);
 
   public CoreContext context(Tuning tuning) {
@@ -43,7 +47,7 @@ public final class ManualHost implements Host {
 
   @Override
   public void send(int node, PeerMessage message) {
-    throw new AssertionError();
+    peers.accept(message);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.keelson.server.history.files;
 
+import dev.keelson.server.host.ReadFailedException;
+
 /**
- * A history file cannot be read. The node fetches its versions from a peer, and then gives it up.
+ * Part of a history file is missing or has failed its checksum, in two reads. The node fetches its
+ * versions from a peer, and then gives it up.
  */
-public final class DamagedHistoryException extends RuntimeException {
+public final class DamagedHistoryException extends ReadFailedException {
   private static final long serialVersionUID = 1;
 
   private final long lastId;

@@ -65,7 +65,7 @@ final class HistoryCursor {
 
   /**
    * Moves to the object's newest version up to a number, or to whatever follows where that would
-   * be. Returns false at the file's end. It never moves back.
+   * be. Returns false at the file's end. It never moves back, and does not move if it throws.
    */
   boolean seek(long wantedId, long atMost) {
     if (HistoryFile.compare(wantedId, atMost, blockId, blockNumber) > 0
@@ -110,6 +110,14 @@ final class HistoryCursor {
     value = bytes;
     applied = differences.size();
     return visitor.visit(id, number, bytes, 0, bytes.length);
+  }
+
+  /** Reads and checks the value at hand, if the block does not have it. Returns about its size. */
+  int checkValue() {
+    if (!differences.isEmpty()) {
+      return differences.topInt() - differences.peekInt(1);
+    }
+    return form == Form.APART || form == Form.SHARED ? readValue().length : Math.max(0, length);
   }
 
   /** Lets go of the last value visited. */
@@ -195,12 +203,12 @@ final class HistoryCursor {
       leaf = child(root, rootEntry);
       entry = search(leaf, wantedId, atMost);
     }
-    blockId = leaf.getLong(entry);
-    blockNumber = leaf.getLong(entry + NUMBER);
+    long lastId = leaf.getLong(entry);
+    long lastNumber = leaf.getLong(entry + NUMBER);
     int bytes = leaf.getInt(entry + HistoryFile.CHILD_LENGTH);
     if (!file.image().packed() && bytes > PLAIN_BLOCK_BYTES) {
-      id = blockId;
-      number = blockNumber;
+      id = lastId;
+      number = lastNumber;
       beginValue(
           Form.APART,
           leaf.getLong(entry + HistoryFile.CHILD_OFFSET),
@@ -212,6 +220,8 @@ final class HistoryCursor {
       sharedOffset = 0;
       readEntry();
     }
+    blockId = lastId;
+    blockNumber = lastNumber;
     return true;
   }
 

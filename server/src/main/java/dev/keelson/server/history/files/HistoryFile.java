@@ -6,6 +6,7 @@ import dev.keelson.server.host.HistoryStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,7 @@ public final class HistoryFile {
     return ~name;
   }
 
-  /** Whether a read of it has failed. */
+  /** Whether a read has found damage in it. */
   public boolean isDamaged() {
     return damaged;
   }
@@ -123,35 +124,43 @@ public final class HistoryFile {
   ByteBuffer root() {
     ByteBuffer known = root;
     if (known == null) {
-      known = section(image.bytes - image.rootBytes, image.rootBytes, image.lastId);
+      known = readRoot();
       root = known;
     }
     return known;
+  }
+
+  ByteBuffer readRoot() {
+    return section(image.bytes - image.rootBytes, image.rootBytes, image.lastId);
   }
 
   /** Reads and checks a section that ends with an object, and returns it without its checksum. */
   ByteBuffer section(long offset, int length, long lastId) {
     ByteBuffer section = ByteBuffer.allocate(length).order(ORDER);
     int end = length - CHECKSUM_BYTES;
-    if (!store.read(image.name, offset, section.array())
-        || section.getInt(end) != checksum(image.name, offset, section.array(), 0, end)) {
-      throw damageAt(offset, lastId);
-    }
+    check(
+        offset,
+        lastId,
+        () ->
+            store.read(image.name, offset, section.array())
+                && section.getInt(end) == checksum(image.name, offset, section.array(), 0, end));
     return section.limit(end);
   }
 
-  /** Reads part of the table, up to its end at most. The caller checks each value. */
-  byte[] readTable(long offset, int length, long id) {
-    byte[] bytes = new byte[(int) Math.min(length, image.tableBytes - offset)];
-    if (!store.read(tableNameOf(image.name), offset, bytes)) {
-      throw damageAt(offset, id);
-    }
-    return bytes;
+  /** Fills an array from the table, or returns false if those bytes are lost. */
+  boolean readTable(long offset, byte[] into) {
+    return store.read(tableNameOf(image.name), offset, into);
   }
 
-  DamagedHistoryException damageAt(long offset, long lastId) {
+  /** Runs a read that tells whether its bytes are right. If twice they are not, that is damage. */
+  void check(long offset, long lastId, BooleanSupplier read) {
+    for (int tries = 0; tries < 2; tries++) {
+      if (read.getAsBoolean()) {
+        return;
+      }
+    }
     damaged = true;
-    return new DamagedHistoryException(image.name, offset, lastId);
+    throw new DamagedHistoryException(image.name, offset, lastId);
   }
 
   /** It covers the section's place too, so bytes that belong elsewhere do not pass. */

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
+import dev.keelson.server.host.ScanProgress;
 import dev.keelson.server.host.StoredObjects;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,19 +45,16 @@ public record PastObjects(
   @Override
   public void scanNewer(long fromId, long toId, long since, ObjectVisitor visitor) {
     VersionFinder finder = new VersionFinder(places, earlier, _ -> Ids.ALL_SLOTS);
-    long[] nextId = {fromId};
-    ObjectVisitor rewinding =
-        (id, number, bytes, offset, length) -> {
-          boolean more =
-              visitor.visit(id, number, bytes, offset, length)
-                  && (number <= snapshot || finder.visit(id, snapshot, visitor));
-          nextId[0] = id + 1;
-          return more;
-        };
+    ScanProgress rewinding =
+        new ScanProgress(
+            fromId,
+            (id, number, bytes, offset, length) ->
+                visitor.visit(id, number, bytes, offset, length)
+                    && (number <= snapshot || finder.visit(id, snapshot, visitor)));
     try {
       later.scanNewer(fromId, toId, since, rewinding);
     } catch (DamagedBlockException e) {
-      newest.scanNewer(nextId[0], toId, since, rewinding);
+      newest.scanNewer(rewinding.resumeAfter(e), toId, since, rewinding);
     }
   }
 

@@ -15,6 +15,11 @@ public final class RefCount {
     return this;
   }
 
+  /** False once it has been freed. */
+  public boolean isHeld() {
+    return count > 0;
+  }
+
   public void release() {
     if (--count == 0) {
       free.run();

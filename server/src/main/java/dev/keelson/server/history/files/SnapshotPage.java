@@ -17,6 +17,9 @@ final class SnapshotPage implements PageLookup {
   private long page = -1;
   private long missing;
 
+  /** False after a read that threw, when an empty slot does not mean that there is no object. */
+  private boolean isLoaded;
+
   SnapshotPage(VersionFinder.Base base) {
     this.base = base;
   }
@@ -31,11 +34,13 @@ final class SnapshotPage implements PageLookup {
    * @param slots all of its page that will be asked for
    */
   long numberOf(long id, long slots) {
-    if (Ids.page(id) != page) {
+    if (Ids.page(id) != page || !isLoaded) {
+      isLoaded = false;
       Arrays.fill(bySlot, null);
       page = Ids.page(id);
       missing = slots & -Ids.bit(id);
       base.objects().read(this);
+      isLoaded = true;
     }
     return bySlot[Ids.slot(id)] instanceof Copy copy ? copy.number : 0;
   }

@@ -1,6 +1,6 @@
 package dev.keelson.server.history.files;
 
-import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads the values that a {@link HistoryFile} has in its table, further ahead the longer they are
@@ -22,24 +22,29 @@ final class TableValueReader {
   }
 
   byte[] read(long id, long offset, int length, int checksum) {
-    byte[] value =
-        length > MAX_WINDOW_BYTES
-            ? file.readTable(offset, length, id)
-            : fromWindow(id, offset, length);
-    if (HistoryFile.checksum(file.image().name(), offset, value, 0, value.length) != checksum) {
-      throw file.damageAt(offset, id);
+    byte[] value = new byte[length];
+    BooleanSupplier isRight =
+        () -> HistoryFile.checksum(file.image().name(), offset, value, 0, length) == checksum;
+    if (length > MAX_WINDOW_BYTES || !fromWindow(offset, value) || !isRight.getAsBoolean()) {
+      file.check(offset, id, () -> file.readTable(offset, value) && isRight.getAsBoolean());
     }
     return value;
   }
 
-  private byte[] fromWindow(long id, long offset, int length) {
+  private boolean fromWindow(long offset, byte[] value) {
+    int length = value.length;
     long windowEnd = windowOffset + window.length;
     if (offset < windowOffset || offset + length > windowEnd) {
       int ahead = Math.abs(offset - windowEnd) <= NEAR_BYTES + length ? 2 * window.length : 0;
-      window = file.readTable(offset, Math.clamp(ahead, length, MAX_WINDOW_BYTES), id);
+      long left = file.image().tableBytes() - offset;
+      byte[] next = new byte[(int) Math.min(Math.clamp(ahead, length, MAX_WINDOW_BYTES), left)];
+      if (!file.readTable(offset, next)) {
+        return false;
+      }
+      window = next;
       windowOffset = offset;
     }
-    int start = (int) (offset - windowOffset);
-    return Arrays.copyOfRange(window, start, start + length);
+    System.arraycopy(window, (int) (offset - windowOffset), value, 0, length);
+    return true;
   }
 }

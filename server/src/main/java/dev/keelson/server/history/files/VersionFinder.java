@@ -97,7 +97,7 @@ public final class VersionFinder {
       if (place.listed.isEmpty()) {
         throw e;
       }
-      cursors.remove(place.file);
+
       place.listed.reversed().forEach(file -> search(Place.of(file), id, atMost));
     }
   }

@@ -3,11 +3,11 @@ package dev.keelson.server.node.disk;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Checkpoint;
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.HostCounter;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.DiskReserve;
@@ -323,7 +323,7 @@ public final class Disk implements Closeable {
         if (!store.merge(() -> measureSpace().forMerging(reserve.bytes(), totalBytes()))) {
           store.awaitChange();
         }
-      } catch (DamagedBlockException awaitsRepair) {
+      } catch (ReadFailedException awaitsRepairOrPasses) {
         store.awaitChange();
       }
     }

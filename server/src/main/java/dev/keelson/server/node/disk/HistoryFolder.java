@@ -1,6 +1,7 @@
 package dev.keelson.server.node.disk;
 
 import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.host.StoredObjects;
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DirectIo;
@@ -8,7 +9,9 @@ import dev.keelson.server.node.disk.io.DurableFiles;
 import dev.keelson.server.node.disk.io.FullDisk;
 import dev.keelson.server.node.disk.io.IoRateLimiter;
 import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.ObjectStore;
+import dev.keelson.server.node.disk.store.ReadErrors;
 import dev.keelson.server.node.disk.store.StoreSnapshot;
 import dev.keelson.server.node.disk.store.Table;
 import dev.keelson.server.node.disk.store.Tables;
@@ -200,11 +203,13 @@ final class HistoryFolder implements HistoryStore, Closeable {
     try {
       Objects.requireNonNull(files.get(file)).read(offset, into, into.length);
       return true;
-    } catch (IOException e) {
-      if (!Thread.currentThread().isInterrupted() && !store.isStopped()) {
-        LOG.warn("Part of the history cannot be read, and is fetched again: {}", e.getMessage());
+    } catch (UnusableFolderException damage) {
+      if (!store.isStopped()) {
+        LOG.warn("Part of the history is fetched again. {}", damage.damage());
       }
       return false;
+    } catch (IOException e) {
+      throw new ReadFailedException(e);
     }
   }
 
@@ -315,7 +320,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
   }
 
   private Table open(long file) throws IOException {
-    Table table = new Table(pathOf(file), file, handles);
+    Table table = new Table(pathOf(file), file, handles, ReadErrors.of(store.isStopped()));
     files.put(file, table);
     return table;
   }

@@ -1,13 +1,16 @@
 package dev.keelson.server.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,22 @@ class HistoryFolderTest {
         worked = store.merge(() -> new Space(0, 100 * MIB, 90 * MIB));
       }
       assertThat(history.unsharedBytes()).isEqualTo(tableBytes);
+    }
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedForAMomentIsNotLost(@TempDir Path folder) throws IOException {
+    try (StoreOnDisk disk = new StoreOnDisk(folder)) {
+      assertThat(disk.history().write(1, sink -> sink.write(new byte[9], 0, 9))).isTrue();
+      Path file = folder.resolve("history/0000000000000001");
+      Path away = Files.move(file, folder.resolve("away"));
+      Files.createSymbolicLink(file, file);
+      assertThatThrownBy(() -> disk.history().read(1, 0, new byte[9]))
+          .isExactlyInstanceOf(ReadFailedException.class);
+
+      Files.delete(file);
+      Files.move(away, file);
+      assertThat(disk.history().read(1, 0, new byte[9])).isTrue();
     }
   }
 

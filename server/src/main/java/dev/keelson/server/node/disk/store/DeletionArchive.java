@@ -5,6 +5,7 @@ import dev.keelson.server.node.disk.store.Place.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,9 +78,8 @@ final class DeletionArchive {
     if (runs == null) {
       runs = new Run[extents.length()];
       try {
-        for (Place run : readDirectory().runs()) {
-          ManifestEntry unlisted = new ManifestEntry(0, 0, ManifestEntry.PRESENT, run);
-          runs[inRegion(run.extent())] = new Run(table, unlisted, null, indexes);
+        for (Run run : readRuns()) {
+          runs[inRegion(run.extent())] = run;
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -87,6 +87,14 @@ final class DeletionArchive {
       directory.put(runs, (long) RUN_HEAP_BYTES * runs.length);
     }
     return runs[inRegion(extent)];
+  }
+
+  List<Run> readRuns() throws IOException {
+    return readDirectory().runs().stream()
+        .map(
+            run ->
+                new Run(table, new ManifestEntry(0, 0, ManifestEntry.PRESENT, run), null, indexes))
+        .toList();
   }
 
   Directory readDirectory() throws IOException {

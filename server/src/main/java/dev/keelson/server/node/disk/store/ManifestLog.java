@@ -14,7 +14,6 @@ import dev.keelson.server.node.disk.wal.LogPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,14 +137,12 @@ final class ManifestLog {
    * Reads the manifest's file, which a quiet store may keep for months and only a start would read.
    * Returns false if it is damaged, which makes a rollover due. Commits may go on meanwhile.
    */
-  boolean scrub() throws ClosedChannelException {
+  boolean scrub() throws IOException {
     CheckpointRecord scrubbed = record;
     try {
       readEdits(scrubbed, _ -> {});
       return true;
-    } catch (ClosedChannelException stopping) {
-      throw stopping;
-    } catch (IOException e) {
+    } catch (UnusableFolderException damage) {
       damagedManifest = scrubbed.manifest();
       return scrubbed.manifest() != record.manifest(); // If so, a rollover has deleted it.
     }
@@ -298,7 +295,8 @@ final class ManifestLog {
   private void readEdits(CheckpointRecord found, Consumer<ManifestEdit> visitor)
       throws IOException {
     Path path = manifestFile(found.manifest());
-    try (Table file = new Table(path, found.manifest(), new ClockCache(1))) {
+    // Writing a manifest anew loses nothing, so an I/O error is given no time to pass.
+    try (Table file = new Table(path, found.manifest(), new ClockCache(1), ReadErrors.of(true))) {
       ByteBuffer head = ByteBuffer.allocate(Integer.BYTES).order(Table.ORDER);
       for (long at = 0; at < found.manifestBytes(); ) {
         file.read(at, head.array(), Integer.BYTES);

@@ -14,17 +14,14 @@ import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,7 +69,7 @@ public final class ObjectStore implements Closeable {
   private final Semaphore changes = new Semaphore(0);
   private final AtomicLong checkpointedBytes = new AtomicLong();
   private final AtomicLong mergeWaitNanos = new AtomicLong();
-  private final NavigableSet<Long> damagedPages = new ConcurrentSkipListSet<>();
+  private final DamagedPages damagedPages;
   private final AtomicLong lastDamagedPage = new AtomicLong(-1);
   private final AtomicLong damagedBlocks = new AtomicLong();
   private final AtomicLong damagedIndexes = new AtomicLong();
@@ -90,9 +87,10 @@ public final class ObjectStore implements Closeable {
     this.stopped = stopped;
     this.folder = folder;
     indexes = IndexCaches.within(limits);
-    tables = new Tables(folder, limits.openTables());
+    tables = new Tables(folder, limits.openTables(), stopped);
     log = new ManifestLog(folder);
     snapshots = new Snapshots(this, manifest);
+    damagedPages = new DamagedPages(manifest, snapshots);
     catalog = new Catalog(manifest, log, snapshots, tables, indexes, stopped);
     merger = new Merger(catalog, manifest, snapshots, tables, limits);
     checkpointWriter = new TableWriter(tables);
@@ -212,6 +210,7 @@ public final class ObjectStore implements Closeable {
     storedBytes = Run.bytesOf(runs);
     checkpointedBytes.addAndGet(storedBytes);
     catalog.warm(runs);
+    damagedPages.onCheckpoint();
     storedNanos = System.nanoTime();
     isHurried = false;
     merger.onCheckpoint();
@@ -242,8 +241,8 @@ public final class ObjectStore implements Closeable {
   }
 
   void onDamaged(DamagedBlockException damage) {
-    if (stopped || damage.getCause() instanceof ClosedChannelException) {
-      return; // The node is stopping.
+    if (stopped) {
+      return;
     }
     damagedPages.add(damage.page());
     if (lastDamagedPage.getAndSet(damage.page()) != damage.page()) {
@@ -260,8 +259,8 @@ public final class ObjectStore implements Closeable {
         LOG.warn("The manifest in {} is damaged, and will be written anew", folder);
         wakeMerging();
       }
-    } catch (ClosedChannelException stopping) {
-      // The scrub ends at its next pause.
+    } catch (IOException mayPass) {
+      LOG.debug("The manifest is left to the next scrub", mayPass);
     }
   }
 
@@ -270,7 +269,11 @@ public final class ObjectStore implements Closeable {
   }
 
   List<Long> takeDamagedPages() {
-    return Stream.generate(damagedPages::pollFirst).takeWhile(Objects::nonNull).toList();
+    return damagedPages.takeForRepair();
+  }
+
+  Set<Integer> damagedShardsOf(StoreSnapshot snapshot) {
+    return damagedPages.shardsOf(snapshot);
   }
 
   public void wakeMerging() {

@@ -1,7 +1,6 @@
 package dev.keelson.server.node.disk.store;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
 import java.io.IOException;
@@ -88,6 +87,26 @@ final class Overlay {
         cursor.visit(firstId + Long.numberOfTrailingZeros(slots), lookup);
       }
     }
+  }
+
+  /** Whether reading a page would take a block that is known to be damaged. */
+  static boolean showsDamage(List<Run> newestFirst, long page) {
+    int inExtent = Run.pageInExtent(Ids.of(page, 0));
+    long hidden = 0;
+    for (Run run : newestFirst) {
+      RunIndex index = run.indexOf(inExtent);
+      for (int block = index.firstBlockFrom(inExtent);
+          block < index.blocks() && index.page(block) == inExtent;
+          block++) {
+        if ((index.mask(block) & ~hidden) != 0
+            && index.length(block) > 0
+            && run.table().isBlockDamaged(index.offset(block))) {
+          return true;
+        }
+        hidden |= index.mask(block);
+      }
+    }
+    return false;
   }
 
   /** Whether a block holds a large value that the lookup has now taken from the index alone. */
@@ -195,10 +214,14 @@ final class Overlay {
         }
         int start = (int) (index.offset(block) - bufferOffset);
         table.verify(index.offset(block), buffer.array(), start, index.length(block));
-        verifiedBlock = block;
-      } catch (IOException e) {
-        throw new DamagedBlockException(page, e);
+      } catch (IOException unconfirmed) {
+        // Only a read of this block alone shows whose fault it was, and whether it lasts.
+        byte[] alone = table.readBlock(page, index.offset(block), index.length(block));
+        buffer = ByteBuffer.wrap(alone).order(Table.ORDER);
+        bufferOffset = index.offset(block);
+        unreadBlock = block + 1;
       }
+      verifiedBlock = block;
     }
 
     private void readAhead() throws IOException {

@@ -148,7 +148,7 @@ final class Run {
         && !indexFitsInCache()
         && partReads++ < READS_PER_PART * (place.blocks() / IndexSummary.PART_BLOCKS)) {
       try {
-        return known.read(table, place, page);
+        return Table.confirmingDamage(() -> known.read(table, place, page));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,152 +1,134 @@
 package dev.keelson.server.node.disk.store;
 
+import static dev.keelson.server.limits.ScrubLimits.SLICE_BYTES;
+
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
-import dev.keelson.server.host.ObjectVisitor;
+import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.limits.ScrubLimits;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Slowly reads all that the store would serve, to find damage while the other replicas still have
- * good copies. Like any read, it reports damaged pages to the store. The shards then fetch them
- * from a peer, and the next checkpoint hides the damaged blocks. It belongs to one thread.
+ * Slowly reads all the store's runs, also those that only old snapshots show, to find damage while
+ * the other replicas still have good copies. Like any read, it reports that to {@link
+ * DamagedPages}. It belongs to one thread.
  *
- * <p>It reads 8 MiB a second and then rests nine times as long, so a pass over 100 GB starts every
- * day and a half.
+ * <p>{@link ScrubLimits} has its pace.
  */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-  private static final long END_ID = Ids.firstOf(Ids.MAX_SHARDS);
-  private static final long BYTES_PER_SECOND = 8 << 20;
-
-  /** A snapshot keeps replaced versions on disk, so each is held for only this much reading. */
-  private static final long SLICE_BYTES = 8 << 20;
 
   /** The manifest is checked at the start of a pass, and about once an hour during it. */
-  private static final int SLICES_PER_MANIFEST = 4096;
+  private static final int SLICES_PER_MANIFEST = 32_768;
 
-  private static final int OBJECT_COST_BYTES = 32;
-  private static final int EXTENT_COST_BYTES = 4 << 10;
+  private static final int BLOCK_COST_BYTES = 256;
+  private static final int RUN_COST_BYTES = 4 << 10;
 
-  /** The rest after a pass, in lengths of that pass. */
-  private static final int REST_FACTOR = 9;
-
-  private static final Duration FIRST_REST = Duration.ofSeconds(10);
-  private static final Duration MIN_REST = Duration.ofMinutes(1);
+  /** Lets time pass. */
+  interface Pause {
+    void take(long micros) throws InterruptedException;
+  }
 
   private final ObjectStore store;
-  private long nextId;
+  private final Pause pause;
   private long sliceBytes;
   private long slices;
 
   public Scrubber(ObjectStore store) {
+    this(store, TimeUnit.MICROSECONDS::sleep);
+  }
+
+  Scrubber(ObjectStore store, Pause pause) {
     this.store = store;
+    this.pause = pause;
   }
 
   /** Scrubs until it is interrupted. */
   public void run() throws InterruptedException {
-    Thread.sleep(FIRST_REST);
-    startAnywhere();
-    pass(); // Only from there to the end.
+    pause.take(ScrubLimits.FIRST_REST_MICROS);
     while (true) {
-      Duration rest = pass().multipliedBy(REST_FACTOR);
-      Thread.sleep(rest.compareTo(MIN_REST) > 0 ? rest : MIN_REST);
+      long slicesBefore = slices;
+      pass();
+      pause.take(ScrubLimits.restMicros((slices - slicesBefore) * SLICE_BYTES));
     }
   }
 
-  /** Checks the next slice. Returns false once it has reached the end, and then starts over. */
-  boolean checkSlice() {
-    StoreSnapshot snapshot = store.snapshot();
-    try {
-      for (sliceBytes = 0; sliceBytes < SLICE_BYTES; ) {
-        long extent = snapshot.nextExtent(Run.extentOf(nextId), _ -> true);
-        if (extent >= Run.extentOf(END_ID)) {
-          nextId = 0;
-          return false;
-        }
-        checkExtent(snapshot, extent);
+  /**
+   * Checks the runs that there are now. It starts anywhere, so that a node that restarts often does
+   * not check the same part each time.
+   */
+  void pass() throws InterruptedException {
+    store.scrubManifest();
+    List<Run> runs = new ArrayList<>(store.runs().toList());
+    Collections.rotate(runs, ThreadLocalRandom.current().nextInt());
+    while (!runs.isEmpty()) {
+      Run run = runs.removeLast();
+      if (run.isArchive()) {
+        read(() -> run.archive().readRuns()).ifPresent(runs::addAll);
+      } else {
+        check(run);
       }
-      return true;
-    } finally {
-      snapshot.release();
     }
   }
 
-  /** So that a node that restarts often does not check the same part each time. */
-  private void startAnywhere() {
-    long skipped = ThreadLocalRandom.current().nextLong(Math.max(1, store.runCount()));
-    nextId =
-        store.runs().skip(skipped).findFirst().map(run -> Run.firstIdOf(run.extent())).orElse(0L);
+  /** Reads the index from the disk, even if it is cached. */
+  private void check(Run run) throws InterruptedException {
+    Table table = run.table();
+    RunIndex index = read(() -> RunIndex.read(table, run.place())).orElse(RunIndex.EMPTY);
+    charge(RUN_COST_BYTES + run.place().indexBytes());
+    for (int block = 0; block < index.blocks() && !table.isClosed(); block++) {
+      long page = Ids.page(Run.firstIdOf(run.extent())) + index.page(block);
+      long offset = index.offset(block);
+      int length = index.length(block);
+      if (length > 0 && !table.isBlockDamaged(offset)) {
+        var _ = read(() -> table.readBlock(page, offset, length));
+        charge(BLOCK_COST_BYTES + length);
+      }
+    }
   }
 
-  private Duration pass() throws InterruptedException {
-    Duration total = Duration.ZERO;
-    for (boolean more = true; more; ) {
-      if (slices++ % SLICES_PER_MANIFEST == 0 || total.isZero()) {
+  /** Reports damage, and waits for any other error to pass. Empty if the read does not succeed. */
+  private <T> Optional<T> read(Table.CheckedRead<T> read) throws InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return Optional.of(read.run());
+      } catch (DamagedBlockException e) {
+        store.onDamaged(e);
+      } catch (UnusableFolderException e) {
+        LOG.error("An index of the store cannot be read: {}", e.getMessage());
+        store.onDamagedIndex();
+      } catch (IOException | ReadFailedException e) {
+        boolean isMergedAway =
+            e instanceof ClosedChannelException || e.getCause() instanceof ClosedChannelException;
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        } else if (tries == ScrubLimits.MAX_TRIES) {
+          LOG.warn("The scrub passes over a part of the store that it cannot read", e);
+        } else if (!isMergedAway) {
+          pause.take(ScrubLimits.RETRY_MICROS);
+          continue;
+        }
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void charge(int bytes) throws InterruptedException {
+    for (sliceBytes += bytes; sliceBytes >= SLICE_BYTES; sliceBytes -= SLICE_BYTES) {
+      pause.take(ScrubLimits.pauseMicros(SLICE_BYTES));
+      if (++slices % SLICES_PER_MANIFEST == 0) {
         store.scrubManifest();
       }
-      more = checkSlice();
-      Duration pause = Duration.ofSeconds(sliceBytes).dividedBy(BYTES_PER_SECOND);
-      Thread.sleep(pause);
-      total = total.plus(pause);
     }
-    return total;
-  }
-
-  private void checkExtent(StoreSnapshot snapshot, long extent) {
-    long endId = Run.firstIdOf(extent + 1);
-    sliceBytes += EXTENT_COST_BYTES;
-    if (nextId <= Run.firstIdOf(extent)) {
-      nextId = Run.firstIdOf(extent);
-      snapshot.stack(extent).forEach(this::checkIndex);
-    }
-    try {
-      snapshot.scan(nextId, endId, this::visit);
-      if (sliceBytes < SLICE_BYTES) {
-        nextId = endId;
-      }
-    } catch (DamagedBlockException e) {
-      nextId = Ids.of(e.page() + 1, 0);
-      sliceBytes += Table.READ_BYTES;
-    } catch (UncheckedIOException e) {
-      reportBeyondRepair(e.getCause());
-      nextId = endId;
-    }
-  }
-
-  /** Reads it from the disk, even if it is cached. */
-  private void checkIndex(Run run) {
-    sliceBytes += run.place().indexBytes();
-    try {
-      RunIndex.read(run.table(), run.place());
-    } catch (IOException e) {
-      reportBeyondRepair(e);
-    }
-  }
-
-  private boolean visit(long id, long number, byte[] bytes, int offset, int length) {
-    nextId = id + 1;
-    sliceBytes += OBJECT_COST_BYTES + (length == ObjectVisitor.DELETED ? 0 : length);
-    return sliceBytes < SLICE_BYTES;
-  }
-
-  private void reportBeyondRepair(@Nullable IOException failure) {
-    if (isDamage(failure)) {
-      LOG.error(
-          "An index of the store cannot be read: {}",
-          failure == null ? null : failure.getMessage());
-      store.onDamagedIndex();
-    }
-  }
-
-  /** A table may also have been merged away, or the node may be stopping. */
-  private static boolean isDamage(@Nullable IOException failure) {
-    return !(failure instanceof ClosedChannelException);
   }
 }

@@ -35,6 +35,10 @@ final class Snapshots {
     present = sequence;
   }
 
+  synchronized long present() {
+    return present;
+  }
+
   synchronized StoreSnapshot take() {
     return add(new StoreSnapshot(store, manifest, present, Map.of()), -1);
   }

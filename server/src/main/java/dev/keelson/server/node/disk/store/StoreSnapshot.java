@@ -4,14 +4,19 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.host.PageLookup;
+import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.host.ScanProgress;
 import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.disk.store.CheckpointRecord.ShardSequence;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +79,7 @@ public final class StoreSnapshot implements StoredObjects {
   }
 
   /** The first extent from this one upwards that may hold something, or {@link Long#MAX_VALUE}. */
-  long nextExtent(long from, Predicate<Place> wanted) {
+  private long nextExtent(long from, Predicate<Place> wanted) {
     return manifest.nextExtent(from, this::sequenceOf, wanted);
   }
 
@@ -101,40 +106,49 @@ public final class StoreSnapshot implements StoredObjects {
 
   private void scan(
       long fromId, long toId, long since, Predicate<Place> wanted, ObjectVisitor visitor) {
-    long[] nextId = {fromId};
-    ObjectVisitor noting =
-        (id, number, bytes, offset, length) -> {
-          nextId[0] = id + 1;
-          return visitor.visit(id, number, bytes, offset, length);
-        };
-    outlastMerges(() -> tryScan(nextId[0], toId, since, wanted, noting));
+    ScanProgress progress = new ScanProgress(fromId, visitor);
+    for (long nextId = fromId; ; ) {
+      long changes = manifest.changes();
+      try {
+        tryScan(nextId, toId, since, wanted, progress);
+        return;
+      } catch (UncheckedIOException | ReadFailedException e) {
+        nextId = progress.resumeAfter(e);
+        throwUnlessMerged(e, changes);
+      }
+    }
   }
 
   @Override
   public void read(PageLookup lookup) {
     long extent = Run.extentOf(Ids.of(lookup.page(), 0));
-    outlastMerges(
-        () -> Overlay.read(runsToRead(extent, place -> place.newest() > lookup.since()), lookup));
-  }
-
-  /** Repeats a read if a merge has closed a table under it, and reports any damage. */
-  private void outlastMerges(Runnable read) {
     while (true) {
       long changes = manifest.changes();
       try {
-        read.run();
+        Overlay.read(runsToRead(extent, place -> place.newest() > lookup.since()), lookup);
         return;
-      } catch (UncheckedIOException | DamagedBlockException e) {
-        if (!(e.getCause() instanceof ClosedChannelException) || changes == manifest.changes()) {
-          if (e instanceof DamagedBlockException damage) {
-            store.onDamaged(damage);
-          } else if (store.isStopped()) {
-            throw new DamagedBlockException(DamagedBlockException.MANY_PAGES, e);
-          }
-          throw e;
-        }
+      } catch (UncheckedIOException | ReadFailedException e) {
+        throwUnlessMerged(e, changes);
       }
     }
+  }
+
+  /** Returns only if a merge has closed a table under the read. It reports any damage. */
+  private void throwUnlessMerged(RuntimeException failure, long changesBefore) {
+    if (failure.getCause() instanceof ClosedChannelException
+        && changesBefore != manifest.changes()) {
+      return;
+    } else if (failure instanceof DamagedBlockException damage) {
+      store.onDamaged(damage);
+      throw damage;
+    }
+    throw switch (failure.getCause()) {
+      case UnusableFolderException index when store.isStopped() ->
+          new DamagedBlockException(DamagedBlockException.MANY_PAGES, index);
+      case UnusableFolderException _ -> failure;
+      case IOException mayPass -> new ReadFailedException(mayPass);
+      case null, default -> failure;
+    };
   }
 
   private void tryScan(
@@ -168,6 +182,11 @@ public final class StoreSnapshot implements StoredObjects {
   @Override
   public void tryRead(List<? extends PageLookup> lookups) {
     MappedReader.tryRead(this, lookups);
+  }
+
+  @Override
+  public Set<Integer> damagedShards() {
+    return store.damagedShardsOf(this);
   }
 
   @Override

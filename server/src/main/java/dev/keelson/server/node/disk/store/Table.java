@@ -1,5 +1,7 @@
 package dev.keelson.server.node.disk.store;
 
+import dev.keelson.server.host.DamagedBlockException;
+import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import java.io.Closeable;
@@ -10,6 +12,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * found to be in the page cache.
  *
  * <p>Only so many tables are open at once. A read opens its table again if it has to.
+ *
+ * <p>A read throws {@link UnusableFolderException} for bytes that are wrong or lost. Any other
+ * failure may pass.
  */
 public final class Table implements Closeable {
   static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
@@ -34,12 +41,24 @@ public final class Table implements Closeable {
   private final Path path;
   private final long bytes;
   private final ClockCache.Slot<OpenTable> handle;
+  private final ReadErrors errors;
+
+  /** Where the blocks begin that are known to be damaged. */
+  private final Set<Long> damagedBlocks = ConcurrentHashMap.newKeySet();
+
   private volatile boolean closed;
 
-  public Table(Path path, long number, ClockCache openTables) throws IOException {
+  /** A read that checks its bytes. */
+  interface CheckedRead<T> {
+    T run() throws IOException;
+  }
+
+  public Table(Path path, long number, ClockCache openTables, ReadErrors errors)
+      throws IOException {
+    this.errors = errors;
     this.number = number;
     this.path = path;
-    bytes = Files.exists(path) ? Files.size(path) : 0;
+    bytes = Files.notExists(path) ? 0 : Files.size(path);
     handle = openTables.slot(OpenTable::release);
   }
 
@@ -71,9 +90,37 @@ public final class Table implements Closeable {
   /** Reads and checks a section. The length includes its checksum. */
   byte[] readSection(long offset, int length) throws IOException {
     byte[] section = new byte[length];
-    read(offset, section, length);
-    verify(offset, section, 0, length);
-    return section;
+    return confirmingDamage(
+        () -> {
+          read(offset, section, length);
+          verify(offset, section, 0, length);
+          return section;
+        });
+  }
+
+  /** Reads and checks a block of objects, and remembers if it is damaged. */
+  byte[] readBlock(long page, long offset, int length) {
+    try {
+      return readSection(offset, length);
+    } catch (UnusableFolderException damage) {
+      damagedBlocks.add(offset);
+      throw new DamagedBlockException(page, damage);
+    } catch (IOException e) {
+      throw new ReadFailedException(e);
+    }
+  }
+
+  boolean isBlockDamaged(long offset) {
+    return damagedBlocks.contains(offset);
+  }
+
+  /** Bytes may also go wrong on their way from the disk, so only a second failure is damage. */
+  static <T> T confirmingDamage(CheckedRead<T> read) throws IOException {
+    try {
+      return read.run();
+    } catch (UnusableFolderException unconfirmed) {
+      return read.run();
+    }
   }
 
   /** Checks that the file reaches this far. */
@@ -105,6 +152,10 @@ public final class Table implements Closeable {
     handle.clear();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Never waits. The caller must release it. */
   @Nullable OpenTable retainIfOpen() {
     return handle.get() instanceof OpenTable open && open.tryRetain() ? open : null;
@@ -116,11 +167,17 @@ public final class Table implements Closeable {
       try {
         int read = open.file().read(into, offset);
         checkNotClosed(); // Or else the bytes may be those of the file's next use.
+        errors.onSuccess(offset, read);
         return read;
       } catch (ClosedChannelException e) {
         if (closed || Thread.currentThread().isInterrupted()) {
           throw e;
         }
+      } catch (IOException e) {
+        throw errors.onFailure(offset)
+            ? UnusableFolderException.damaged(
+                path, "byte %d cannot be read (%s)".formatted(offset, e.getMessage()))
+            : e;
       } finally {
         open.release();
       }
@@ -147,7 +204,7 @@ public final class Table implements Closeable {
   }
 
   private void checkExists() throws IOException {
-    if (!Files.exists(path)) {
+    if (Files.notExists(path)) {
       throw UnusableFolderException.damaged(path, "it is missing");
     }
   }

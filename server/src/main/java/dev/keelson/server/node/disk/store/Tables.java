@@ -29,6 +29,7 @@ public final class Tables implements Closeable {
   private record Spare(Path path, long bytes) {}
 
   private final Path folder;
+  private final boolean stopped;
   private final Map<Long, Table> known = new ConcurrentHashMap<>();
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
   private final AtomicLong lastNumber = new AtomicLong();
@@ -39,7 +40,8 @@ public final class Tables implements Closeable {
   /** What the known tables and the spares take. */
   private final AtomicLong bytes = new AtomicLong();
 
-  Tables(Path folder, int mostOpen) {
+  Tables(Path folder, int mostOpen, boolean stopped) {
+    this.stopped = stopped;
     this.folder = folder;
     handles = new ClockCache(mostOpen);
   }
@@ -65,7 +67,7 @@ public final class Tables implements Closeable {
   Table get(long number) throws IOException {
     Table table = known.get(number);
     if (table == null) {
-      table = new Table(pathOf(number), number, handles);
+      table = new Table(pathOf(number), number, handles, ReadErrors.of(stopped));
       known.put(number, table);
       bySize.add(table);
       bytes.addAndGet(table.bytes());

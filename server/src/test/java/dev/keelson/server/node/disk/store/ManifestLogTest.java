@@ -153,7 +153,7 @@ class ManifestLogTest {
 
   private List<ManifestEntry> recover() throws IOException {
     log = new ManifestLog(folder);
-    return log.recover(new Tables(folder, 1));
+    return log.recover(new Tables(folder, 1, false));
   }
 
   private List<String> names() throws IOException {

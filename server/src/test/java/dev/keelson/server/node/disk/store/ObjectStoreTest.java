@@ -233,7 +233,7 @@ class ObjectStoreTest {
   void askingWhatIsAtHandIsSafeWhileTheTableCloses() throws Exception {
     Path file = Files.write(folder.resolve("closing"), new byte[1 << 18]);
     for (int round = 0; round < 300; round++) {
-      Table table = new Table(file, 1, new ClockCache(1));
+      Table table = new Table(file, 1, new ClockCache(1), ReadErrors.of(false));
       table.read(0, new byte[1], 1);
       CountDownLatch asking = new CountDownLatch(1);
       CompletableFuture<Void> asker =

@@ -125,7 +125,7 @@ class StoreRacesTest {
   void anArchiveDoesNotBringBackAShardThatWasDroppedWhileItWasWritten() throws Exception {
     Path other = Files.createDirectory(folder.resolve("other"));
     Manifest manifest = new Manifest();
-    try (Tables tables = new Tables(other, LIMITS.openTables())) {
+    try (Tables tables = new Tables(other, LIMITS.openTables(), false)) {
       Catalog catalog =
           new Catalog(
               manifest,

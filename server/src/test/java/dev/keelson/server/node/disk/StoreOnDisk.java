@@ -1,0 +1,58 @@
+package dev.keelson.server.node.disk;
+
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.host.HistoryStore;
+import dev.keelson.server.host.StoredObjects;
+import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.store.ObjectStore;
+import dev.keelson.server.node.disk.store.StoreLimits;
+import dev.keelson.server.node.disk.wal.LogPosition;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A real store and history folder, without the threads that a {@link Disk} runs behind them. */
+public final class StoreOnDisk implements Closeable {
+  private final ObjectStore store;
+  private final HistoryFolder history;
+
+  public StoreOnDisk(Path folder) throws IOException {
+    if (Files.notExists(folder.resolve("store"))) {
+      ObjectStore.create(Files.createDirectory(folder.resolve("store")));
+    }
+    store = ObjectStore.open(folder.resolve("store"), new StoreLimits(1 << 20, 1000, 64));
+    history = new HistoryFolder(folder.resolve("history"), store, HistoryLimits.DEFAULT, 64);
+  }
+
+  public HistoryStore history() {
+    return history;
+  }
+
+  public byte[] state() {
+    return store.state();
+  }
+
+  public StoredObjects snapshot() {
+    return store.snapshot();
+  }
+
+  public void store(Checkpoint checkpoint) throws IOException, InterruptedException {
+    store.hurry();
+    store.store(checkpoint, new LogPosition(3, 8192, 17));
+  }
+
+  /** Does the merges that are due, and deletes what the history has let go of. */
+  public void tidy() throws IOException, InterruptedException {
+    for (boolean worked = true; worked; ) {
+      worked = store.merge(() -> new Space(0, 1L << 30, 0));
+    }
+    history.sweep();
+  }
+
+  @Override
+  public void close() {
+    history.close();
+    store.close();
+  }
+}
