@@ -124,7 +124,7 @@ class ArchitectureTest {
     String entryPoints =
         "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
-            + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
+            + "|core.(Genesis|Salvage)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";
     noClasses()
         .that()
         .resideOutsideOfPackage("dev.keelson.server..")
