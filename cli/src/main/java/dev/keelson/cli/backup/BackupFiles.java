@@ -35,13 +35,12 @@ public final class BackupFiles implements AutoCloseable {
   }
 
   /** Checks every byte of a backup, and of any that build on it. The first may be incremental. */
-  public static List<BackupSet> verify(List<Path> files, Scope scope, Meter meter)
-      throws IOException {
+  public static RestorePlan verify(List<Path> files, Scope scope, Meter meter) throws IOException {
     return verify(files, scope, false, meter);
   }
 
   /** The files' beginnings are compared first, so that a wrong file is refused at once. */
-  static List<BackupSet> verify(List<Path> files, Scope scope, boolean needsFull, Meter meter)
+  static RestorePlan verify(List<Path> files, Scope scope, boolean needsFull, Meter meter)
       throws IOException {
     try (BackupFiles checked = new BackupFiles(meter)) {
       for (Path file : files) {
@@ -51,7 +50,7 @@ public final class BackupFiles implements AutoCloseable {
         checked.checkParts(backup, scope);
       }
       checked.checkBytes();
-      return List.copyOf(checked.chain);
+      return new RestorePlan(List.copyOf(checked.chain));
     }
   }
 

@@ -2,10 +2,8 @@ package dev.keelson.cli.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -28,7 +26,9 @@ public final class BackupSet {
     }
     int number = reader.preamble().part().number();
     BackupReader twin = byPart.putIfAbsent(number, reader);
-    if (twin != null && partCount() > 1) {
+    // Increments of successive nights without a commit have one name.
+    boolean isIdle = preamble().origin().since() == preamble().header().commitNumber();
+    if (twin != null && partCount() > 1 && !isIdle) {
       throw new IOException(
           "%s and %s are both part %d.".formatted(twin.file(), reader.file(), number));
     }
@@ -80,17 +80,18 @@ public final class BackupSet {
             ends.getFirst().roots()));
   }
 
-  /** Those that all parts at hand list. Any other was named or dropped between their starts. */
-  List<Section.Baseline> baselines() {
-    List<Section.Baseline> common = new ArrayList<>(preamble().past().baselines());
+  /** Those that any part at hand lists, oldest first. They can change between two parts' starts. */
+  Collection<Section.Baseline> baselines() {
+    SortedMap<Long, Section.Baseline> bySerial = new TreeMap<>();
     for (BackupReader part : byPart.values()) {
-      Set<Long> serials =
-          part.preamble().past().baselines().stream()
-              .map(Section.Baseline::serial)
-              .collect(Collectors.toSet());
-      common.removeIf(baseline -> !serials.contains(baseline.serial()));
+      part.preamble().past().baselines().forEach(each -> bySerial.put(each.serial(), each));
     }
-    return common;
+    return bySerial.values();
+  }
+
+  /** Whether every part at hand has a stage of this commit. */
+  boolean hasStage(long commit) {
+    return byPart.values().stream().allMatch(part -> part.index().baselines().contains(commit));
   }
 
   Collection<BackupReader> files() {

@@ -53,10 +53,12 @@ public final class Restore {
    */
   public record Result(List<Integer> partsToLoad, boolean rehearsal) {}
 
+  private final RestorePlan plan;
   private final List<BackupSet> chain;
 
-  private Restore(List<BackupSet> chain) {
-    this.chain = chain;
+  private Restore(RestorePlan plan) {
+    this.plan = plan;
+    chain = plan.chain();
   }
 
   /**
@@ -70,14 +72,7 @@ public final class Restore {
   /** Does the same for files that may be only some of their backups' parts. */
   public static Restore of(List<Path> files, BackupFiles.Scope scope, Meter meter)
       throws IOException {
-    Restore restore = new Restore(BackupFiles.verify(files, scope, true, meter));
-    if (restore.contents().end().roots().stream()
-        .anyMatch(root -> root.name().equals(UNFINISHED))) {
-      throw new IOException(
-          files.getLast()
-              + " was salvaged from an unfinished restore, and lacks objects. Use that restore's backup.");
-    }
-    return restore;
+    return new Restore(BackupFiles.verify(files, scope, true, meter));
   }
 
   /** The backups, in order. */
@@ -124,6 +119,7 @@ public final class Restore {
         leap(admin);
         List<Integer> partsToLoad = load(admin, cluster.withRehearsal(true), meter, notes);
         if (!partsToLoad.isEmpty()) {
+          noteMissingBaselines(database, notes);
           return new Result(partsToLoad, true);
         }
       }
@@ -138,8 +134,8 @@ public final class Restore {
       AdminClient admin, ClientOptions cluster, Meter meter, Consumer<String> notes)
       throws IOException {
     Database database = admin.database();
-    Stops stops = new Stops(admin, chain);
-    NavigableSet<ChainStage> steps = stops.steps();
+    Stops stops = new Stops(admin, plan);
+    NavigableSet<ChainStage> steps = plan.stops();
     List<Integer> own = chain.getFirst().parts();
     ChainStage announced = ChainStage.START;
     for (RestoreMark mark; (mark = markIn(database).orElse(null)) != null; ) {
@@ -188,13 +184,7 @@ public final class Restore {
   private void noteMissingBaselines(Database database, Consumer<String> notes) {
     Set<String> kept =
         database.history().baselines().stream().map(Baseline::name).collect(Collectors.toSet());
-    for (Section.Baseline baseline : chain.getLast().preamble().past().baselines()) {
-      if (!kept.contains(baseline.name())) {
-        notes.accept(
-            "The baseline \"%s\" is not restored. It was named or dropped while the backup was being taken."
-                .formatted(baseline.name()));
-      }
-    }
+    plan.omissions(kept).forEach(notes);
   }
 
   /** The first run words the source, and the target takes no other after that. */

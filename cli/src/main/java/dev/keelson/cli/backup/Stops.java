@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,30 +32,13 @@ final class Stops {
   private final AdminClient admin;
   private final Database database;
   private final List<BackupSet> chain;
-  private final Map<Long, List<Section.Baseline>> byCommit;
+  private final RestorePlan plan;
 
-  Stops(AdminClient admin, List<BackupSet> chain) {
+  Stops(AdminClient admin, RestorePlan plan) {
     this.admin = admin;
-    this.chain = chain;
+    this.plan = plan;
+    chain = plan.chain();
     database = admin.database();
-    byCommit =
-        chain.getLast().baselines().stream()
-            .collect(Collectors.groupingBy(Section.Baseline::commit));
-  }
-
-  /** The stages that the last backup's baselines name and all files at hand have, and the end. */
-  NavigableSet<ChainStage> steps() {
-    NavigableSet<ChainStage> steps = new TreeSet<>();
-    for (int backup = 0; backup < chain.size(); backup++) {
-      List<BackupIndex> files = chain.get(backup).indexes();
-      for (long commit : byCommit.keySet()) {
-        if (files.stream().allMatch(file -> file.baselines().contains(commit))) {
-          steps.add(new ChainStage(backup, commit));
-        }
-      }
-    }
-    steps.add(new ChainStage(chain.size() - 1, Section.Stage.LAST));
-    return steps;
   }
 
   /** Keeps the step's baselines, unless a part lacks them and has gone past. */
@@ -66,7 +47,7 @@ final class Stops {
       setRoots(step, chain.get(step.backup()).indexes().getFirst().rootsAt(step.commit()));
       long folded = database.read(view -> allWaitAt(view, step) ? view.commitNumber() : 0L);
       if (folded != 0) {
-        keep(Objects.requireNonNull(byCommit.get(step.commit())), folded);
+        keep(plan.baselinesAt(step), folded);
       }
     }
     database.write(
@@ -84,12 +65,15 @@ final class Stops {
     setRoots(end, chain.getLast().contents().end().roots());
   }
 
+  /** Skips those that an earlier stop has kept, which showed the same state. */
   private void keep(List<Section.Baseline> baselines, long commit) {
     for (Section.Baseline each : baselines) {
-      admin.restoreBaseline(
-          new Request.Admin.RestoreBaseline(
-              each.name(), commit, each.author(), each.millis(), each.rank() - RANKS));
-      var _ = database.history().keep(each.name(), commit);
+      if (database.history().baseline(each.name()).isEmpty()) {
+        admin.restoreBaseline(
+            new Request.Admin.RestoreBaseline(
+                each.name(), commit, each.author(), each.millis(), each.rank() - RANKS));
+        var _ = database.history().keep(each.name(), commit);
+      }
     }
   }
 

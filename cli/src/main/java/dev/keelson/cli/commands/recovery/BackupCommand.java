@@ -1,10 +1,13 @@
 package dev.keelson.cli.commands.recovery;
 
+import static dev.keelson.cli.console.Printable.printable;
+
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.BackupFiles;
 import dev.keelson.cli.backup.BackupSet;
 import dev.keelson.cli.backup.Contents;
 import dev.keelson.cli.backup.Meter;
+import dev.keelson.cli.backup.RestorePlan;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
@@ -45,8 +48,8 @@ import picocli.CommandLine.TypeConversionException;
         A backup may have 2 to 1,000 parts, which need an admin's credentials. Each holds
         every N-th shard and all the roots. A part can be started, or taken again, while the
         history has its commit. A baseline that is named or dropped between the starts of two
-        parts may be left out. A part taken again after that fits only a restore that has not
-        begun to load that part.""")
+        parts is restored only if every part has its commit. Otherwise `verify` and `restore` name
+        it. A part taken again after that fits only a restore that has not begun to load that part.""")
 public final class BackupCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
@@ -167,14 +170,15 @@ public final class BackupCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      for (BackupSet backup :
-          BackupFiles.verify(files, someParts.scope(), progress().meter("Checked"))) {
+      RestorePlan plan = BackupFiles.verify(files, someParts.scope(), progress().meter("Checked"));
+      for (BackupSet backup : plan.chain()) {
         String subject =
             backup.parts().size() == 1
                 ? backup.file() + " is"
                 : "%s and %d more are".formatted(backup.file(), backup.parts().size() - 1);
         out().println(subject + " whole: " + describe(backup));
       }
+      plan.omissions().forEach(note -> err().println(printable(note)));
       return 0;
     }
   }
