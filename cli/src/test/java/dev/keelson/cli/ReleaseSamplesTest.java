@@ -2,26 +2,18 @@ package dev.keelson.cli;
 
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.keelson.cli.SampleShip.Deck;
 import dev.keelson.cli.SampleShip.Pipe;
 import dev.keelson.cli.SampleValves.Valve;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Claim;
-import dev.keelson.client.ClientOptions;
 import dev.keelson.client.History;
 import dev.keelson.client.LockedException;
 import dev.keelson.objects.Keelson;
-import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
-import dev.keelson.server.host.Tuning;
-import dev.keelson.server.node.Node;
-import dev.keelson.server.node.NodeConfig;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -31,46 +23,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What each release stored opens whole. The README beside the samples describes them. */
-class ReleaseSamplesTest {
-  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
-  enum Release {
-    FIRST("0.1.0", "ship.backup"),
-    SECOND("0.2.0", "ship.backup", "later.backup"),
-    THIRD("0.3.0", "ship.backup", "later.backup"),
-    FOURTH("0.4.0", "ship.backup", "later.backup");
-
-    private final String version;
-    private final List<String> backups;
-
-    Release(String version, String... backups) {
-      this.version = version;
-      this.backups = List.of(backups);
-    }
-
-    boolean hasValves() {
-      return compareTo(FOURTH) >= 0;
-    }
-
-    Path sample(String name) {
-      return Path.of("src/test/resources/release-" + version, name);
-    }
-  }
-
-  @TempDir Path folder;
-
+class ReleaseSamplesTest extends SamplesFixture {
   @ParameterizedTest
   @EnumSource
   void dataFoldersOfAKilledClusterKeepEveryCommitAndLock(Release release) throws IOException {
@@ -182,7 +141,7 @@ class ReleaseSamplesTest {
   @EnumSource
   void cacheFileHoldsAllThatWasRead(Release release) throws IOException {
     unpackCluster(release);
-    Path cache = Files.copy(release.sample("ship.cache"), folder.resolve("ship.cache"));
+    Path cache = copyOf(release, "ship.cache");
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options.withCacheFile(cache))) {
@@ -195,15 +154,16 @@ class ReleaseSamplesTest {
   @ParameterizedTest
   @EnumSource
   void backupsAreRestoredWhole(Release release) throws IOException {
-    List<Path> chain = release.backups.stream().map(release::sample).toList();
-    chain.forEach(backup -> keelson("backup", "verify", backup).succeeds());
+    List<Path> chain = backupsOf(release);
+    chain.forEach(backup -> keelson("backup", "verify", "--some-parts", backup).succeeds());
+    keelson("backup", "verify", chain).succeeds();
     assertLoadedWhole(release, List.of("restore", "--promote", GONE), chain);
   }
 
   @ParameterizedTest
   @EnumSource
   void exportIsImportedWhole(Release release) throws IOException {
-    assertLoadedWhole(release, List.of("import"), List.of(release.sample("ship.jsonl")));
+    assertLoadedWhole(release, List.of("import"), List.of(copyOf(release, "ship.jsonl")));
   }
 
   /** A promotion calls the addresses that the backup names, so it takes its turn too. */
@@ -261,100 +221,6 @@ class ReleaseSamplesTest {
     for (Ref<Pipe> claimed : List.of(pipes.get(3), pipes.get(7))) {
       assertThatThrownBy(() -> db.write(tx -> tx.delete(claimed)))
           .isInstanceOf(LockedException.class);
-    }
-  }
-
-  private static List<Ref<Pipe>> pipes(Keelson db) {
-    return db.read(tx -> tx.get(tx.root(SampleShip.DECK)).pipes());
-  }
-
-  /** New objects must not take the place of old ones, deleted or not. */
-  private static void assertWholeAndWritable(Release release, Keelson db) {
-    db.write(
-        tx -> {
-          assertWhole(release, tx);
-          for (Ref<Pipe> near : tx.get(tx.root(SampleShip.DECK)).pipes()) {
-            tx.create(new Pipe("new", 0, Optional.empty()), near);
-          }
-          // The records that wrote these read them whole, and so may replace them.
-          tx.modify(tx.root(SampleShip.SURVEY), survey -> survey);
-          if (release.hasValves()) {
-            tx.root(SampleValves.BY_FRAME)
-                .entries(tx)
-                .forEach(valve -> tx.put(valve.getValue(), SampleValves.valve(valve.getKey())));
-          }
-        });
-    db.write(tx -> assertWhole(release, tx));
-  }
-
-  private static void assertWhole(Release release, ObjectView view) {
-    List<String> roots = new ArrayList<>(List.of("deck", "survey", SampleShip.DRAWING));
-    if (release.hasValves()) {
-      roots.add("valves");
-      assertThat(view.root(SampleValves.BY_FRAME).entries(view))
-          .extracting(valve -> Map.entry(valve.getKey(), view.get(valve.getValue())))
-          .containsExactlyElementsOf(
-              IntStream.range(0, SampleValves.VALVES)
-                  .mapToObj(frame -> Map.entry(frame, SampleValves.valve(frame)))
-                  .toList());
-    }
-    assertThat(view.raw().roots()).containsOnlyKeys(roots);
-    assertThat(view.get(view.root(SampleShip.SURVEY))).isEqualTo(SampleShip.survey());
-    assertThat(view.raw().get(view.raw().root(SampleShip.DRAWING).orElseThrow()))
-        .isEqualTo(SampleShip.drawing());
-    Deck deck = view.get(view.root(SampleShip.DECK));
-    assertThat(deck.pipes()).hasSize(SampleShip.PIPES);
-    Map<String, Ref<Pipe>> byName = new TreeMap<>();
-    for (int number = 0; number < SampleShip.PIPES; number++) {
-      Ref<Pipe> ref = deck.pipes().get(number);
-      Optional<Pipe> expected = SampleShip.pipe(number, deck.pipes());
-      assertThat(view.find(ref)).isEqualTo(expected);
-      expected.ifPresent(pipe -> byName.put(pipe.name(), ref));
-    }
-    assertThat(deck.byName().entries(view)).containsExactlyElementsOf(byName.entrySet());
-  }
-
-  private void unpackCluster(Release release) throws IOException {
-    unpack(release.sample("cluster.zip"));
-  }
-
-  private void unpack(Path archive) throws IOException {
-    try (ZipFile zip = new ZipFile(archive.toFile())) {
-      for (ZipEntry entry : Collections.list(zip.entries())) {
-        Path path = folder.resolve(entry.getName());
-        if (!entry.isDirectory()) {
-          Files.createDirectories(path.getParent());
-          Files.copy(zip.getInputStream(entry), path);
-        }
-      }
-    }
-  }
-
-  /** The folders name their nodes' ports, so test runs on one machine take turns by a file lock. */
-  private static FileChannel awaitTurn() throws IOException {
-    Path turn = Path.of(System.getProperty("java.io.tmpdir"), "keelson-release-samples.lock");
-    FileChannel channel = FileChannel.open(turn, CREATE, WRITE);
-    var _ = channel.lock(); // Closing the channel releases it.
-    return channel;
-  }
-
-  private void runCluster(Consumer<ClientOptions> test) throws IOException {
-    try (FileChannel _ = awaitTurn()) {
-      List<NodeConfig> configs =
-          List.of("node-1", "node-2", "node-3").stream()
-              .map(node -> folder.resolve(node).resolve("keelson.toml"))
-              .filter(Files::exists)
-              .map(NodeConfig::read)
-              .toList();
-      List<Node> nodes = new ArrayList<>();
-      try {
-        configs.forEach(config -> nodes.add(Node.start(config, Tuning.forHeap(512 << 20))));
-        test.accept(
-            ClientOptions.of(configs.stream().map(NodeConfig::advertise).toArray(String[]::new)));
-      } finally {
-        nodes.forEach(Node::close);
-      }
-      nodes.forEach(node -> assertThat(node.awaitStop()).isEmpty());
     }
   }
 }

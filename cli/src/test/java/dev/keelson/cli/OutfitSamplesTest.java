@@ -1,0 +1,91 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.ObjectView;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The baselines, the alternative and the session file that 0.5.0 stored open whole. */
+class OutfitSamplesTest extends SamplesFixture {
+  @Test
+  void baselinesOutlastTheEndOfTheUpgrade() throws IOException {
+    unpackCluster(Release.FIFTH);
+    for (int start = 0; start < 2; start++) {
+      runCluster(
+          options -> {
+            String at = "--cluster=" + String.join(",", options.addresses());
+            try (Keelson db = Keelson.connect(options)) {
+              assertBaselines(db);
+              keelson("status", "--wait", at).succeeds();
+              keelson("upgrade", "finish", at).succeeds();
+              assertWholeAndWritable(Release.FIFTH, db);
+              keelson("check", at).succeeds();
+            }
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ann, -20", "trial, -10"})
+  void unsavedEditsAreShownAndSaved(String name, int frame) throws IOException {
+    unpackCluster(Release.FIFTH);
+    Path file = copyOf(Release.FIFTH, "ann.work");
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options.withName("ann"));
+              var session = name.equals("ann") ? db.edit(file) : db.alternative(name)) {
+            assertShownAndSaved(db, session, name, frame);
+          }
+        });
+  }
+
+  @Test
+  void theRestoredChainHasTheBaselinesAndTheAlternative() throws IOException {
+    try (FileChannel _ = awaitTurn();
+        TestDatabase target = TestDatabase.start()) {
+      String at = "--cluster=" + target.addresses().getFirst();
+      keelson("restore", "--promote", GONE, at, backupsOf(Release.FIFTH)).succeeds();
+      Keelson db = Keelson.of(target.connect());
+      assertBaselines(db);
+      try (var trial = db.alternative(SampleOutfit.ALTERNATIVE)) {
+        assertShownAndSaved(db, trial, SampleOutfit.ALTERNATIVE, -10);
+      }
+    }
+  }
+
+  private static void assertBaselines(Keelson db) {
+    for (String name : List.of("approved", "released")) {
+      try (var baseline = db.history().asOf(name)) {
+        assertOutfit(baseline, IntStream.range(0, SampleOutfit.APPROVED));
+      }
+    }
+  }
+
+  private static void assertShownAndSaved(
+      Keelson db, ObjectEditingSession session, String name, int frame) {
+    assertThat(session.edits()).map(Object::toString).containsExactly("count", "fit");
+    assertThat(session.clashes()).isEmpty();
+    long shown = session.read(view -> countBesideTheNewFitting(view, name, frame));
+    session.save();
+    long saved = db.read(view -> countBesideTheNewFitting(view, name, frame));
+    assertThat(List.of(shown, saved)).containsOnly((long) SampleOutfit.FITTINGS);
+  }
+
+  private static long countBesideTheNewFitting(ObjectView view, String name, int frame) {
+    assertOutfit(
+        view, IntStream.concat(IntStream.of(frame), IntStream.range(0, SampleOutfit.FITTINGS)));
+    return view.get(view.root(SampleOutfit.countOf(name))).fittings();
+  }
+}
