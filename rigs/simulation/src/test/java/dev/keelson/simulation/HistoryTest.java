@@ -245,34 +245,21 @@ class HistoryTest {
   }
 
   @Test
-  void theSnapshotOfAKilledProcessGivesWayBeforeAnyHistory() {
+  void theSnapshotOfASleepingClientOutlastsAllOtherHistory() {
     scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
-    scene.cluster.limitHistory(60_000, 1 << 24);
-    User killed = scene.connect(scene.leader());
-    killed.call(Database::snapshot);
+    User sleeper = scene.connect(scene.leader());
+    Snapshot snapshot = sleeper.call(Database::snapshot);
     work(3);
-    killed.workstation.crash();
+    sleeper.workstation.program().freeze();
     scene.world.run(scene.cluster.tuning().deadNodeMicros());
-    work(80);
-    scene.cluster.limitHistory(62_000, 1 << 24); // So nothing goes for its age in the next second.
-    scene.world.run(SECONDS / 2); // The leader may still have a report from before.
-    long oldest = user.call(db -> db.history().oldest());
+    work(10);
 
-    // Each disk is short of room until it has dropped anything.
-    Map<Machine, Long> cramped = new HashMap<>();
-    founders.forEach(machine -> cramped.put(machine, machine.measure("history_seconds")));
-    assertThat(cramped.values()).allMatch(seconds -> seconds > 300);
     founders.forEach(machine -> machine.setSpareForHistory(-(1 << 20)));
-    for (int millis = 0; millis < 1000; millis++) {
-      scene.world.run(SECONDS / 1000);
-      founders.stream()
-          .filter(machine -> machine.measure("history_seconds") < cramped.get(machine))
-          .forEach(machine -> machine.setSpareForHistory(1 << 30));
-    }
+    work(10);
+    sleeper.workstation.program().thaw();
 
-    assertThat(founders).allMatch(machine -> machine.measure("history_seconds") < 300);
-    assertThat(user.<Long>call(db -> db.history().oldest())).isEqualTo(oldest);
-    assertThat(read(user, oldest)).isEqualTo(states.get((int) oldest));
+    assertThat(user.<Long>call(db -> db.history().oldest())).isGreaterThan(snapshot.commitNumber());
+    assertThat(sleeper.<byte[]>call(_ -> snapshot.get(counters[0]))).containsExactly(0);
   }
 
   @Test

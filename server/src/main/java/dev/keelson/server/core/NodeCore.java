@@ -423,6 +423,11 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
     }
     waiting.addAll(shards.waiting());
+    for (String name : shards.history().unobtainableBaselines()) {
+      waiting.add(
+          "lacks the baseline \"%s\", which no node that answers can supply.".formatted(name)
+              + " Bring back any node that is down or full. Otherwise it is lost, so drop it");
+    }
     if (waiting.isEmpty() && !feed.ledger().history().hasHorizon()) {
       waiting.add("was upgraded, and is comparing its history with the other nodes'");
     } else if (waiting.isEmpty() && shards.history().lacksHistory()) {

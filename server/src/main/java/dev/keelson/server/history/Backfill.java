@@ -16,16 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Compares what this node has with what the ledger wants kept, and fetches the difference: all of
- * it after a rebuild or a move, and a gap after an absence. It goes backwards from what the node
- * has to the horizon, and then makes an {@link Archive} for the pins before that. What has a
- * damaged file counts as lacking.
+ * it after a rebuild or a move, and a gap after an absence. It first makes an {@link Archive} for
+ * the baselines, then goes backwards from what the node has to the horizon, and then makes one for
+ * the snapshots before that. What has a damaged file counts as lacking.
  *
  * <p>The replica serves and counts meanwhile. But the cluster is not called healthy, and a move
  * does not end, until each want is filled and saved, all peers have said that they lack it too, or
@@ -53,6 +55,8 @@ final class Backfill {
    * @param mayLack the same, or it has yet to hear that from a peer
    * @param awaitsRoom whether it ran out of room for something only a moment ago
    * @param lacksRoomForPin whether a baseline or a live client's snapshot does not fit
+   * @param lacksBaseline whether it lacks one, for whatever reason
+   * @param unasked absent peers that may have something which all others lack
    * @param lostBefore it will not get the commits before this one: no peer has them, or they have
    *     not fitted for as long as a dead node is waited for. Otherwise 0
    */
@@ -61,8 +65,10 @@ final class Backfill {
       boolean mayLack,
       boolean awaitsRoom,
       boolean lacksRoomForPin,
+      boolean lacksBaseline,
+      List<Integer> unasked,
       long lostBefore) {
-    static final Standing COMPLETE = new Standing(false, false, false, false, 0);
+    static final Standing COMPLETE = new Standing(false, false, false, false, false, List.of(), 0);
   }
 
   /** What is known of a want. */
@@ -151,11 +157,18 @@ final class Backfill {
     boolean mayLack = false;
     boolean awaitsRoom = false;
     boolean lacksRoomForPin = false;
+    boolean lacksBaseline = false;
+    Set<Integer> unasked = new TreeSet<>();
     long lostBefore = 0;
     for (Want want : lacking(history.shard(shard), pins)) {
       State state = stateOf(want);
       lacks |= state == State.NEEDED;
       mayLack |= state.isOpen();
+      lacksBaseline |=
+          want instanceof Pinned pinned && pinned.numbers().longStream().anyMatch(pins::isBaseline);
+      if (state == State.GONE) {
+        unasked.addAll(attempt(want).unasked);
+      }
       awaitsRoom |=
           state == State.NO_ROOM && context.now() - attempt(want).sinceMicros < MOMENT_MICROS;
       if (want instanceof Hole hole && isLost(hole)) {
@@ -167,7 +180,31 @@ final class Backfill {
             pinned.numbers().longStream().anyMatch(pin -> Arrays.binarySearch(heard, pin) >= 0);
       }
     }
-    return new Standing(lacks, mayLack, awaitsRoom, lacksRoomForPin, lostBefore);
+    return new Standing(
+        lacks,
+        mayLack,
+        awaitsRoom,
+        lacksRoomForPin,
+        lacksBaseline,
+        List.copyOf(unasked),
+        lostBefore);
+  }
+
+  /** The pinned commits of which no peer that answers has some shard that this node lacks. */
+  LongStream unobtainablePins() {
+    return attempts.keySet().stream()
+        .filter(
+            want ->
+                stateOf(want) == State.GONE
+                    || (stateOf(want) == State.UNCONFIRMED
+                        && context.now() - attempt(want).sinceMicros > MOMENT_MICROS))
+        .flatMapToLong(
+            want ->
+                want instanceof Pinned(_, LongList numbers, boolean isCompaction)
+                        && numbers.size() == 1
+                        && !isCompaction
+                    ? numbers.longStream()
+                    : LongStream.empty());
   }
 
   /** The shards of which a fetch has failed, in order. Only these can have lost something. */
@@ -184,7 +221,7 @@ final class Backfill {
   boolean mayLackBetween(int shard, long after, long through) {
     ShardHistory past = history.shard(shard);
     List<Want> holes = holes(past, past.ranges(history.spans), through, setting.pins().get());
-    return Stream.concat(holes.stream().filter(hole -> stateOf(hole).isOpen()), unsaved.stream())
+    return Stream.concat(holes.stream().filter(this::mayExist), unsaved.stream())
         .anyMatch(
             want -> want instanceof Hole hole && hole.shard() == past && hole.number() > after);
   }
@@ -213,11 +250,18 @@ final class Backfill {
 
   private boolean isLost(Hole hole) {
     return switch (stateOf(hole)) {
-      case GONE -> !attempt(hole).withdrawn;
+      case GONE -> !attempt(hole).withdrawn && !mayExist(hole);
       case NO_ROOM -> context.now() - attempt(hole).sinceMicros > context.tuning().deadNodeMicros();
       case UNCONFIRMED -> hole.number() <= hole.shard().forgotten;
       case NEEDED -> false;
     };
+  }
+
+  /** Whether it could still be fetched, if only from a node that is absent and may return. */
+  private boolean mayExist(Want want) {
+    return stateOf(want).isOpen()
+        || (stateOf(want) == State.GONE
+            && !attempt(want).unasked.stream().allMatch(setting.peers()::isGoneForGood));
   }
 
   private State stateOf(Want want) {
@@ -266,32 +310,41 @@ final class Backfill {
     return wants;
   }
 
-  /** The holes, newest first, and then the pins that filling them would not reach. */
+  /**
+   * The baselines, then the holes, newest first, and then the snapshots that filling those would
+   * not reach.
+   */
   private List<Want> lacking(ShardHistory shard, Pins pins) {
     long newest = applied.applyAsLong(shard.shard);
-    List<Want> wants = holes(shard, shard.soundRanges(history.spans), newest, pins);
+    List<Want> holes = holes(shard, shard.soundRanges(history.spans), newest, pins);
     if (!hasPins(shard, pins)) {
-      return wants;
+      return holes;
     }
-    long reach = Math.max(fetchesBackTo(pins), newestHole(wants, State.GONE));
-    long cramped = newestHole(wants, State.NO_ROOM);
+    long reach = Math.max(fetchesBackTo(pins), newestHole(holes, State.GONE));
     long[] missing =
         Arrays.stream(pins.all())
-            .filter(
-                pin -> pin <= newest && (pin < reach || (pin < cramped && pins.isBaseline(pin))))
+            .filter(pin -> pin <= newest && (pin < reach || pins.isBaseline(pin)))
             .filter(readable(shard).negate())
             .toArray();
-    if (missing.length > 0) {
-      addPinned(shard, LongList.of(missing), wants);
-    }
+    List<Want> wants = new ArrayList<>();
+    addPinned(shard, LongList.of(Arrays.stream(missing).filter(pins::isBaseline).toArray()), wants);
+    wants.addAll(holes);
+    addPinned(
+        shard,
+        LongList.of(Arrays.stream(missing).filter(pin -> !pins.isBaseline(pin)).toArray()),
+        wants);
     return wants;
   }
 
-  /** If no peer has all of these pins, each half is asked for by itself. */
+  /** If no peer that answers has all of these pins, each half is asked for by itself. */
   private void addPinned(ShardHistory shard, LongList numbers, List<Want> wants) {
+    if (numbers.isEmpty()) {
+      return;
+    }
     Pinned all = new Pinned(shard, numbers, false);
     wants.add(all);
-    if (numbers.size() > 1 && attempt(all).state == State.GONE) {
+    State state = attempt(all).state;
+    if (numbers.size() > 1 && (state == State.GONE || state == State.UNCONFIRMED)) {
       addPinned(shard, numbers.subList(0, numbers.size() / 2), wants);
       addPinned(shard, numbers.subList(numbers.size() / 2, numbers.size()), wants);
     }

@@ -92,6 +92,7 @@ public final class History {
     private final List<HistoryFile> needless = List.copyOf(replaced);
     private final List<Archive> archives =
         shards.values().stream().flatMap(shard -> shard.archives.stream()).toList();
+    private final List<Patch> patches = List.copyOf(unsavedPatches);
     private volatile @Nullable Generation made;
     private TableValues table = new TableValues();
 
@@ -107,7 +108,7 @@ public final class History {
               current.first,
               closed.closedMillis,
               closed.through.get(CommitLog.SHARD),
-              spans.stream().filter(each -> each.saved).map(Span::image).toList(),
+              spans.stream().filter(each -> !each.equals(current)).map(Span::storedImage).toList(),
               shards.values().stream().map(ShardHistory::image).toList(),
               List.of());
     }
@@ -146,6 +147,7 @@ public final class History {
       coverageChanges++;
       spare = made;
       archives.forEach(archive -> archive.saved = true);
+      unsavedPatches.removeAll(patches);
       needless.forEach(file -> file.references().release());
       replaced.removeAll(needless);
     }
@@ -156,6 +158,9 @@ public final class History {
 
   /** Files that were merged into another. The last checkpoint may still list them. */
   public final List<HistoryFile> replaced = new ArrayList<>();
+
+  /** Those that no stored checkpoint lists. Nothing that they replace may go yet. */
+  final List<Patch> unsavedPatches = new ArrayList<>();
 
   private final CoreContext context;
   private final HistoryStore store;
@@ -275,6 +280,16 @@ public final class History {
     return Objects.requireNonNull(shards.get(shard));
   }
 
+  void addPatch(ShardHistory shard, Patch patch) {
+    shard.add(patch);
+    unsavedPatches.add(patch);
+  }
+
+  void leaveMemory(Span span) {
+    coverageChanges += span.saved ? 0 : 1;
+    span.leaveMemory();
+  }
+
   Stream<Patch> patches() {
     return shards.values().stream().flatMap(shard -> shard.patches.stream());
   }
@@ -343,7 +358,7 @@ public final class History {
     int index = indexOf(shard, number);
     return index >= 0
             && spans.get(index).generation != null
-            && shard(shard).patchesFrom(number).isEmpty()
+            && patchesToDisk(shard, number).isEmpty()
             && shard(shard).archiveOf(number) == null
         ? inMemory(index)
         : onDisk(shard, number);
@@ -368,8 +383,21 @@ public final class History {
     return null;
   }
 
+  /** The longest chain of patches from a number to one that a span has whole on disk, or none. */
+  List<Patch> patchesToDisk(int shard, long number) {
+    List<Patch> chain = shard(shard).patchesFrom(number);
+    while (!chain.isEmpty() && !isWholeOnDisk(shard, chain.getLast().stretch().through())) {
+      chain.removeLast();
+    }
+    return chain;
+  }
+
+  private boolean isWholeOnDisk(int shard, long number) {
+    return indexOnDisk(shard, number) >= 0 && !shard(shard).isInGap(number);
+  }
+
   private @Nullable ReadView inSpans(int shard, long number) {
-    List<Patch> patches = shard(shard).patchesFrom(number);
+    List<Patch> patches = patchesToDisk(shard, number);
     long end = patches.isEmpty() ? number : patches.getLast().stretch().through();
     int index = indexOnDisk(shard, end);
     if (index < 0 || shard(shard).isInGap(end)) {

@@ -35,12 +35,13 @@ public record HistoryImage(
     return new HistoryImage(generation, cutMillis, commitNumber, spans, shards, held);
   }
 
+  /** With a span whose file has been written, in place of what was listed of it. */
   HistoryImage with(SpanImage saved) {
     return new HistoryImage(
         generation,
         cutMillis,
         commitNumber,
-        Stream.concat(spans.stream(), Stream.of(saved))
+        Stream.concat(spans.stream().filter(span -> span.first != saved.first), Stream.of(saved))
             .sorted(Comparator.comparingLong(SpanImage::first))
             .toList(),
         shards,

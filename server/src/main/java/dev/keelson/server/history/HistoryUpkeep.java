@@ -1,6 +1,7 @@
 package dev.keelson.server.history;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -28,8 +30,11 @@ public final class HistoryUpkeep {
    * @param isFetching whether the node may still need a peer for it
    * @param mayWantMore whether it ran out of room only a moment ago, or has yet to hear whether a
    *     node has more of the commit log
+   * @param lacksBaseline whether it lacks one, for whatever reason
+   * @param unasked absent peers that may have something which all others lack
    */
-  public record Progress(boolean isFetching, boolean mayWantMore) {}
+  public record Progress(
+      boolean isFetching, boolean mayWantMore, boolean lacksBaseline, List<Integer> unasked) {}
 
   private final CoreContext context;
   private final LedgerView feed;
@@ -124,7 +129,9 @@ public final class HistoryUpkeep {
               : Backfill.Standing.COMPLETE;
       return new Progress(
           backfill.hasUnsavedFetches() || own.mayLack() || log.lacks(),
-          own.awaitsRoom() || log.awaitsRoom() || log.mayLack());
+          own.awaitsRoom() || log.awaitsRoom() || log.mayLack(),
+          own.lacksBaseline(),
+          own.unasked());
     };
   }
 
@@ -143,6 +150,15 @@ public final class HistoryUpkeep {
     return backfill
         .troubledShards()
         .anyMatch(shard -> backfill.standingOf(shard).lacksRoomForPin());
+  }
+
+  /** The names of the baselines that this node lacks, and that no node which answers can supply. */
+  public List<String> unobtainableBaselines() {
+    Set<Long> commits = backfill.unobtainablePins().boxed().collect(Collectors.toSet());
+    return kept().baselines().stream()
+        .filter(baseline -> baseline.confirmed() && commits.contains(baseline.commit()))
+        .map(Reply.Baselines.Entry::name)
+        .toList();
   }
 
   public HistoryReport report() {

@@ -104,7 +104,10 @@ final class PatchFetch extends Fetch {
   }
 
   private void close(Stretch stretch) {
-    Runnable finish = () -> finish(files -> shard.add(new Patch(stretch, new FileSet(files))));
+    Runnable finish =
+        () ->
+            finish(
+                files -> setting.history().addPatch(shard, new Patch(stretch, new FileSet(files))));
     if (shard.shard == CommitLog.SHARD) {
       finish.run(); // A commit's record replaces nothing.
     } else {

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /** The spans, patches and archives from which some pinned commits are read. */
@@ -29,6 +28,12 @@ final class PinnedParts {
     }
   }
 
+  boolean holdsAllOf(PinnedParts other) {
+    return spans.containsAll(other.spans)
+        && patches.containsAll(other.patches)
+        && archives.containsAll(other.archives);
+  }
+
   private void addAll(ShardHistory shard, long[] pins) {
     long[] left = pins;
     for (Archive archive : shard.archives.reversed()) {
@@ -48,17 +53,25 @@ final class PinnedParts {
     return base == Archive.NO_BASE || add(shard, base);
   }
 
-  /** Returns whether the spans and patches have this commit. */
+  /**
+   * Returns whether the spans and patches have this commit. The spans along a chain of patches are
+   * held too, since a crash takes the patches that are not saved yet.
+   */
   private boolean add(ShardHistory shard, long number) {
-    List<Patch> chain = shard.patchesFrom(number);
-    patches.addAll(chain);
-    int index =
-        chain.isEmpty()
-            ? history.indexOf(shard.shard, number)
-            : history.indexOnDisk(shard.shard, chain.getLast().stretch().through());
-    if (index >= 0) {
+    boolean isHeld = addSpan(shard, number, history.indexOf(shard.shard, number));
+    for (Patch patch : history.patchesToDisk(shard.shard, number)) {
+      long end = patch.stretch().through();
+      patches.add(patch);
+      isHeld |= addSpan(shard, end, history.indexOnDisk(shard.shard, end));
+    }
+    return isHeld;
+  }
+
+  private boolean addSpan(ShardHistory shard, long number, int index) {
+    boolean showsIt = index >= 0 && !shard.isInGap(number);
+    if (showsIt) {
       spans.add(history.spans.get(index));
     }
-    return index >= 0;
+    return showsIt;
   }
 }

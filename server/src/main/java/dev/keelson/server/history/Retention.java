@@ -71,8 +71,7 @@ final class Retention {
    */
   void collect(Pins pins, boolean areCurrent) {
     dropReplacedDamage();
-    pinned =
-        new PinnedParts(history, mustMakeRoom() && areCurrent ? pins.heard().get() : pins.all());
+    pinned = new PinnedParts(history, pins.all());
     lendReserve();
     freeMemory();
     DiskSpace space = context.host().diskSpace();
@@ -201,7 +200,10 @@ final class Retention {
         .first;
   }
 
-  /** Snapshots go only if that makes room, and once the young spans have had their turn. */
+  /**
+   * Snapshots go only if that makes room, and once the young spans have had their turn. Those of
+   * silent clients go first.
+   */
   private void unpinIfNeeded(DiskSpace.State state, Pins pins) {
     switch (state) {
       case ENOUGH, FULL, OVERFULL -> unpinMicros = Long.MAX_VALUE;
@@ -209,7 +211,15 @@ final class Retention {
       case HELD_BY_HISTORY -> {
         unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);
         if (context.now() >= unpinMicros) {
-          pinned = new PinnedParts(history, pins.baselines());
+          PinnedParts heard = new PinnedParts(history, pins.heard().get());
+          if (heard.holdsAllOf(pinned)) {
+            pinned = new PinnedParts(history, pins.baselines());
+          } else {
+            pinned = heard;
+            if (context.now() >= nextDropMicros) {
+              unpinMicros = context.now() + YOUNG_MICROS;
+            }
+          }
         }
       }
     }
@@ -227,7 +237,10 @@ final class Retention {
     }
   }
 
-  /** A span whose file could not be written ends with its memory, so a pin lets it have more. */
+  /**
+   * A span whose file could not be written loses all but its first commit with its memory, so a pin
+   * lets it have more.
+   */
   private void freeMemory() {
     Tuning tuning = context.tuning();
     for (Span span : closed()) {
@@ -235,8 +248,9 @@ final class Retention {
       if (span.generation != null
           && (history.memoryBytes() > tuning.historyBytes() * (spared ? 2 : 1)
               || (!spared && context.now() - span.closedMicros > tuning.historyMicros()))) {
-        span.generation = null;
-        if (!span.saved) {
+        if (span.saved || spared) {
+          history.leaveMemory(span);
+        } else {
           drop(span);
         }
       }
@@ -244,6 +258,9 @@ final class Retention {
   }
 
   private void dropReplacedDamage() {
+    if (!history.unsavedPatches.isEmpty()) {
+      return;
+    }
     for (Span span : closed()) {
       if (span.isDamaged()
           && history.shards().stream()

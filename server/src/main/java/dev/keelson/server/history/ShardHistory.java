@@ -7,6 +7,7 @@ import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -128,6 +129,7 @@ final class ShardHistory {
             piece ->
                 Collections.addAll(
                     changes, piece.from(), piece.from() + 1, piece.through(), piece.through() + 1));
+    Arrays.stream(gaps()).forEach(changes::add);
     long[] next = {0};
     return number -> {
       boolean isNew = number >= next[0];

@@ -85,16 +85,35 @@ final class Span {
     return span;
   }
 
+  /** What a checkpoint records once the files hold all its versions. */
   SpanImage image() {
+    return imageThrough(through);
+  }
+
+  /** What is on disk now. Without its file, the store snapshot still shows the first commit. */
+  SpanImage storedImage() {
+    return imageThrough(saved ? through : from);
+  }
+
+  private SpanImage imageThrough(Int2LongOpenHashMap ends) {
     List<Coverage> coverage =
         from.keySet()
             .intStream()
             .sorted()
             .filter(this::covers)
-            .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
+            .mapToObj(shard -> new Coverage(shard, from.get(shard), ends.get(shard)))
             .toList();
     return new SpanImage(
         first, last, openedMillis, closedMillis, coverage, files.images(), files.listing());
+  }
+
+  /** Frees its generation. From now on it covers only what is on disk. */
+  void leaveMemory() {
+    generation = null;
+    if (!saved) {
+      from.keySet().forEach(shard -> endBy(shard, from.get(shard)));
+      saved = true;
+    }
   }
 
   void close(long millis, long micros) {

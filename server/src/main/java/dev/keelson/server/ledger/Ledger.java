@@ -360,6 +360,15 @@ public final class Ledger {
     return isDead(node, isDraining ? 0 : deadNodeMicros);
   }
 
+  /** Whether an operator has given it up: it is revoked, or dead and being drained. */
+  public boolean isGoneForGood(int node, long deadNodeMicros) {
+    return isRevoked(node)
+        || topology
+            .node(node)
+            .map(member -> member.draining() && isDead(node, deadNodeMicros))
+            .orElse(true);
+  }
+
   public boolean isRevoked(String name) {
     return revoked.contains(name);
   }

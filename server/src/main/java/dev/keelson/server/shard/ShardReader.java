@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Gets a read answered by some replica of a shard: this node's first, then another whenever one
@@ -94,7 +95,8 @@ public final class ShardReader implements HistorySources {
 
   /**
    * The peers whose word on the history no move should wait for. For the commit log those are the
-   * dead. For a shard that waits only to let its leaver go, they are its replicas that are gone.
+   * dead. For a shard that waits to let a former replica go, they are its replicas and donors that
+   * are gone.
    */
   @Override
   public List<Integer> unawaited(int shard) {
@@ -106,9 +108,16 @@ public final class ShardReader implements HistorySources {
       return List.of();
     }
     Topology.Placement now = ledger.topology().shards().get(shard);
-    return now.leaving() == 0 || now.joining() != 0
+    return now.formerReplicas().isEmpty()
         ? List.of()
-        : now.replicas().stream().filter(node -> ledger.isGone(node, deadMicros)).toList();
+        : Stream.concat(now.replicas().stream(), now.donors().stream())
+            .filter(node -> ledger.isGone(node, deadMicros))
+            .toList();
+  }
+
+  @Override
+  public boolean isGoneForGood(int node) {
+    return feed.ledger().isGoneForGood(node, context.tuning().deadNodeMicros());
   }
 
   /** The same for an answer that is known to have about so many bytes at least. */
@@ -143,7 +152,7 @@ public final class ShardReader implements HistorySources {
       long likelyBytes,
       List<Integer> unasked,
       Consumer<ReadResult> then) {
-    List<Integer> nodes = holders(shard);
+    List<Integer> nodes = holders(shard, query);
     nodes.removeAll(unasked);
     long now = context.now();
     nodes.sort(Comparator.comparingInt(node -> rank(node, now)));
@@ -159,14 +168,17 @@ public final class ShardReader implements HistorySources {
     return node == context.node() ? 0 : now < suspectedUntil.get(node) ? 2 : 1;
   }
 
-  private List<Integer> holders(int shard) {
+  private List<Integer> holders(int shard, Query query) {
     Topology.Placement placement =
         shard == CommitLog.SHARD ? null : feed.ledger().topology().shards().get(shard);
     List<Integer> nodes =
         new ArrayList<>(placement == null ? feed.members() : placement.replicas());
     Collections.rotate(nodes, rotation++);
-    if (placement != null && placement.leaving() != 0 && !nodes.contains(placement.leaving())) {
-      nodes.add(placement.leaving());
+    if (placement != null) {
+      nodes.addAll(placement.formerReplicas());
+      if (query instanceof PeerMessage.Exactly) {
+        nodes.removeAll(placement.donors()); // The replicas have checkpointed all their writes.
+      }
     }
     return nodes;
   }

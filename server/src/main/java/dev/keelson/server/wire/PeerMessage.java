@@ -8,6 +8,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
@@ -414,6 +415,8 @@ public sealed interface PeerMessage {
    * @param highestFloor the highest floor of the shard that this replica allows
    * @param mayWantMore whether it ran out of room for history only a moment ago, or has yet to hear
    *     whether a node has more of the commit log
+   * @param lacksBaseline whether it lacks one, even if it has given up fetching that
+   * @param unasked absent nodes that may have history which it could get from no other
    */
   record ReplicaReport(
       int shard,
@@ -423,7 +426,9 @@ public sealed interface PeerMessage {
       long highestFloor,
       long bytes,
       boolean fetchingHistory,
-      boolean mayWantMore) {}
+      boolean mayWantMore,
+      @Since(value = FormatVersion.V0_6, droppable = true) boolean lacksBaseline,
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked) {}
 
   /**
    * Asks for a decision while the writes are still being staged. It is made once a majority of each

@@ -49,16 +49,45 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
    * @param joining a node that is copying the shard and does not count yet, or 0
    * @param leaving the replica that is being or has been replaced, or 0
    * @param changedAt the commit number at which the replicas last changed
+   * @param donors former replicas whose move has ended, but which may have history or pins that the
+   *     replicas lack. Like a leaver, each keeps its copy and does not count
    */
   public record Placement(
-      int version, List<Integer> replicas, int joining, int leaving, long changedAt) {
+      int version,
+      List<Integer> replicas,
+      int joining,
+      int leaving,
+      long changedAt,
+      @Since(FormatVersion.V0_6) List<Integer> donors) {
+    /** For a new shard. */
+    public Placement(
+        int version, List<Integer> replicas, int joining, int leaving, long changedAt) {
+      this(version, replicas, joining, leaving, changedAt, List.of());
+    }
+
+    /** With this move under way, or with none if both are 0. */
+    public Placement withMove(int to, int from) {
+      return new Placement(version, replicas, to, from, changedAt, donors);
+    }
+
+    public Placement withDonors(List<Integer> nodes) {
+      return new Placement(version, replicas, joining, leaving, changedAt, nodes);
+    }
+
+    /** The nodes that keep a copy which no longer counts: the donors, and a replaced leaver. */
+    public List<Integer> formerReplicas() {
+      return leaving == 0 || replicas.contains(leaving)
+          ? donors
+          : Stream.concat(Stream.of(leaving), donors.stream()).toList();
+    }
+
     public int majority() {
       return replicas.size() / 2 + 1;
     }
 
     /** Whether that node keeps a copy, counted or not. */
     public boolean isOn(int node) {
-      return replicas.contains(node) || joining == node || leaving == node;
+      return replicas.contains(node) || joining == node || leaving == node || donors.contains(node);
     }
 
     /** The replicas, and one more node if it is not 0. */
@@ -131,7 +160,12 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
         old ->
             old.replicas.contains(node)
                 ? new Placement(
-                    old.version + 1, old.replicas, old.joining, old.leaving, old.changedAt)
+                    old.version + 1,
+                    old.replicas,
+                    old.joining,
+                    old.leaving,
+                    old.changedAt,
+                    old.donors)
                 : old);
     return new Topology(nodes, changed, replication);
   }

@@ -32,7 +32,7 @@ class LongStepsTest {
           @Override
           public ReplicaReport get(int shard) {
             looks[0]++;
-            return new ReplicaReport(shard, true, false, 0, 0, 0, false, false);
+            return new ReplicaReport(shard, true, false, 0, 0, 0, false, false, false, List.of());
           }
 
           @Override

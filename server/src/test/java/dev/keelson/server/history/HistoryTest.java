@@ -182,6 +182,31 @@ class HistoryTest {
   }
 
   @Test
+  void aSilentClientsPinGivesWayAfterAllHistoryAndBeforeOtherPins() {
+    writeGenerations(4, 7, 12);
+    var pins = new Pins(0, new long[] {7, 12}, () -> new long[] {7}, baselines);
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    collectForSeconds(20, pins);
+    assertThat(disk.files).hasSize(2);
+    assertReadsAsItWas(12);
+
+    host.space = new DiskSpace(DiskSpace.State.HELD_BY_HISTORY, false);
+    collectForSeconds(8, pins);
+    assertThat(history.at(0, 12)).isNull();
+    assertReadsAsItWas(7);
+
+    collectForSeconds(8, pins);
+    assertThat(history.at(0, 7)).isNull();
+  }
+
+  private void collectForSeconds(int seconds, Pins pins) {
+    for (int i = 0; i < seconds; i++) {
+      host.now += SECOND;
+      retention.collect(pins, true);
+    }
+  }
+
+  @Test
   void theLastSecondsOfHistoryGoOnlyOnceWritesWaitForRoom() {
     write(ID, 1000);
     write(ID, 1000);
@@ -435,6 +460,60 @@ class HistoryTest {
     assertReadsAsItWas(7);
     assertThat(history.at(0, 12)).isNull();
     assertThat(disk.clearable).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBaselineAtACheckpointOutlastsADiskThatDeclinesTheNextFile(boolean outgrowsMemory) {
+    writeGenerations(2);
+    baselines = new long[] {number};
+
+    fillDiskAndRestart(outgrowsMemory);
+
+    assertReadsAsItWas(baselines[0]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewArchiveOutlastsADiskThatDeclinesTheNextFile(boolean outgrowsMemory) {
+    writeGenerations(2);
+    baselines = new long[] {number};
+    write(Ids.of(3, 0), 1);
+    checkpoint();
+    history.shard(0).archives.add(new Archive(baselines, number, List.of()));
+    checkpoint();
+
+    fillDiskAndRestart(outgrowsMemory);
+
+    assertReadsAsItWas(baselines[0]);
+  }
+
+  private void fillDiskAndRestart(boolean outgrowsMemory) {
+    write(ID, 1000);
+    while (outgrowsMemory && history.memoryBytes() <= 2 * context.tuning().historyBytes()) {
+      history.add(ID, ++number, false, new byte[8 << 20]);
+    }
+    host.space = DiskSpace.CRAMMED;
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    disk.refusesWrites = true;
+    disk.hasReserve = false;
+    collect(baselines);
+    writeGenerations(2, baselines);
+    restart();
+  }
+
+  @Test
+  void aPatchThatLeadsNowhereTakesNoPinFromItsSpan() {
+    writeGenerations(1);
+    baselines = new long[] {number};
+    disk.budget = new HistoryStore.Budget(ROOMY, ROOMY, 0, -ROOMY);
+    writeGenerations(4, baselines);
+    var stretch = new HistoryImage.Stretch(baselines[0], baselines[0] + 8, 0, 0);
+    history.shard(0).add(new ShardHistory.Patch(stretch, new FileSet(List.of())));
+
+    writeGenerations(1, baselines);
+
+    assertReadsAsItWas(baselines[0]);
   }
 
   @Test

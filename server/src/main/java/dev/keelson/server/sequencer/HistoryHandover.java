@@ -1,0 +1,97 @@
+package dev.keelson.server.sequencer;
+
+import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.wire.PeerMessage.ReplicaReport;
+import dev.keelson.server.wire.Topology.Placement;
+import java.util.stream.Stream;
+
+/**
+ * Decides when a former replica of a shard may erase its history: only once the replicas have it.
+ * Its own silence, however long, is no reason, since it may return with the last copy.
+ */
+final class HistoryHandover {
+  /** Gives a node's fresh report on a shard, if there is one. */
+  interface Reports {
+    Stream<ReplicaReport> of(int node, int shard);
+  }
+
+  private final Ledger ledger;
+  private final long deadMicros;
+  private final Reports reports;
+
+  HistoryHandover(Ledger ledger, long deadMicros, Reports reports) {
+    this.ledger = ledger;
+    this.deadMicros = deadMicros;
+    this.reports = reports;
+  }
+
+  /** Whether a replica has all the history and pins that it can get. */
+  static boolean hasAllHistory(ReplicaReport one) {
+    return one.ready() && !one.fetchingHistory() && !one.mayWantMore();
+  }
+
+  /** Whether some replica has all that this former one may have. */
+  boolean isTakenFrom(int former, int shard) {
+    return takers(former, shard) > 0;
+  }
+
+  /**
+   * Whether a former replica must keep its copy. An operator who drains a dead node gives up the
+   * history that it alone had, but not a baseline. That takes dropping it, or revoking the node.
+   */
+  boolean awaits(int former, int shard) {
+    if (ledger.isRevoked(former)) {
+      return false;
+    }
+    long takers = takers(former, shard);
+    if (ledger.isGoneForGood(former, deadMicros)) {
+      return takers == 0 && allLackABaseline(shard);
+    }
+    Placement now = placement(shard);
+    boolean hasQuorum = takers >= now.majority();
+    if (hasQuorum && ledger.isGone(former, deadMicros)) {
+      return false;
+    }
+    return takers == 0
+        || !now.replicas().stream()
+            .allMatch(node -> isDone(node, shard) || (hasQuorum && isAwayForMaintenance(node)));
+  }
+
+  /** A former replica that is not sound cannot supply a baseline, even if it has it. */
+  private long takers(int former, int shard) {
+    boolean isSound = reports.of(former, shard).anyMatch(ReplicaReport::ready);
+    return ofReplicas(shard)
+        .filter(one -> hasAllHistory(one) && !one.unasked().contains(former))
+        .filter(one -> isSound || !one.lacksBaseline())
+        .count();
+  }
+
+  private boolean allLackABaseline(int shard) {
+    return ofReplicas(shard).anyMatch(ReplicaReport::lacksBaseline)
+        && ofReplicas(shard).filter(ReplicaReport::ready).allMatch(ReplicaReport::lacksBaseline);
+  }
+
+  /**
+   * Whether a replica will fetch no more. A node that only restarts is waited for, and one that
+   * will not return is not. A failed one has no room for history, and cannot move before this move
+   * ends.
+   */
+  private boolean isDone(int node, int shard) {
+    return ledger.isGone(node, deadMicros)
+        || reports
+            .of(node, shard)
+            .anyMatch(one -> one.ready() ? !one.fetchingHistory() : one.failed());
+  }
+
+  private boolean isAwayForMaintenance(int node) {
+    return ledger.isInMaintenance(node) && ledger.silenceMillis(node).isPresent();
+  }
+
+  private Stream<ReplicaReport> ofReplicas(int shard) {
+    return placement(shard).replicas().stream().flatMap(node -> reports.of(node, shard));
+  }
+
+  private Placement placement(int shard) {
+    return ledger.topology().shards().get(shard);
+  }
+}
