@@ -399,9 +399,15 @@ public sealed interface Request {
   /**
    * Keeps a commit under a name, unless that is taken. Answered {@link Reply.Baselines} with the
    * one that has the name, which may not be confirmed yet.
+   *
+   * @param ticket as in a {@link Ticketed} change, so that a late copy revives no dropped baseline
    */
   @Tag(124)
-  record KeepBaseline(String name, long commit) implements Sequenced {}
+  record KeepBaseline(
+      String name,
+      long commit,
+      @Since(value = FormatVersion.V0_6, droppable = true) Reply.@Nullable Ticket ticket)
+      implements Sequenced {}
 
   /** Answered {@link Reply.Done}. The serial keeps a late copy from dropping a later baseline. */
   @Tag(125)

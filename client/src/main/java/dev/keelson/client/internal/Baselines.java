@@ -28,11 +28,7 @@ record Baselines(PastReads reads) {
     reads.checkHappened(commit);
     Platform platform = reads.session().platform;
     Caller caller = new Caller(reads.session(), reads.deadlines().get());
-    Entry kept =
-        caller
-            .call(reads.cache(), new Request.KeepBaseline(name, commit), Reply.Baselines.class)
-            .baselines()
-            .get(0);
+    Entry kept = propose(caller, name, commit);
     if (kept.commit() != commit) {
       throw new IllegalArgumentException(
           "The baseline \"%s\" already names commit %d".formatted(name, kept.commit()));
@@ -57,6 +53,18 @@ record Baselines(PastReads reads) {
                           "The baseline \"%s\" was dropped before it was saved".formatted(name)));
     }
     return baselineOf(kept);
+  }
+
+  /** Returns the baseline that has the name. A call that is fenced goes again with a new ticket. */
+  private Entry propose(Caller caller, String name, long commit) {
+    while (true) {
+      Request request = new Request.KeepBaseline(name, commit, caller.ticket(reads.cache()));
+      Reply reply = caller.call(reads.cache(), request);
+      if (!(reply instanceof Reply.Fenced)) {
+        return Caller.expect(reply, Reply.Baselines.class).baselines().get(0);
+      }
+      caller.checkTime();
+    }
   }
 
   List<Baseline> all() {

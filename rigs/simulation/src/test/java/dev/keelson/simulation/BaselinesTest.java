@@ -10,8 +10,11 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +153,49 @@ class BaselinesTest {
 
     scene.ask(scene.open(scene.leader()), new Request.DropBaseline("approved", 1));
 
+    assertAllAreKept();
+  }
+
+  @Test
+  void aLateCopyOfAKeepRevivesNoDroppedBaseline() {
+    List<Request> keeps = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (request instanceof Request.KeepBaseline) {
+              keeps.add(request);
+            }
+          }
+        });
+    user.call(db -> db.history().keep("approved"));
+    user.call(db -> db.history().drop("approved"));
+
+    scene.ask(scene.open(scene.followers().getFirst()), keeps.getFirst());
+    settle();
+
+    assertAllAreKept();
+  }
+
+  @Test
+  void anArchiveHoldsNoDataThatCameAndWentAfterItsBaselines() {
+    for (int i = 0; i < 8; i++) {
+      change();
+      keep("b" + i);
+    }
+    settle();
+    List<Long> shown = List.copyOf(present.keySet());
+    long later = user.call(db -> db.update(tx -> tx.createApart(new byte[500_000])));
+    String first = kept.pollFirstEntry().getKey();
+    user.call(db -> db.history().drop(first));
+    settle();
+
+    user.call(db -> db.write(tx -> tx.delete(later)));
+    shown.forEach(this::rewrite);
+    settle();
+
+    assertThat(machines).allMatch(each -> each.disk().largestStoreSnapshotBytes() < 500_000);
+    restartAll();
     assertAllAreKept();
   }
 

@@ -23,10 +23,26 @@ final class Archive {
   /** Whether a stored checkpoint lists it. Until then nothing that it replaces may go. */
   boolean saved;
 
+  /** Whether one with a later base shares its files. Checkpoints then list only that one. */
+  boolean isRebased;
+
+  /** How many of its files came with a later base, in this run of the node. */
+  int addedFiles;
+
   Archive(long[] numbers, long base, List<HistoryFile> files) {
     this.numbers = numbers;
     this.base = base;
     this.files = new FileSet(files);
+  }
+
+  /** Its successor on a later base, given the versions that were replaced in between. */
+  Archive rebase(long laterBase, List<HistoryFile> added) {
+    isRebased = true;
+    files.files().forEach(file -> file.references().retain());
+    Archive next = new Archive(numbers, laterBase, files.files());
+    added.forEach(next.files::add);
+    next.addedFiles = addedFiles + added.size();
+    return next;
   }
 
   boolean has(long number) {

@@ -40,7 +40,8 @@ final class ArchiveFetch extends Fetch {
   /** Or dropping a baseline could not make room. */
   @Override
   boolean mayUseReserve() {
-    return freesRoom
-        && bytes() < setting.context().host().diskSpace().workingBytes() / RESERVE_PARTS;
+    return super.mayUseReserve()
+        || (freesRoom
+            && bytes() < setting.context().host().diskSpace().workingBytes() / RESERVE_PARTS);
   }
 }

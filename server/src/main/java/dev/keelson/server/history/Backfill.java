@@ -4,10 +4,12 @@ import dev.keelson.server.history.Want.Hole;
 import dev.keelson.server.history.Want.Pinned;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.support.CoreContext;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +49,9 @@ final class Backfill {
    * Pins before the horizon may hold this many files and archives, before one archive replaces all.
    */
   private static final int MAX_PINNED_PARTS = 4;
+
+  /** An archive is written anew once later bases have added this many files to it. */
+  private static final int MAX_ADDED_FILES = 16;
 
   /**
    * Where one shard's history stands.
@@ -117,6 +122,7 @@ final class Backfill {
   private final Map<Want, Attempt> attempts = new HashMap<>();
   private final Map<ShardHistory, Fetch> fetches = new LinkedHashMap<>();
   private final SuspectShards suspects;
+  private final LastingPins lasting = new LastingPins();
   private long fetchedVersions;
 
   /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
@@ -134,7 +140,10 @@ final class Backfill {
   void tick() {
     List.copyOf(fetches.values()).forEach(Fetch::tick);
     Pins pins = setting.pins().get();
-    List<Want> wants = suspects().stream().flatMap(shard -> wants(shard, pins).stream()).toList();
+    lasting.update(context.now(), pins.all());
+    Collection<ShardHistory> shards =
+        context.host().diskSpace().isFull() ? history.shards() : suspects();
+    List<Want> wants = shards.stream().flatMap(shard -> wants(shard, pins).stream()).toList();
     attempts.keySet().retainAll(new HashSet<>(wants));
     start(wants);
   }
@@ -278,7 +287,7 @@ final class Backfill {
   }
 
   private boolean hasFreeSpaceAgain(Want want) {
-    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(neededBytes(want));
+    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(want, neededBytes(want));
   }
 
   /** More than did not fit the last time, or a disk that is too small would fetch for ever. */
@@ -288,26 +297,58 @@ final class Backfill {
   }
 
   private Attempt attempt(Want want) {
-    Attempt last = attempts.getOrDefault(want, UNTRIED);
-    return last.unasked.isEmpty()
-            || setting.peers().unawaited(want.shard().shard).containsAll(last.unasked)
-        ? last
+    if (attempts.get(want) instanceof Attempt last
+        && (last.unasked.isEmpty()
+            || setting.peers().unawaited(want.shard().shard).containsAll(last.unasked))) {
+      return last;
+    }
+    // What has just gone for lack of room is known not to fit.
+    return want instanceof Hole && !want.displacesOlder()
+        ? new Attempt(State.NO_ROOM, context.now(), Long.MIN_VALUE, 0, false, List.of())
         : UNTRIED;
   }
 
   private List<Want> wants(ShardHistory shard, Pins pins) {
     List<Want> wants = lacking(shard, pins);
-    if (hasPins(shard, pins) && pins.all()[0] < pins.horizon()) {
-      long[] old =
-          Arrays.stream(pins.all())
-              .filter(pin -> pin < pins.horizon() || shard.archiveOf(pin) != null)
-              .filter(readable(shard))
-              .toArray();
-      if (old.length > 0 && isWorthCompacting(shard, old, pins)) {
-        wants.add(new Pinned(shard, LongList.of(old), true));
+    if (!hasPins(shard, pins) || shard.archives.stream().anyMatch(archive -> !archive.saved)) {
+      return wants;
+    }
+    long[] old =
+        Arrays.stream(pins.all())
+            .filter(
+                pin ->
+                    pin < pins.horizon()
+                        || shard.archiveOf(pin) != null
+                        || isInTheWay(shard, pin, pins))
+            .filter(readable(shard))
+            .toArray();
+    if (old.length > 0 && isWorthCompacting(shard, old, pins)) {
+      wants.add(new Pinned(shard, LongList.of(old), true));
+    }
+    for (Archive archive : shard.archives) {
+      if (!archive.isRebased
+          && !archive.files.isDamaged()
+          && isInOverdueSpan(shard, archive.base, pins)) {
+        wants.add(new Want.NewerBase(shard, archive));
       }
     }
     return wants;
+  }
+
+  /** Whether a baseline holds a whole span, and so data that it does not show, on a full disk. */
+  private boolean isInTheWay(ShardHistory shard, long pin, Pins pins) {
+    return context.host().diskSpace().state() == DiskSpace.State.FULL
+        && pins.isBaseline(pin)
+        && shard.archiveOf(pin) == null
+        && (isInOverdueSpan(shard, pin, pins) || !shard.patchesFrom(pin).isEmpty());
+  }
+
+  private boolean isInOverdueSpan(ShardHistory shard, long number, Pins pins) {
+    List<ShardHistory.Patch> chain = history.patchesToDisk(shard.shard, number);
+    int index =
+        history.indexOf(
+            shard.shard, chain.isEmpty() ? number : chain.getLast().stretch().through());
+    return index >= 0 && retention.isOverdue(history.spans.get(index), pins.horizon());
   }
 
   /**
@@ -321,9 +362,12 @@ final class Backfill {
       return holes;
     }
     long reach = Math.max(fetchesBackTo(pins), newestHole(holes, State.GONE));
+    long blocked = Math.max(newestHole(holes, State.NO_ROOM), newestHole(holes, State.UNCONFIRMED));
     long[] missing =
         Arrays.stream(pins.all())
-            .filter(pin -> pin <= newest && (pin < reach || pins.isBaseline(pin)))
+            .filter(pin -> pin <= newest)
+            .filter(
+                pin -> pin < reach || pins.isBaseline(pin) || (pin < blocked && lasting.has(pin)))
             .filter(readable(shard).negate())
             .toArray();
     List<Want> wants = new ArrayList<>();
@@ -381,9 +425,6 @@ final class Backfill {
   }
 
   private boolean isWorthCompacting(ShardHistory shard, long[] old, Pins pins) {
-    if (shard.archives.stream().anyMatch(archive -> !archive.saved)) {
-      return false;
-    }
     PinnedParts held = new PinnedParts(history, List.of(shard), old);
     Stream<FileSet> beforeHorizon =
         Stream.concat(
@@ -396,7 +437,9 @@ final class Backfill {
     return held.archives.size()
                 + beforeHorizon.mapToInt(set -> Math.max(1, set.files().size())).sum()
             > MAX_PINNED_PARTS
-        || held.archives.stream().anyMatch(archive -> archive.isOutdatedBy(pins));
+        || held.archives.stream()
+            .anyMatch(archive -> archive.isOutdatedBy(pins) || archive.addedFiles > MAX_ADDED_FILES)
+        || Arrays.stream(old).anyMatch(pin -> isInTheWay(shard, pin, pins));
   }
 
   private List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {
@@ -425,7 +468,7 @@ final class Backfill {
             .sorted(Comparator.comparing(Want::isCompaction).thenComparingLong(this::retryMicros))
             .toList()) {
       if (fetches.size() < (want.isCompaction() ? 1 : MAX_FETCHES)
-          && retryMicros(want) < context.now()
+          && retryMicros(want) <= context.now()
           && !fetches.containsKey(want.shard())
           && hasBase(want)) {
         Fetch fetch = Fetch.of(setting, want, neededBytes(want), end -> onEnd(want, end));
@@ -447,6 +490,8 @@ final class Backfill {
         }
         yield isThere;
       }
+      case Want.NewerBase(ShardHistory shard, Archive archive) ->
+          history.checkpointed(shard.shard) > archive.base;
     };
   }
 

@@ -4,6 +4,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.HistoryFileWriter;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.ObjectVisitor;
 import dev.keelson.server.support.CoreContext;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One {@link Want} on its way from the replicas into files. One call at a time. */
-abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
+abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
   static final long RETRY_MICROS = 250_000;
 
   /** How long it waits for older history to give way. */
@@ -90,6 +91,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
     return switch (want) {
       case Want.Hole hole -> new PatchFetch(setting, hole, neededBytes, then);
       case Want.Pinned pinned -> new ArchiveFetch(setting, pinned, neededBytes, then);
+      case Want.NewerBase newer -> new RebaseFetch(setting, newer, neededBytes, then);
     };
   }
 
@@ -98,9 +100,17 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
   /** Whether the ledger still wants it. */
   abstract boolean isWanted(Pins pins);
 
-  /** Whether it may be written into a full disk's reserve. */
+  /** Whether it may be written into a full disk's reserve. A compaction frees room in the end. */
   boolean mayUseReserve() {
-    return false;
+    DiskSpace space = context.host().diskSpace();
+    return want.isCompaction()
+        && bytes() + unwrittenBytes
+            <= (space.state() == DiskSpace.State.OVERFULL ? 0 : space.budgetBytes());
+  }
+
+  /** Whether a version that came belongs in its files. */
+  boolean keeps(Version version) {
+    return true;
   }
 
   final Want want() {
@@ -146,7 +156,9 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
       }
       setting.peers.readWithout(
           left, shard.shard, query, result -> onResult(result, onAnswer, onTooOld));
-    } else if (want.displacesOlder()
+    } else if ((want instanceof Want.Hole
+            ? want.displacesOlder()
+            : setting.retention.unpinnedBytes() > 0)
         && setting.retention.mustMakeRoom()
         && context.now() - progressMicros < CLEARING_MICROS) {
       retryMicros = context.now() + RETRY_MICROS;
@@ -190,7 +202,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
     return mayUseReserve()
         || (want.displacesOlder()
             ? retention.hasFreeSpace()
-            : retention.hasPlentyFor(hasBegun ? 0 : neededBytes));
+            : retention.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
   }
 
   private void onResult(ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {
@@ -216,8 +228,10 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch {
         query.from(id, number),
         result -> {
           List<Version> got = result.versions();
-          unwritten.addAll(got);
-          unwrittenBytes += (long) VERSION_OVERHEAD_BYTES * got.size() + ReadResult.valueBytes(got);
+          List<Version> kept = got.stream().filter(this::keeps).toList();
+          unwritten.addAll(kept);
+          unwrittenBytes +=
+              (long) VERSION_OVERHEAD_BYTES * kept.size() + ReadResult.valueBytes(kept);
           versions += got.size();
           long nextId = result.nextId();
           long nextNumber =

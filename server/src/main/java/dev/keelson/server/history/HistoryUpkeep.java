@@ -190,7 +190,8 @@ public final class HistoryUpkeep {
         losses,
         saved,
         knowsItsStart,
-        inheritedPins());
+        inheritedPins(),
+        hasSeenPresent ? retention.forRoom().horizon() : 0);
   }
 
   public List<NodeStatus.Measure> gauges() {

@@ -28,12 +28,6 @@ final class PinnedParts {
     }
   }
 
-  boolean holdsAllOf(PinnedParts other) {
-    return spans.containsAll(other.spans)
-        && patches.containsAll(other.patches)
-        && archives.containsAll(other.archives);
-  }
-
   private void addAll(ShardHistory shard, long[] pins) {
     long[] left = pins;
     for (Archive archive : shard.archives.reversed()) {

@@ -20,15 +20,35 @@ import org.jspecify.annotations.Nullable;
  * quarter of what may be kept, and the oldest is dropped whole. A pinned span is not joined: it
  * costs one store snapshot and usually one file, until an {@link Archive} replaces it.
  *
- * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. That is a
- * loss like any other, which {@link Backfill} makes good once there is room.
+ * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. It gives
+ * notice first, so that the horizon rises before most replicas have dropped a commit. What it drops
+ * alone is a loss like any other, which {@link Backfill} makes good once there is room. So is what
+ * most drop because other programs have just filled their disks, while one replica still has it.
  */
 final class Retention {
   /** The horizon that a node asks for, which had been reached at least this long ago. */
-  record Wish(long horizon, long ageMillis) {}
+  record Wish(long horizon, long ageMillis) {
+    static final Wish NONE = new Wish(0, 0);
 
-  /** A closed span or a patch. */
-  private record Part(long closedMillis, long lastCommit, long chargedBytes) {}
+    Wish orHigher(Wish other) {
+      return other.horizon > horizon ? other : this;
+    }
+  }
+
+  /**
+   * A closed span or a patch.
+   *
+   * @param isCharged whether its files count towards the share
+   */
+  private record Part(
+      long closedMillis, long lastCommit, long bytes, boolean isCharged, boolean mayGo) {
+    long chargedBytes() {
+      return isCharged ? bytes : 0;
+    }
+  }
+
+  /** The parts up to one will go for room, once the horizon is as wished or the time is due. */
+  private record Notice(Part last, Wish wish, long dueMicros) {}
 
   private static final int PARTS = 4;
 
@@ -46,6 +66,12 @@ final class Retention {
   /** The budget shows what a drop has freed only after this long. */
   private static final long SETTLING_MICROS = 500_000;
 
+  /** Time for a report to reach the leader, and for a higher horizon to come back. */
+  private static final long NOTICE_MICROS = 1_500_000;
+
+  /** Room that the node's checkpoints and merges have used within this time is not free. */
+  private static final long SWING_MICROS = 60_000_000;
+
   private final CoreContext context;
   private final History history;
   private final List<Span> spans;
@@ -55,12 +81,23 @@ final class Retention {
   private long nextDropMicros = Long.MIN_VALUE;
   private long unpinMicros = Long.MAX_VALUE;
   private long displacedBytes;
+  private @Nullable Notice notice;
+
+  /** The horizon that would pass all that has gone for room, until fetching it again begins. */
+  private Wish displaced = Wish.NONE;
+
+  /** Of the spare bytes, as they would be without other programs. */
+  private final RecentMinimum leastOwnSpare = new RecentMinimum(SWING_MICROS);
+
+  /** What other programs have held for as long as a dead node is waited for. */
+  private final RecentMinimum lastingTaken;
 
   Retention(CoreContext context, History history) {
     this.context = context;
     this.history = history;
     spans = history.spans;
     startMicros = context.now();
+    lastingTaken = new RecentMinimum(context.tuning().deadNodeMicros());
     pinned = new PinnedParts(history, new long[0]);
   }
 
@@ -81,18 +118,23 @@ final class Retention {
     dropThrough(pins.horizon());
     // An outdated ledger may lack a pin. Only writes that wait for room are more pressing.
     boolean awaitsPins = space.isFull() && context.now() - startMicros <= YOUNG_MICROS;
-    if (mustMakeRoom()
-        && (areCurrent || space.overdrawn())
-        && !awaitsPins
-        && context.now() >= nextDropMicros) {
-      makeRoom(-budget.spareBytes());
+    if (mustMakeRoom() && (areCurrent || space.overdrawn()) && !awaitsPins) {
+      makeRoom(-budget.spareBytes(), pins.horizon());
+    } else {
+      notice = null;
+    }
+    lastingTaken.add(context.now(), budget.takenBytes());
+    if (!space.isFull()) {
+      leastOwnSpare.add(context.now(), ownSpareBytes());
     }
     join(budget);
     store.chargeFrom(oldestCharged());
     store.setClearable(!space.isShort() || !holdsOnly(pins.baselines()));
   }
 
-  /** How far the horizon must rise for the history to be within its time and its share. */
+  /**
+   * How far the horizon must rise for the history to be within its time, its share and its room.
+   */
   Wish wish(long horizon) {
     HistoryStore.Budget budget = context.host().history().budget();
     List<Part> parts =
@@ -112,11 +154,41 @@ final class Retention {
               && fileBytes + snapshotBytes <= budget.shareBytes())) {
         break;
       }
-      wish = part.lastCommit > wish.horizon ? new Wish(part.lastCommit, ageMillis) : wish;
-      fileBytes -= part.chargedBytes;
+      wish = wish.orHigher(past(part));
+      fileBytes -= part.chargedBytes();
       snapshotBytes = 0;
     }
-    return wish;
+    return mayRegainRoom() ? wish : wish.orHigher(forRoom());
+  }
+
+  /** The horizon that would pass all that has gone for room, or is about to. */
+  Wish forRoom() {
+    return notice == null ? displaced : displaced.orHigher(notice.wish);
+  }
+
+  private Wish past(Part part) {
+    return new Wish(part.lastCommit, history.nowMillis() - part.closedMillis);
+  }
+
+  /**
+   * Whether the shortage is over, or is a fault that may pass: a full disk, or one that would have
+   * plenty but for what other programs have lately taken.
+   */
+  private boolean mayRegainRoom() {
+    HistoryStore.Budget budget = context.host().history().budget();
+    long latelyTaken = budget.takenBytes() - lastingTaken.with(budget.takenBytes());
+    return context.host().diskSpace().isFull() || steadySpareBytes() + latelyTaken >= slackBytes();
+  }
+
+  /** The room that the node's own work has lately left free. */
+  private long steadySpareBytes() {
+    return leastOwnSpare.with(ownSpareBytes()) - context.host().history().budget().takenBytes();
+  }
+
+  private long ownSpareBytes() {
+    HistoryStore.Budget budget = context.host().history().budget();
+    long spareBytes = hasFreeSpace() ? budget.spareBytes() : Math.min(-1, budget.spareBytes());
+    return spareBytes + budget.takenBytes();
   }
 
   /** What pins hold, and what is there twice since it is damaged, is outside the share. */
@@ -128,7 +200,9 @@ final class Retention {
                     new Part(
                         span.closedMillis,
                         span.lastCommit(),
-                        pinned.spans.contains(span) || span.isDamaged() ? 0 : span.fileBytes())),
+                        span.fileBytes(),
+                        !pinned.spans.contains(span) && !span.isDamaged(),
+                        mayDrop(span))),
         history
             .patches()
             .map(
@@ -136,9 +210,9 @@ final class Retention {
                     new Part(
                         patch.stretch().closedMillis(),
                         patch.stretch().through(),
-                        pinned.patches.contains(patch) || patch.isDamaged()
-                            ? 0
-                            : patch.files().bytes())));
+                        patch.files().bytes(),
+                        !pinned.patches.contains(patch) && !patch.isDamaged(),
+                        !pinned.patches.contains(patch))));
   }
 
   /** Whether there are baselines, and they need all that is left. */
@@ -164,10 +238,24 @@ final class Retention {
         && context.host().history().budget().spareBytes() >= 0;
   }
 
-  /** Whether so many more bytes would leave slack. */
-  boolean hasPlentyFor(long bytes) {
-    HistoryStore.Budget budget = context.host().history().budget();
-    return hasFreeSpace() && budget.spareBytes() - bytes >= slackBytes();
+  /** Whether so many more bytes for a want would leave slack. Any history gives way to a pin. */
+  boolean hasPlentyFor(Want want, long bytes) {
+    long room =
+        want instanceof Want.Hole
+            ? steadySpareBytes()
+            : context.host().history().budget().spareBytes() + unpinnedBytes();
+    return hasFreeSpace() && room - bytes >= slackBytes();
+  }
+
+  long unpinnedBytes() {
+    return parts().filter(Part::mayGo).mapToLong(Part::bytes).sum();
+  }
+
+  /** Whether a span is there only for pins: the horizon has passed it, or its room is needed. */
+  boolean isOverdue(Span span, long horizon) {
+    return closed().contains(span)
+        && context.now() - span.closedMicros > YOUNG_MICROS
+        && (span.lastCommit() <= horizon || (!hasFreeSpace() && span.first < oldestCharged()));
   }
 
   long slackBytes() {
@@ -181,15 +269,40 @@ final class Retention {
 
   void onFetched() {
     displacedBytes = 0;
+    displaced = Wish.NONE;
   }
 
-  private void makeRoom(long bytes) {
-    long goal = history.fileBytes() - Math.max(1, bytes);
-    while (history.fileBytes() > goal && oldestClosing() instanceof Long millis) {
-      long before = history.fileBytes();
-      displaceClosedBy(millis);
-      displacedBytes = before - history.fileBytes();
+  private void makeRoom(long bytes, long horizon) {
+    if (notice == null && context.now() >= nextDropMicros) {
+      notice = noticeFor(Math.max(1, bytes));
     }
+    if (notice instanceof Notice(Part last, Wish wish, long dueMicros)
+        && (wish.horizon <= horizon
+            || context.now() >= dueMicros
+            || context.host().diskSpace().isFull())) {
+      notice = null;
+      displaceClosedBy(last.closedMillis);
+      if (wish.horizon > horizon) {
+        displaced = displaced.orHigher(wish);
+        displacedBytes = last.bytes;
+      }
+    }
+  }
+
+  /** For the oldest parts that may go and have so many bytes. Null if none may. */
+  private @Nullable Notice noticeFor(long bytes) {
+    Part last = null;
+    Wish wish = Wish.NONE;
+    for (Part part :
+        parts().filter(Part::mayGo).sorted(Comparator.comparingLong(Part::closedMillis)).toList()) {
+      if (last != null && bytes <= 0 && part.closedMillis > last.closedMillis) {
+        break;
+      }
+      last = part;
+      wish = part.bytes > 0 ? wish.orHigher(past(part)) : wish;
+      bytes -= part.bytes;
+    }
+    return last == null ? null : new Notice(last, wish, context.now() + NOTICE_MICROS);
   }
 
   private long oldestCharged() {
@@ -209,26 +322,25 @@ final class Retention {
       case ENOUGH, FULL, OVERFULL -> unpinMicros = Long.MAX_VALUE;
       case CLEARING -> {}
       case HELD_BY_HISTORY -> {
-        unpinMicros = Math.min(unpinMicros, context.now() + YOUNG_MICROS + SETTLING_MICROS);
+        unpinMicros =
+            Math.min(unpinMicros, context.now() + YOUNG_MICROS + NOTICE_MICROS + SETTLING_MICROS);
         if (context.now() >= unpinMicros) {
-          PinnedParts heard = new PinnedParts(history, pins.heard().get());
-          if (heard.holdsAllOf(pinned)) {
-            pinned = new PinnedParts(history, pins.baselines());
-          } else {
-            pinned = heard;
-            if (context.now() >= nextDropMicros) {
-              unpinMicros = context.now() + YOUNG_MICROS;
-            }
-          }
+          long[] heard = pins.heard().get();
+          boolean onlySilent =
+              heard.length < pins.all().length && context.now() < unpinMicros + YOUNG_MICROS;
+          pinned = new PinnedParts(history, onlySilent ? heard : pins.baselines());
         }
       }
     }
   }
 
-  /** A full disk saves commits in its reserve. They go again within seconds, unless pinned. */
+  /**
+   * A full disk saves commits in its reserve, and an overdrawn one only those that are pinned. They
+   * go again within seconds, unless pinned.
+   */
   private void lendReserve() {
     DiskSpace space = context.host().diskSpace();
-    spans.forEach(span -> span.favoured = !space.overdrawn());
+    spans.forEach(span -> span.favoured = !space.overdrawn() || pinned.spans.contains(span));
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
       if (span.onReserve && mayDrop(span)) {
@@ -306,18 +418,6 @@ final class Retention {
     }
   }
 
-  /** When the oldest part that may go was closed. */
-  private @Nullable Long oldestClosing() {
-    return Stream.concat(
-            closed().stream().filter(this::mayDrop).map(span -> span.closedMillis),
-            history
-                .patches()
-                .filter(patch -> !pinned.patches.contains(patch))
-                .map(patch -> patch.stretch().closedMillis()))
-        .min(Long::compare)
-        .orElse(null);
-  }
-
   private void displaceClosedBy(long millis) {
     for (Span span : closed()) {
       if (span.closedMillis <= millis && mayDrop(span)) {
@@ -358,6 +458,7 @@ final class Retention {
       if (span.generation == null
           && next.generation == null
           && span.canAbsorb(next)
+          && (notice == null || span.closedMillis > notice.last.closedMillis)
           && !span.isDamaged()
           && !next.isDamaged()
           && !apart.contains(span)

@@ -190,7 +190,7 @@ final class ShardHistory {
             .map(
                 patch -> new PatchImage(patch.stretch, patch.files.images(), patch.files.listing()))
             .toList(),
-        archives.stream().map(Archive::image).toList());
+        archives.stream().filter(archive -> !archive.isRebased).map(Archive::image).toList());
   }
 
   /** The start and the end of each. */

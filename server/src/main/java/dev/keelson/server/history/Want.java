@@ -16,6 +16,14 @@ sealed interface Want {
    */
   record Pinned(ShardHistory shard, LongList numbers, boolean isCompaction) implements Want {}
 
+  /** The last checkpoint as an archive's base, in place of one that holds outdated data. */
+  record NewerBase(ShardHistory shard, Archive archive) implements Want {
+    @Override
+    public boolean isCompaction() {
+      return true;
+    }
+  }
+
   default boolean isCompaction() {
     return false;
   }

@@ -22,8 +22,15 @@ public interface HistoryStore {
    * @param shareBytes the most that its files and store snapshots may take
    * @param snapshotBytes what the store holds only for the old store snapshots that are charged
    * @param spareBytes the room left before history must give way to new writes; may be negative
+   * @param takenBytes how much more room there would be, had other programs not taken it
    */
-  record Budget(long keepMillis, long shareBytes, long snapshotBytes, long spareBytes) {}
+  record Budget(
+      long keepMillis, long shareBytes, long snapshotBytes, long spareBytes, long takenBytes) {
+    /** For a disk that the node has to itself. */
+    public Budget(long keepMillis, long shareBytes, long snapshotBytes, long spareBytes) {
+      this(keepMillis, shareBytes, snapshotBytes, spareBytes, 0);
+    }
+  }
 
   /** What an earlier incarnation left. The logic deletes or releases what it has no use for. */
   record Found(Set<Long> files, Map<Long, StoredObjects> storeSnapshots) {}

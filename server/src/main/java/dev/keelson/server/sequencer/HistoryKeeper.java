@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Decides what is kept of the past, from the nodes' reports. The horizon rises past whatever a
@@ -110,7 +111,23 @@ final class HistoryKeeper {
           && report.horizon() <= firstUnlistedPin()) {
         raise(report.horizon(), report.ageMillis());
       }
+      if (report.noRoomBefore() > kept.horizon()
+          && allLackRoomBefore(report.noRoomBefore(), reports)) {
+        raise(report.noRoomBefore(), 0);
+      }
     }
+  }
+
+  /** Whether no replica of some shard keeps what came before, so that nobody can fetch it again. */
+  private boolean allLackRoomBefore(long commit, Map<Integer, HistoryReport> reports) {
+    Predicate<Integer> lacksRoom =
+        node ->
+            reports.get(node) instanceof HistoryReport report && report.noRoomBefore() >= commit;
+    return ledger.topology().shards().stream()
+        .anyMatch(
+            shard ->
+                shard.replicas().stream().allMatch(lacksRoom)
+                    && shard.formerReplicas().stream().allMatch(lacksRoom));
   }
 
   /** Whether a majority of some shard's replicas, or of all nodes, would begin there or later. */

@@ -350,11 +350,17 @@ final class Sequencer {
       numberDeferredBefore(forward.request());
       speculative.open();
     }
+    if (forward.request() instanceof Request.KeepBaseline keep
+        && keep.ticket() instanceof Reply.Ticket ticket
+        && tickets.objection(ticket, keep, name, 0, context.now()) instanceof Reply objection) {
+      return objection;
+    }
     tickets.onDeciding(name, forward.request());
     return switch (forward.request()) {
       case Request.Ticket _ -> tickets.issue();
       case Request.Ticketed ticketed ->
-          tickets.objection(ticketed, name, senderOf(ticketed), context.now())
+          tickets.objection(
+                      ticketed.ticket(), ticketed.change(), name, senderOf(ticketed), context.now())
                   instanceof Reply objection
               ? objection
               : carryOut(from, new Forward(forward.call(), forward.principal(), ticketed.change()));

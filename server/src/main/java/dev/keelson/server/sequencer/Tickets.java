@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tickets {
   /** Bounds the memory. Subjects that share a number only make each other ask again. */
-  private static final int CLAIM_SUBJECTS = 1 << 16;
+  private static final int NAMED_SUBJECTS = 1 << 16;
 
-  private static final int CLUSTER = CLAIM_SUBJECTS;
+  private static final int CLUSTER = NAMED_SUBJECTS;
 
   /** Time to fetch a ticket and send the change again. A dead client's turn costs this much. */
   private static final long TURN_MICROS = 5_000_000;
@@ -54,12 +54,12 @@ final class Tickets {
    *
    * @param sender the client that will send it again if it is turned away, or 0
    */
-  @Nullable Reply objection(Request.Ticketed request, String caller, long sender, long now) {
-    Reply.Ticket ticket = request.ticket();
+  @Nullable Reply objection(
+      Reply.Ticket ticket, Request.Sequenced change, String caller, long sender, long now) {
     if (ticket.sequencer() != sequencer) {
       return new Reply.Fenced();
     }
-    OptionalInt subject = subjectOf(caller, request.change());
+    OptionalInt subject = subjectOf(caller, change);
     if (subject.isEmpty()) {
       return null;
     }
@@ -88,9 +88,14 @@ final class Tickets {
     return switch (request) {
       case Admin.Allocate _, Admin.Provision _ -> OptionalInt.empty(); // They only use up pages.
       case Admin.Change _ -> OptionalInt.of(CLUSTER);
-      case Request.Claims(ClaimCall.Change change) ->
-          OptionalInt.of(Math.floorMod(Objects.hash(caller, change.name()), CLAIM_SUBJECTS));
+      case Request.Claims(ClaimCall.Change change) -> named(caller, change.name());
+      case Request.KeepBaseline keep -> named("", keep.name());
+      case Request.DropBaseline drop -> named("", drop.name());
       default -> OptionalInt.empty();
     };
+  }
+
+  private static OptionalInt named(String owner, String name) {
+    return OptionalInt.of(Math.floorMod(Objects.hash(owner, name), NAMED_SUBJECTS));
   }
 }

@@ -308,11 +308,13 @@ public sealed interface PeerMessage {
   /**
    * A node's periodic word on its history.
    *
-   * @param horizon where the history should begin, for this node's time and share of the disk
+   * @param horizon where the history should begin, for this node's time, share of the disk and room
    * @param ageMillis that commit had been made this long ago
    * @param knowsItsStart false after an upgrade from 0.4.0, until it has compared its history with
    *     its peers'
    * @param inherited the pins that such a release stored there
+   * @param noRoomBefore it has dropped the history before this commit for room, or is about to,
+   *     though perhaps only for a while
    */
   @Tag(24)
   record HistoryReport(
@@ -322,7 +324,8 @@ public sealed interface PeerMessage {
       List<Loss> losses,
       List<Saved> baselines,
       boolean knowsItsStart,
-      List<PinHold> inherited)
+      List<PinHold> inherited,
+      @Since(value = FormatVersion.V0_6, droppable = true) long noRoomBefore)
       implements ToSequencer {
     /** The node cannot get the history of a shard, or of the commit log, before this commit. */
     public record Loss(int shard, long before) {}

@@ -34,6 +34,19 @@ public record Topology(List<Node> nodes, List<Placement> shards, int replication
       this(id, address, zone, draining, 0);
     }
 
+    public Node at(String newAddress, String newZone) {
+      return new Node(id, newAddress, newZone, draining, maintenanceUntilMillis);
+    }
+
+    /** Draining ends any maintenance. */
+    public Node withDraining(boolean drains) {
+      return new Node(id, address, zone, drains, drains ? 0 : maintenanceUntilMillis);
+    }
+
+    public Node withMaintenanceUntil(long millis) {
+      return new Node(id, address, zone, draining, millis);
+    }
+
     public long maintenanceLeftAt(long millis) {
       return Math.max(0, maintenanceUntilMillis - millis);
     }

@@ -191,11 +191,11 @@ class HistoryTest {
     assertReadsAsItWas(12);
 
     host.space = new DiskSpace(DiskSpace.State.HELD_BY_HISTORY, false);
-    collectForSeconds(8, pins);
+    collectForSeconds(11, pins);
     assertThat(history.at(0, 12)).isNull();
     assertReadsAsItWas(7);
 
-    collectForSeconds(8, pins);
+    collectForSeconds(11, pins);
     assertThat(history.at(0, 7)).isNull();
   }
 
@@ -322,12 +322,28 @@ class HistoryTest {
   void lackOfRoomTakesOnlyAsMuchAsItNeedsAndForgetsNothing() {
     disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
     writeGenerations(30);
-    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000);
+    disk.budget =
+        new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000, ROOMY); // Taken by another program.
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
     collect();
     assertThat(history.at(0, 1)).isNull();
     assertReadsAsItWas(60);
     assertThat(horizon).isZero();
+  }
+
+  @Test
+  void historyThatHasOutgrownItsRoomWaitsForTheHorizon() {
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
+    writeGenerations(30);
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000);
+
+    retention.collect(new Pins(0, baselines, () -> baselines, baselines), true);
+    assertReadsAsItWas(1);
+    collectNow();
+
+    assertThat(history.at(0, 1)).isNull();
+    assertThat(horizon).isBetween(20L, 60L);
+    assertReadsAsItWas(horizon);
   }
 
   @Test

@@ -72,6 +72,18 @@ public final class Disk {
 
   /** What the checkpointed objects take. Deleted ones take nothing. */
   public long liveBytes() {
+    return bytesOf(objects);
+  }
+
+  /** What the objects take in the largest snapshot of the store that the history holds. */
+  public long largestStoreSnapshotBytes() {
+    return keptStoreSnapshots.values().stream()
+        .filter(each -> !each.released)
+        .mapToLong(each -> bytesOf(each.objects))
+        .reduce(0, Math::max);
+  }
+
+  private static long bytesOf(Map<Long, Version> objects) {
     return objects.values().stream().mapToLong(version -> version.bytes().length).sum();
   }
 

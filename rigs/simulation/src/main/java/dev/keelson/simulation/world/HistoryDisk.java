@@ -3,6 +3,7 @@ package dev.keelson.simulation.world;
 import dev.keelson.server.host.HistoryStore;
 import dev.keelson.server.host.StoredObjects;
 import java.io.ByteArrayOutputStream;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ final class HistoryDisk implements HistoryStore {
   private final Cluster cluster;
   private final Machine machine;
   private final Disk disk;
+  private final Set<Long> favoured = new HashSet<>();
 
   HistoryDisk(Cluster cluster, Machine machine) {
     this.cluster = cluster;
@@ -33,7 +35,11 @@ final class HistoryDisk implements HistoryStore {
     }
     long spareBytes = machine.diskIsFull() ? -budget.spareBytes() : machine.spareForHistory();
     return new Budget(
-        budget.keepMillis(), machine.keepsHistory() ? budget.shareBytes() : 0, 0, spareBytes);
+        budget.keepMillis(),
+        machine.keepsHistory() ? budget.shareBytes() : 0,
+        0,
+        spareBytes,
+        machine.takenByOthers());
   }
 
   @Override
@@ -53,8 +59,14 @@ final class HistoryDisk implements HistoryStore {
   }
 
   @Override
+  public void favour(long file) {
+    favoured.add(file);
+  }
+
+  @Override
   public boolean write(long file, Consumer<Sink> contents) {
-    if (machine.diskIsFull()) {
+    boolean usesReserve = favoured.remove(file) && machine.reserveFitsHistory();
+    if (machine.diskIsFull() && !usesReserve) {
       return false;
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

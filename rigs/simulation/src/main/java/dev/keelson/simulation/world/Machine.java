@@ -17,6 +17,7 @@ public final class Machine {
   public static final long RESERVE_BYTES = 128 << 10;
 
   private static final long MARGIN_BYTES = RESERVE_BYTES / 8;
+  private static final long USUAL_SPARE_BYTES = 1L << 30;
 
   private final Cluster cluster;
   private final World world;
@@ -31,8 +32,9 @@ public final class Machine {
   private boolean diskIsFull;
   private boolean overfills;
   private boolean isCrammed;
+  private boolean reserveFitsHistory;
   private boolean keepsHistory = true;
-  private long spareForHistory = 1L << 30;
+  private long spareForHistory = USUAL_SPARE_BYTES;
   private long historyCapacityBytes = Long.MAX_VALUE;
   private long capacityBytes = Long.MAX_VALUE;
   private long reserveBytes = RESERVE_BYTES;
@@ -218,7 +220,16 @@ public final class Machine {
     isCrammed = crammed;
   }
 
-  /** The room that is left before the history must give way to new writes. */
+  /** Whether the reserve of the disk, while it is full, has room for a file of the history. */
+  public void setReserveFitsHistory(boolean fits) {
+    reserveFitsHistory = fits;
+  }
+
+  boolean reserveFitsHistory() {
+    return reserveFitsHistory;
+  }
+
+  /** The room that other programs leave before the history must give way to new writes. */
   public void setSpareForHistory(long bytes) {
     spareForHistory = bytes;
   }
@@ -241,6 +252,10 @@ public final class Machine {
     return historyCapacityBytes == Long.MAX_VALUE
         ? spareForHistory
         : historyCapacityBytes - disk.historyBytes();
+  }
+
+  long takenByOthers() {
+    return USUAL_SPARE_BYTES - spareForHistory;
   }
 
   boolean diskIsStuck() {

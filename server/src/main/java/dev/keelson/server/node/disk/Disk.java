@@ -363,6 +363,7 @@ public final class Disk implements Closeable {
         lostCapacity
             .adjust(now.judge(verdict, clearable, totalBytes), marginBytes)
             .withReserve(now.freeBytes() + reserve.bytes(), marginBytes);
+    history.setTakenBytes(lostCapacity.lostBytes());
     history.adjust(now, totalBytes, historyWritten);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();

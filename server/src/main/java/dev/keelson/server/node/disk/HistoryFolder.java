@@ -75,6 +75,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   private final Set<Long> favoured = ConcurrentHashMap.newKeySet();
   private volatile boolean isClearable = true;
+  private volatile long takenBytes;
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -109,7 +110,8 @@ final class HistoryFolder implements HistoryStore, Closeable {
         last.keepMillis(),
         last.shareBytes(),
         store.chargedSnapshotBytes(),
-        last.spareBytes() - writtenBytes());
+        last.spareBytes() - writtenBytes(),
+        takenBytes);
   }
 
   @Override
@@ -136,6 +138,11 @@ final class HistoryFolder implements HistoryStore, Closeable {
   @Override
   public void setClearable(boolean clearable) {
     isClearable = clearable;
+  }
+
+  /** Notes how much of the folder's room other programs have taken. */
+  void setTakenBytes(long bytes) {
+    takenBytes = bytes;
   }
 
   boolean isClearable() {

@@ -26,6 +26,10 @@ final class LostCapacity {
     lostBytes = Math.min(peakCapacityBytes, peakSumBytes - dataBytes) - capacityBytes;
   }
 
+  long lostBytes() {
+    return lostBytes;
+  }
+
   /** Makes a full disk overfull, if others have filled it. */
   DiskSpace adjust(DiskSpace verdict, long marginBytes) {
     return verdict.state() == DiskSpace.State.FULL

@@ -95,8 +95,10 @@ public record Health(
       return slow.isEmpty() ? "up" : slow.equals("stopping") ? slow : "slow (" + slow + ")";
     }
 
+    /** One that is catching up holds no writer back, since the other replicas answer. */
     private boolean isThrottling() {
-      return measures.getOrDefault("writes_throttled_percent", 0L) >= THROTTLED_PERCENT;
+      return waiting.isEmpty()
+          && measures.getOrDefault("writes_throttled_percent", 0L) >= THROTTLED_PERCENT;
     }
 
     private boolean lacksRoomFor(NodeStatus.Shard shard) {

@@ -1,0 +1,115 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Disk;
+import dev.keelson.simulation.world.Machine;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The disks run out of room before the history has reached its share. */
+class HistoryShortOfRoomTest {
+  private static final int VALUE_BYTES = 10_000;
+  private static final int ROOM_BYTES = 300 * VALUE_BYTES;
+
+  private final Scene scene = new Scene();
+  private final List<Machine> machines = scene.cluster.machines();
+  private final User user = scene.connectAnywhere();
+  private final long id = user.create(1)[0];
+  private final Random random = new Random(1);
+
+  HistoryShortOfRoomTest() {
+    scene.cluster.limitHistory(Long.MAX_VALUE, 2 * ROOM_BYTES);
+  }
+
+  @Test
+  void noNodeFetchesWhatItDroppedThoughItsMergesTakeRoomAndGiveItBack() {
+    for (int i = 0; i < 600; i++) {
+      for (Machine machine : machines) {
+        boolean merges = i / 30 % machines.size() == machine.id() - 1;
+        machine.setHistoryCapacity(merges ? ROOM_BYTES / 2 : ROOM_BYTES);
+      }
+      overwrite();
+      assertOldestIsReadable();
+      assertThat(machines).allMatch(machine -> machine.status().waiting().isEmpty());
+    }
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+    assertThat(scene.total("history_versions_fetched")).isZero();
+  }
+
+  @Test
+  void theHorizonRisesBeforeEqualDisksDropACommit() {
+    machines.forEach(machine -> machine.setHistoryCapacity(ROOM_BYTES));
+    for (int i = 0; i < 500; i++) {
+      overwrite();
+      assertOldestIsReadable();
+    }
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+  }
+
+  @Test
+  void theHorizonRisesBeforeOtherProgramsHaveDisplacedTheLastCopy() {
+    work(50);
+    scene.world.run(10 * SECONDS);
+
+    for (Machine machine : machines) {
+      assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
+      machine.setSpareForHistory(-ROOM_BYTES);
+      for (int i = 0; i < 40; i++) {
+        overwrite();
+        assertOldestIsReadable();
+      }
+    }
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+  }
+
+  @Test
+  void aSnapshotOutlastsNewDisksThatHaveNoRoomForTheHistoryAroundIt() {
+    User reader = scene.connectAnywhere();
+    Snapshot snapshot = reader.call(Database::snapshot);
+    work(400);
+
+    for (Machine machine : machines) {
+      machine.setHistoryCapacity(ROOM_BYTES / 2);
+      machine.replaceDisk(new Disk());
+      machine.start();
+      scene.world.run(SECONDS);
+      scene.await(
+          "health",
+          () -> scene.total("history_fetching") == 0 && machine.status().waiting().isEmpty());
+    }
+
+    assertThat(reader.<byte[]>call(_ -> snapshot.get(id))).containsExactly(0);
+  }
+
+  private void work(int commits) {
+    for (int i = 0; i < commits; i++) {
+      overwrite();
+    }
+  }
+
+  private void overwrite() {
+    byte[] value = new byte[VALUE_BYTES];
+    random.nextBytes(value);
+    user.call(db -> db.write(tx -> tx.overwrite(id, value)));
+    scene.world.run(SECONDS / 10);
+  }
+
+  private void assertOldestIsReadable() {
+    long oldest = user.call(db -> db.history().oldest());
+    try {
+      user.call(db -> db.history().changes(oldest + 1));
+    } catch (SnapshotTooOldException e) {
+      assertThat(user.<Long>call(db -> db.history().oldest())).isGreaterThan(oldest);
+    }
+  }
+}
