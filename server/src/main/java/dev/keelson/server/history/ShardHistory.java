@@ -7,6 +7,7 @@ import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -129,6 +130,7 @@ final class ShardHistory {
             piece ->
                 Collections.addAll(
                     changes, piece.from(), piece.from() + 1, piece.through(), piece.through() + 1));
+    Arrays.stream(gaps()).forEach(changes::add);
     long[] next = {0};
     return number -> {
       boolean isNew = number >= next[0];
@@ -207,7 +209,7 @@ final class ShardHistory {
             .map(
                 patch -> new PatchImage(patch.stretch, patch.files.images(), patch.files.listing()))
             .toList(),
-        archives.stream().map(Archive::image).toList());
+        archives.stream().filter(archive -> !archive.isRebased).map(Archive::image).toList());
   }
 
   /** The start and the end of each. */
