@@ -1,5 +1,6 @@
 package dev.keelson.client;
 
+import dev.keelson.client.internal.view.Roots;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,9 @@ public final class ConflictException extends KeelsonException {
   }
 
   static String subject(long id, String type, Optional<Object> key) {
+    if (type.equals(Roots.TYPE) && key.isPresent()) {
+      return "the root \"" + key.get() + '"';
+    }
     String object = (type.isEmpty() ? "object" : type) + " " + id;
     return key.map(
             known ->

@@ -36,12 +36,12 @@ public interface EditingSession extends AutoCloseable {
   }
 
   /**
-   * Another commit has changed something that an edit rests on: an object, or an entry of an index
-   * or a set.
+   * Another commit has changed something that an edit rests on: an object, an entry of an index or
+   * a set, or a root.
    *
    * @param id the object, index or set
-   * @param type its stored type, such as {@code Pipe} or {@code Index<String>}. It is empty for
-   *     plain bytes, and if it can no longer be told.
+   * @param type its stored type, such as {@code Pipe}, {@code Index<String>} or {@code Roots}. It
+   *     is empty for plain bytes, and if it can no longer be told.
    * @param versionRead the version that the edit read or, if it replaced one that the display had
    *     not shown, the version that was shown. For an entry, the commit at which that was so.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
@@ -65,7 +65,10 @@ public interface EditingSession extends AutoCloseable {
       return type.equals(SAVED_COPY);
     }
 
-    /** The key, if it is about an entry. That of a set is the member's id. */
+    /**
+     * The key, if it is about an entry. That of a set is the member's id, and that of a root its
+     * name.
+     */
     public Optional<Object> key() {
       return entry.map(EntryChange::key);
     }
@@ -100,7 +103,9 @@ public interface EditingSession extends AutoCloseable {
     /**
      * The value to save.
      *
-     * @param base what the session's value was made from. It is also null if no longer known.
+     * @param base what the session's value was made from: the value that the edit read before it
+     *     wrote, or else the one that was last displayed, or else the one that it replaced. It is
+     *     also null if no longer known.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */
@@ -141,8 +146,6 @@ public interface EditingSession extends AutoCloseable {
    * Like {@link Database#read}, with the edits laid over the present database. An edit that clashes
    * is still shown.
    *
-   * <p>Roots that clash cannot be shown, and reading them throws {@link ConflictException}.
-   *
    * @throws ConflictException in place of {@link NoSuchObjectException} while there is a clash,
    *     since such an edit may refer to what a colleague has deleted.
    */
@@ -165,13 +168,13 @@ public interface EditingSession extends AutoCloseable {
    *   <li>changed the entries of a range, a set or a table query, as far as the edit consumed the
    *       stream, or dropped the query's index;
    *   <li>added to a sum that it read, or deleted a sum or set that it changed;
-   *   <li>changed a root that is stored with one that it read or set.
+   *   <li>changed a root that it read, set or removed, or any root if it listed them.
    * </ul>
    *
-   * <p>A session remembers about the last 200,000 entries that it displayed. Replacing or removing
-   * another entry of those indexes may then clash if it has changed since the forgotten ones were
-   * shown, or if its leaf has had over 100 commits. Far from the cluster, the search for the
-   * authors of changed keys ends after 3 s.
+   * <p>A session remembers about the last 200,000 entries that it displayed. Changing another key
+   * of those indexes may then clash if it has changed since the forgotten ones were shown, or if
+   * the history cannot tell, because it has expired or the leaf has had over 100 commits. Far from
+   * the cluster, the search for the authors of changed keys ends after 3 s.
    */
   List<Clash> clashes();
 
@@ -264,10 +267,7 @@ public interface EditingSession extends AutoCloseable {
    */
   Edit resolve(Clash clash, Merge<byte[]> merge);
 
-  /**
-   * The same for a clash over an entry or over roots, whose values are ids. Of roots, it asks only
-   * about those that both sides have changed.
-   */
+  /** The same for a clash over an entry or a root, whose values are ids. */
   Edit resolveEntry(Clash clash, Merge<Long> merge);
 
   /** Resolves a clash of either kind in favour of what the session shows. */

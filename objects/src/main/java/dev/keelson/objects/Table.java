@@ -92,6 +92,9 @@ public final class Table<T> implements Handle {
   }
 
   void move(ObjectTransaction tx, Ref<T> object, long to, Predicate<byte[]> canBeMember) {
+    try (var held = tx.guard.lock()) {
+      tx.view().read(object.id(), new byte[0]); // The new value is made from the stored one.
+    }
     tx.replace(
         object,
         stored -> {

@@ -18,7 +18,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -264,9 +263,8 @@ class SessionDisplayTest {
     Function<ObjectView, List<String>> list =
         view -> view.raw().roots().keySet().stream().filter(name -> !name.equals("own")).toList();
 
-    isRefused(() -> session.read(list), names);
-    isRefused(() -> session.update("list", list::apply), names);
-    session.redo(session.clashes());
+    assertThat(session.<List<String>>update("list", list::apply)).isEqualTo(names);
+    assertThat(session.clashes()).isEmpty();
     assertThat(session.read(list)).isEqualTo(names);
   }
 
@@ -284,16 +282,6 @@ class SessionDisplayTest {
       return seen.getFirst();
     }
     throw new AssertionError("The body's exception was lost");
-  }
-
-  /** Fails on a wrong answer. */
-  private static <T> boolean isRefused(Supplier<T> answer, T right) {
-    try {
-      assertThat(answer.get()).isEqualTo(right);
-      return false;
-    } catch (ConflictException e) {
-      return true;
-    }
   }
 
   private Index<Integer, Pipe> indexOf(SortedSet<Integer> keys) {

@@ -77,12 +77,7 @@ class UnseenChangesTest {
   @Test
   void aForgottenEntryClashesIfItWasShownChangedAndHasBeenChangedBack() {
     var tags = bob.update(tx -> tx.createIndex(String.class, Pipe.class));
-    // More than a session remembers.
-    Map<String, Ref<Pipe>> filler =
-        IntStream.range(0, 8500)
-            .boxed()
-            .collect(Collectors.toMap(i -> "z" + i + "-".repeat(1000), i -> main));
-    bob.write(tx -> tags.putAll(tx, filler));
+    bob.write(tx -> tags.putAll(tx, moreThanASessionRemembers()));
     bob.write(tx -> tags.putAll(tx, Map.of("a", main, "b", main)));
     session.read(view -> tags.get(view, "a"));
     long change = bob.write(tx -> tags.put(tx, "b", branch));
@@ -95,6 +90,42 @@ class UnseenChangesTest {
     session.write("untouched", tx -> tags.remove(tx, "a"));
     session.write("changed back", tx -> tags.remove(tx, "b"));
     assertThat(session.clashes()).map(Clash::key).containsExactly(Optional.of("b"));
+  }
+
+  @Test
+  void aForgottenEntryClashesIfItWasAddedShownAndRemovedAgain() {
+    var tags = bob.update(tx -> tx.createIndex(String.class, Pipe.class));
+    bob.write(tx -> tags.putAll(tx, moreThanASessionRemembers()));
+    session.read(view -> tags.get(view, "a"));
+    bob.write(tx -> tags.put(tx, "b", branch));
+    session.read(view -> tags.get(view, "b"));
+    session.read(view -> tags.range(view, "z", "z5").count());
+    session.read(view -> tags.range(view, "z5", null).count());
+    bob.write(tx -> tags.remove(tx, "b"));
+
+    session.write("never there", tx -> tags.put(tx, "c", main));
+    session.write("put back", tx -> tags.put(tx, "b", main));
+    assertThat(session.clashes()).map(Clash::key).containsExactly(Optional.of("b"));
+  }
+
+  @Test
+  void anEntryThatOneLongDisplayForgetsOutdatesTheEarlierSight() {
+    var tags = bob.update(tx -> tx.createIndex(String.class, Pipe.class));
+    bob.write(tx -> tags.putAll(tx, moreThanASessionRemembers()));
+    bob.write(tx -> tags.put(tx, "b", main));
+    session.read(view -> tags.get(view, "b"));
+    bob.write(tx -> tags.put(tx, "b", branch));
+    session.read(view -> tags.entries(view).count());
+    bob.write(tx -> tags.put(tx, "b", main));
+
+    session.write("remove", tx -> tags.remove(tx, "b"));
+    assertThat(session.clashes()).map(Clash::key).containsExactly(Optional.of("b"));
+  }
+
+  private Map<String, Ref<Pipe>> moreThanASessionRemembers() {
+    return IntStream.range(0, 8500)
+        .boxed()
+        .collect(Collectors.toMap(i -> "z" + i + "-".repeat(1000), _ -> main));
   }
 
   @Test

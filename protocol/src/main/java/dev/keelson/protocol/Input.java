@@ -49,6 +49,13 @@ public final class Input {
     return bytes[position++] & 0xFF;
   }
 
+  /** The next byte, which is still to be read. */
+  public int peekByte() {
+    int next = readByte();
+    position--;
+    return next;
+  }
+
   public long readVarLong() {
     long value = 0;
     for (int at = position, shift = 0; shift < Long.SIZE; shift += 7) {

@@ -4,17 +4,20 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.ShownEntries;
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
+import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Tx;
@@ -42,7 +45,7 @@ final class ClashFinder {
   private final EditLog log;
   private final Attempt now;
   private final List<Clash> found = new ArrayList<>();
-  private final Map<IndexId, Tree> trees = new HashMap<>();
+  private final Map<IndexId, CommittedIndex> trees = new HashMap<>();
 
   private ClashFinder(EditLog log, Attempt now) {
     this.log = log;
@@ -80,6 +83,9 @@ final class ClashFinder {
       edit.added.keySet().forEach(objects::add);
       edit.indexes.forEach(
           (index, use) -> {
+            if (index.equals(RootIndex.ID)) {
+              return;
+            }
             objects.add(index.root());
             Set<Object> wanted = keys.computeIfAbsent(index, unused -> new TreeSet<>());
             wanted.addAll(use.looked().keySet());
@@ -117,7 +123,7 @@ final class ClashFinder {
     for (int i = 0; i < versions.length; i += 2) {
       if (now.committedVersion(versions[i]) > versions[i + 1]) {
         long id = sumsOfParts.getOrDefault(versions[i], versions[i]);
-        if (!stale.contains(id) && !log.isResolved(edit, id)) {
+        if (!stale.contains(id) && (!log.isResolved(edit, id) || isOutdatedBucket(id))) {
           stale.add(id);
           List<Long> parts = edit.sumsRead.contains(id) ? partsOf(now, id) : List.of();
           long current =
@@ -145,10 +151,18 @@ final class ClashFinder {
     edit.added.keySet().forEach(sum -> checkStands(edit, sum, stale));
     edit.indexes.forEach(
         (index, use) -> {
-          if (use.canClash() && checkStands(edit, index.root(), stale)) {
+          if (use.canClash()
+              && (index.equals(RootIndex.ID) || checkStands(edit, index.root(), stale))) {
             checkEntries(edit, index, use);
           }
         });
+  }
+
+  /** A bucket that {@code WholeBuckets} could not convert is never saved over a later one. */
+  private boolean isOutdatedBucket(long id) {
+    return !BaseView.isObject(id)
+        && log.objects.latest(id) instanceof UnsavedObjects.State bucket
+        && now.committedVersion(id) > bucket.state().replaces;
   }
 
   /** Whether a structure is a committed one that still exists. */
@@ -164,20 +178,20 @@ final class ClashFinder {
   }
 
   private void checkEntries(RecordedEdit edit, IndexId index, IndexUse use) {
-    Tree tree = tree(index);
+    CommittedIndex tree = tree(index);
     // What each key that has changed is taken to have held.
     NavigableMap<Object, Long> changed = new TreeMap<>();
     use.looked()
         .forEach(
             (key, id) -> {
-              if (id != EntryRead.UNKNOWN && tree.get(key) != id) {
+              if (id != EntryRead.UNKNOWN && tree.leafFor(key).node().idOf(key) != id) {
                 changed.put(key, id);
               }
             });
     for (EntryRead read : use.scanned()) {
       compare(
           read,
-          tree.scan(read.range(), true),
+          tree.scan(read.range(), true).entries(),
           (key, id) -> {
             if (Grid.matters(read.range(), key)) {
               changed.put(key, id);
@@ -206,7 +220,8 @@ final class ClashFinder {
         });
   }
 
-  private static void compare(EntryRead read, TreeScan present, ObjLongConsumer<Object> changed) {
+  private static void compare(
+      EntryRead read, Entries.Scan present, ObjLongConsumer<Object> changed) {
     Node then = read.found();
     Entry entry = present.next();
     for (int i = 0; i < then.size() || entry != null; ) {
@@ -238,7 +253,7 @@ final class ClashFinder {
     found.add(new Clash(edit, id, "", Optional.empty(), versionRead, current, Optional.empty()));
   }
 
-  private Tree tree(IndexId index) {
-    return trees.computeIfAbsent(index, unused -> new Tree(now, index));
+  private CommittedIndex tree(IndexId index) {
+    return trees.computeIfAbsent(index, unused -> CommittedIndex.of(now, index));
   }
 }

@@ -14,6 +14,7 @@ import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.Roots;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ public final class Culprits implements AutoCloseable {
           clashes.stream()
               .filter(clash -> clash.entry().isEmpty())
               .mapToLong(Clash::id)
+              .filter(BaseView::isObject)
               .distinct()
               .toArray();
       Map<Long, String> types =
@@ -148,7 +150,7 @@ public final class Culprits implements AutoCloseable {
   /** The type of an object that this commit replaced or deleted. */
   private String typeAround(long id, long commit) {
     if (!BaseView.isObject(id)) {
-      return "Roots";
+      return Roots.TYPE;
     } else if (StoredForms.ifInstalled().isEmpty() || !maySearch(commit)) {
       return "";
     }

@@ -4,6 +4,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.MergedEntries;
+import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
@@ -69,10 +70,6 @@ final class Display extends OverlayView
 
   @Override
   public void locate(long id, Need need) {
-    // Unrelated roots share a bucket.
-    if (need == Need.VALUE && !isObject(id) && overlay.find(id) instanceof Written bucket) {
-      bucket.checkFits(id, committed.committedVersion(id));
-    }
     super.locate(id, need);
     if (need != Need.VALUE) {
       return;
@@ -98,7 +95,7 @@ final class Display extends OverlayView
     return new TableReader(
         unnoted::get,
         unnoted,
-        index -> new Tree(unnoted, index),
+        TableReader.Scanner.of(index -> new Tree(unnoted, index)),
         id -> overlay.find(id) != null,
         List.of(edits.log().objects.members));
   }
@@ -106,6 +103,11 @@ final class Display extends OverlayView
   @Override
   public Entries entries(IndexId index) {
     return indexes.computeIfAbsent(index, ShownIndex::new);
+  }
+
+  @Override
+  protected Entries rootsByName() {
+    return entries(RootIndex.ID);
   }
 
   @Override

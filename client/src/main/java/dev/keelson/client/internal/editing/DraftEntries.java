@@ -6,27 +6,25 @@ import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.MergedEntries;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
-import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.txn.Draft;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An index in an edit's body. It records what is read and changed, and writes no node. */
 final class DraftEntries extends MergedEntries {
   static final int ENTRIES_A_REPORT = 4096;
 
+  /** Scans ask whether the heap for edits has room after each so many bytes. */
+  private static final int BYTES_A_CHECK = 256 << 10;
+
   final IndexUse use = new IndexUse();
-  final List<StripedScan> stripedScans = new ArrayList<>();
 
   private final Draft draft;
   private final EditLog.Prefix earlier;
@@ -67,11 +65,16 @@ final class DraftEntries extends MergedEntries {
   @Override
   protected void onScanned(EntryRead read, long leaf) {
     use.scanned().add(read);
-    scannedBytes += read.heapBytes();
+    count(read.heapBytes());
+  }
+
+  /** Counts heap that the record of a scan takes, and throws if there is no room for it. */
+  void count(long bytes) {
+    scannedBytes += bytes;
     // The account lets a first edit of any size in, but nothing else bounds an edit's scans.
     if (scannedBytes > draft.cache.budget.edits.limit()) {
       throw Drafter.noRoom();
-    } else if (read.found().size() == ENTRIES_A_REPORT) {
+    } else if (scannedBytes % BYTES_A_CHECK < bytes) {
       Drafter.checkRoom(draft.cache, scannedBytes);
     }
   }
@@ -93,16 +96,6 @@ final class DraftEntries extends MergedEntries {
         });
   }
 
-  @Override
-  public Entries.Scan scanWith(List<Entries> others, KeyRange range, boolean ascending) {
-    stripedScans.add(
-        new StripedScan(
-            Stream.concat(Stream.of(this), others.stream().map(DraftEntries.class::cast)).toList(),
-            range,
-            ascending));
-    return stripedScans.getLast();
-  }
-
   /** Notes the leaf in which the save's upkeep will change a key, for the size of the save. */
   void expectChange(Object key) {
     use.leaves().computeIfAbsent(committed.leafFor(key).id(), committed::storedBytes);
@@ -116,7 +109,7 @@ final class DraftEntries extends MergedEntries {
   /** The nodes are deleted as objects, so any later change of the index clashes. */
   @Override
   public void delete() {
-    TreeScan all = committed.scan(KeyRange.ALL, true);
+    TreeScan all = new Tree(draft.nodeView(), index).scan(KeyRange.ALL, true);
     for (Entry entry = all.next(); entry != null; entry = all.next()) {
       if (earlier.find(index, entry.key()) == null) {
         checkShown(entry.key(), entry.id(), all.leafId());

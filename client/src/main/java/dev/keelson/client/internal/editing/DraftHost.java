@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
@@ -20,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,8 @@ final class DraftHost implements Draft.Host, Structures {
   private final Map<IndexId, DraftEntries> indexes = new LinkedHashMap<>();
 
   private final List<NestedStructures> nested = new ArrayList<>();
+  private final List<QueryScan> queries = new ArrayList<>();
+  private final DraftEntries roots;
 
   DraftHost(SessionState state, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
     this.earlier = earlier.soFar();
@@ -49,13 +51,14 @@ final class DraftHost implements Draft.Host, Structures {
     reserver = state.reserver;
     this.unseen = unseen;
     draft = new Draft(state.shared, earlier.cache, present, this);
+    roots = entries(RootIndex.ID);
   }
 
   /** What the body, which has ended, did with each index. */
   Map<IndexId, IndexUse> uses() {
     Map<IndexId, IndexUse> uses = new LinkedHashMap<>();
     nested.forEach(NestedStructures::endScans);
-    indexes.values().forEach(entries -> entries.stripedScans.forEach(StripedScan::report));
+    queries.forEach(QueryScan::report);
     for (DraftEntries entries : indexes.values()) {
       entries.endScans();
       IndexUse use = entries.use;
@@ -77,17 +80,32 @@ final class DraftHost implements Draft.Host, Structures {
   }
 
   @Override
-  public Structures committedStructures(View objects, BaseView nodes) {
+  public Entries roots() {
+    return roots;
+  }
+
+  @Override
+  public Draft.Sources committed(View objects, BaseView nodes) {
     nested.add(new NestedStructures(objects, nodes, this));
     return nested.getLast();
   }
 
   @Override
   public TableReader tables() {
-    return tables(draft, this::entries);
+    return tables(draft, recordingScanner(draft.nodeView()));
   }
 
-  private TableReader tables(View members, Function<IndexId, Entries> trees) {
+  /** Scans the trees in this view, and makes the edit rest on what it gives. */
+  TableReader.Scanner recordingScanner(BaseView nodes) {
+    return (stripes, candidates, range, ascending) -> {
+      queries.add(
+          new QueryScan(
+              nodes, stripes.stream().map(this::entries).toList(), candidates, range, ascending));
+      return queries.getLast();
+    };
+  }
+
+  private TableReader tables(View members, TableReader.Scanner trees) {
     return new TableReader(
         draft.membersAsOfNow(members),
         draft.nodeView(),
@@ -108,7 +126,7 @@ final class DraftHost implements Draft.Host, Structures {
             upkeep -> {
               View nodes = draft.nodeView();
               upkeep
-                  .tryOut(tables(nodes, index -> new Tree(nodes, index)))
+                  .tryOut(tables(nodes, TableReader.Scanner.of(index -> new Tree(nodes, index))))
                   .forEach((index, keys) -> keys.forEach(entries(index)::expectChange));
             });
   }

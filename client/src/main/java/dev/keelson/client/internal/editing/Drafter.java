@@ -157,7 +157,9 @@ final class Drafter {
         }
       }
       Footprint objects = draft.footprint();
-      long[] replaced = restOnDisplay(objects, host.deletedParts);
+      long[] replaced = new long[objects.writes().size()];
+      long[] madeFrom = new long[replaced.length];
+      restOnDisplay(host, objects, replaced, madeFrom);
       long seal = redone == null ? state.keeper.seal() : redone.evidence.seal();
       return new RecordedEdit(
           redone == null ? ++state.lastSerial : redone.serial,
@@ -165,6 +167,7 @@ final class Drafter {
           body,
           objects,
           replaced,
+          madeFrom,
           uses,
           host.added,
           Set.copyOf(host.sumsRead),
@@ -182,10 +185,11 @@ final class Drafter {
 
     /**
      * The person may have computed a new value from the display. So the version of each object that
-     * is replaced is lowered to the one that was shown. Returns {@link RecordedEdit#replaced}.
+     * is replaced is lowered to the one that was shown. Fills in the two arrays of {@link
+     * RecordedEdit}.
      */
-    private long[] restOnDisplay(Footprint objects, Map<Long, Long> sumsOfParts) {
-      long[] replaced = new long[objects.writes().size()];
+    private void restOnDisplay(
+        DraftHost host, Footprint objects, long[] replaced, long[] madeFrom) {
       Arrays.fill(replaced, objects.snapshot());
       long[] versions = objects.versions();
       for (int i = 0; i < versions.length; i += 2) {
@@ -198,13 +202,15 @@ final class Drafter {
           if (!objects.readUnsaved().contains(id) && !objects.created().contains(id)) {
             long known =
                 Math.max(
-                    accepted.versionOf(sumsOfParts.getOrDefault(id, id)),
+                    accepted.versionOf(host.deletedParts.getOrDefault(id, id)),
                     state.shownVersions.of(id).orElse(version));
             versions[i + 1] = Math.min(version, known);
+            if (known < version && !host.draft.wasReadByBody(id)) {
+              madeFrom[write] = known == 0 ? RecordedEdit.NO_BASE : known;
+            }
           }
         }
       }
-      return replaced;
     }
   }
 }

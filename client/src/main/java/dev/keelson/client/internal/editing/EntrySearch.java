@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.EntryChange;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
@@ -50,7 +51,7 @@ final class EntrySearch {
                     search -> search.index, LinkedHashMap::new, Collectors.toList()));
     byIndex.forEach(
         (index, some) -> {
-          Tree tree = new Tree(then, index);
+          CommittedIndex tree = CommittedIndex.of(then, index);
           TreeSet<Object> keys = new TreeSet<>();
           some.forEach(search -> keys.add(search.entry.key()));
           tree.prefetchLeaves(keys);
@@ -75,7 +76,7 @@ final class EntrySearch {
     return high == low + 1 ? high : 0;
   }
 
-  private void narrow(Tree then, long commit) {
+  private void narrow(CommittedIndex then, long commit) {
     stepsBack += commit == high - 1 ? 1 : 0;
     Tree.Stored leaf = then.leafFor(entry.key());
     if (leaf.node().idOf(entry.key()) == entry.currentId()) {

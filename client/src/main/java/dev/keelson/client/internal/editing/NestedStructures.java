@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.MergedEntries;
+import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -10,8 +11,11 @@ import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +23,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * The committed structures, for a {@code read} in an edit's body. The edit rests on its entries.
  */
-final class NestedStructures implements Structures {
+final class NestedStructures implements Structures, Draft.Sources {
   private final View objects;
   private final BaseView nodes;
   private final DraftHost edit;
   private final Map<IndexId, Committed> indexes = new LinkedHashMap<>();
+  private final Entries roots;
 
   NestedStructures(View objects, BaseView nodes, DraftHost edit) {
     this.objects = objects;
     this.nodes = nodes;
     this.edit = edit;
+    roots = entries(RootIndex.ID);
+  }
+
+  @Override
+  public Structures structures() {
+    return this;
+  }
+
+  @Override
+  public TableReader tables() {
+    return new TableReader(
+        objects::get, nodes, edit.recordingScanner(nodes), id -> false, List.of());
+  }
+
+  @Override
+  public Entries roots() {
+    return roots;
   }
 
   void endScans() {

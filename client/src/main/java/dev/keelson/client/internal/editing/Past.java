@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
@@ -47,7 +48,7 @@ final class Past implements AutoCloseable {
         && last.node.idOf(key) != Entry.NONE) {
       return last;
     }
-    Tree tree = tree(index, commit);
+    CommittedIndex tree = CommittedIndex.of(asOf(commit), index);
     Tree.Stored stored = tree.leafFor(key);
     Leaf leaf = new Leaf(index, stored.node(), tree.version(stored.id()));
     leaves.put(commit, leaf);

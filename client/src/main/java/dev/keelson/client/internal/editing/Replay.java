@@ -1,5 +1,9 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.History;
+import dev.keelson.client.internal.editing.log.RootIndex;
+import dev.keelson.client.internal.editing.log.WholeBuckets;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -16,6 +20,7 @@ final class Replay implements Consumer<Step> {
   private final SessionState state;
   private final Map<Long, Found> edits = new LinkedHashMap<>();
   private @Nullable Step last;
+  private boolean isConverted;
 
   Replay(SessionState state) {
     this.state = state;
@@ -33,6 +38,7 @@ final class Replay implements Consumer<Step> {
     }
     state.abandoned.addAll(step.abandoned());
     state.shownVersions.load(step.shown().objects());
+    loadShownBuckets(step.shown().objects());
     step.shown().ranges().forEach(state.shownEntries::load);
     last = step;
   }
@@ -41,7 +47,30 @@ final class Replay implements Consumer<Step> {
     return last;
   }
 
+  /** The edits, once all steps have been given. */
   List<Found> edits() {
+    if (!isConverted) {
+      WholeBuckets buckets = new WholeBuckets();
+      edits.replaceAll(
+          (serial, found) ->
+              new Found(buckets.convert(found.edit, historyOf(found)), found.identity));
+      isConverted = true;
+    }
     return List.copyOf(edits.values());
+  }
+
+  private @Nullable History historyOf(Found found) {
+    return state.shared.session.isOpen() && found.identity == state.position().identity()
+        ? state.history
+        : null;
+  }
+
+  /** Release 0.5.0 noted the buckets that it showed, so any root may have been shown since then. */
+  private void loadShownBuckets(Step.Versions shown) {
+    for (int i = 0; i < shown.ids().length; i++) {
+      if (!BaseView.isObject(shown.ids()[i])) {
+        state.shownEntries.forgetAll(RootIndex.ID, Math.max(shown.numbers()[i], shown.earliest()));
+      }
+    }
   }
 }

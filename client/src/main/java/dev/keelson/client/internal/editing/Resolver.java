@@ -11,6 +11,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
@@ -22,11 +23,9 @@ import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
-import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.view.Roots;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -92,9 +91,16 @@ final class Resolver {
     if (!isAboutIds()) {
       throw new IllegalArgumentException("This clash is about an object. Use resolve.");
     }
-    return clash.entry().isPresent()
-        ? mergeEntry(clash.entry().orElseThrow(), merge)
-        : mergeObject((base, mine, theirs) -> mergeRoots(base, roots(mine), roots(theirs), merge));
+    if (clash.entry().isPresent()) {
+      return mergeEntry(clash.entry().orElseThrow(), merge);
+    } else if (log.objects.latest(id) != null) {
+      throw new KeelsonException(
+          ("Nothing was resolved. Release 0.5.0 did not store which roots \"%s\" changes, and the history"
+                  + " could not tell when the session was opened. Reopen it online, or discard that edit.")
+              .formatted(firstWriter(log.objects.latest(id)).label()));
+    }
+    // The edit read a bucket of roots without noting the names, so there is nothing to ask.
+    return mergeObject((base, mine, theirs) -> theirs);
   }
 
   private RecordedEdit mergeObject(Merge<byte[]> merge) {
@@ -138,7 +144,7 @@ final class Resolver {
       if (merged != null && merged.length > Limits.OBJECT_BYTES) {
         throw new LimitExceededException(
             "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
-      } else if (merged != null && BaseView.isObject(id)) {
+      } else if (merged != null) {
         state.references.forEach(merged.clone(), this::onReference);
       }
     }
@@ -150,37 +156,6 @@ final class Resolver {
     return record(objects, Map.of(), writes.isEmpty() ? List.of() : List.of(write(theirs)));
   }
 
-  /**
-   * Unrelated names share an object, so only those that both sides have changed are asked about.
-   */
-  private byte[] mergeRoots(
-      byte @Nullable [] stored,
-      Map<String, Long> mine,
-      Map<String, Long> theirs,
-      Merge<Long> merge) {
-    Map<String, Long> base = roots(stored);
-    boolean knowsBase = stored != null || versionRead(firstWriter(log.objects.latest(id))) == 0;
-    Map<String, Long> merged = new TreeMap<>(mine);
-    merged.putAll(theirs);
-    for (String name : List.copyOf(merged.keySet())) {
-      Long own = mine.get(name);
-      if (!Objects.equals(own, theirs.get(name))
-          && !name.equals(Upkeep.ROOT)
-          && !(knowsBase && Objects.equals(own, base.get(name)))) {
-        Long target =
-            knowsBase && Objects.equals(theirs.get(name), base.get(name))
-                ? own
-                : merge.apply(base.get(name), own, theirs.get(name));
-        if (target == null) {
-          merged.remove(name);
-        } else {
-          merged.put(name, checkedTarget(target));
-        }
-      }
-    }
-    return Roots.encode(merged);
-  }
-
   private RecordedEdit mergeEntry(EditingSession.EntryChange entry, Merge<Long> merge) {
     record Leaf(long id, int bytes, long version, long target) {}
     IndexId index = new IndexId(id, clash.type());
@@ -188,7 +163,7 @@ final class Resolver {
     Leaf leaf =
         read(
             view -> {
-              Tree tree = new Tree(view, index);
+              CommittedIndex tree = CommittedIndex.of(view, index);
               Tree.Stored found = tree.leafFor(key);
               return new Leaf(
                   found.id(),
@@ -231,21 +206,21 @@ final class Resolver {
   /** The committed value that the session's own was made from, or null if that is not known. */
   private byte @Nullable [] base(UnsavedObjects.@Nullable State unsaved) {
     RecordedEdit first = firstWriter(unsaved);
+    return unsaved == null || first.versionMadeFrom(id) == RecordedEdit.REPLACED
+        ? replacedValue()
+        : valueOf(first, first.versionMadeFrom(id));
+  }
+
+  /** The committed value that the edits replaced or else read, or null if that is not known. */
+  byte @Nullable [] replacedValue() {
+    UnsavedObjects.State unsaved = log.objects.latest(id);
+    RecordedEdit first = firstWriter(unsaved);
     List<Write> bases = first.evidence.bases();
     int stored = RecordedEdit.indexOf(bases, id);
     if (stored >= 0) {
       return bases.get(stored).kind() == Write.Kind.DELETE ? null : bases.get(stored).value();
     }
-    return valueOf(first, versionRead(first));
-  }
-
-  /** Like {@link #base}, but that may be an earlier version, which the display had shown. */
-  byte @Nullable [] replacedValue() {
-    UnsavedObjects.State unsaved = log.objects.latest(id);
-    RecordedEdit first = firstWriter(unsaved);
-    return unsaved != null && first.versionReplaced(id) > versionRead(first)
-        ? valueOf(first, first.versionReplaced(id))
-        : base(unsaved);
+    return valueOf(first, unsaved == null ? versionRead(first) : first.versionReplaced(id));
   }
 
   /** The value of a version that an edit rests on. Null if the history no longer has it. */
@@ -381,6 +356,7 @@ final class Resolver {
         null,
         objects,
         replaced,
+        new long[replaced.length],
         indexes,
         Map.of(),
         isSum() ? Set.of(id) : Set.of(),
@@ -393,10 +369,6 @@ final class Resolver {
     return value == null
         ? new Write(id, Write.Kind.DELETE, NO_VALUE)
         : new Write(id, Write.Kind.PUT, value);
-  }
-
-  private static Map<String, Long> roots(byte @Nullable [] bucket) {
-    return bucket == null ? Map.of() : Roots.DECODER.decode(bucket);
   }
 
   private static @Nullable Long orNull(long target) {

@@ -168,6 +168,7 @@ final class Saver {
     }
     SaveAttempt.Replaced replaced = log.objects.replacedIn(tx);
     log.objects.writeIn(tx);
+    log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {
       last.accept(tx);

@@ -26,18 +26,19 @@ record UnseenEntries(ShownEntries shown, Accepted accepted, Past past) {
       return null;
     } else if (!sight.isForgotten()) {
       return sight.id() == EntryRead.UNKNOWN ? null : sight;
+    } else if (found == Entry.NONE && !shown.mayHaveShownEntry(index, key)) {
+      return null;
     }
     try {
       return earlierEntry(index, key, found, leafVersion.getAsLong(), sight);
     } catch (SnapshotTooOldException | NoSuchObjectException e) {
-      return found == Entry.NONE ? null : sight; // Without an entry there is none to overwrite.
+      return sight;
     }
   }
 
   /**
    * A forgotten key was shown at the sight's commit or at any later one. So its entry counts as
-   * seen only if each version of its leaf since then has had it. A key without an entry has nothing
-   * to overwrite and may lie in a busy last leaf, so only the sight's commit is looked at.
+   * seen only if each version of its leaf since then has had it.
    */
   private ShownEntries.@Nullable Sight earlierEntry(
       IndexId index, Object key, long found, long leafVersion, ShownEntries.Sight forgotten) {
@@ -46,7 +47,7 @@ record UnseenEntries(ShownEntries shown, Accepted accepted, Past past) {
       if (versions == MOST_LEAF_VERSIONS) {
         return forgotten;
       }
-      long commit = found == Entry.NONE ? forgotten.asOf() : since - 1;
+      long commit = since - 1;
       Past.Leaf leaf = past.leafFor(index, commit, key);
       if (leaf.node().idOf(key) != found) {
         return new ShownEntries.Sight(leaf.node().idOf(key), commit, false);

@@ -1,8 +1,6 @@
 package dev.keelson.client.internal.index;
 
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One index as one view sees it. Calls must not overlap. */
@@ -24,15 +22,6 @@ public interface Entries {
   long get(Object key);
 
   Scan scan(KeyRange range, boolean ascending);
-
-  /** Scans this tree and the other stripes of its index as one. */
-  default Scan scanWith(List<Entries> others, KeyRange range, boolean ascending) {
-    return new UnionScan(
-        Stream.concat(Stream.of(this), others.stream())
-            .map(stripe -> stripe.scan(range, ascending))
-            .toList(),
-        ascending);
-  }
 
   /** Gives each key this id, or removes it for {@link Entry#NONE}. That counts as reading it. */
   void change(NavigableMap<Object, Long> changes);

@@ -60,10 +60,11 @@ public final class Grid {
 
   /**
    * Whether a change to this entry matters to a scan of a range that has it. A search for a box
-   * passes entries that do not meet the box, which the start of each of its ranges holds.
+   * passes entries that do not meet the box, which the start of each of its ranges holds. In a
+   * range that starts at any other key, every entry matters.
    */
   public static boolean matters(KeyRange scanned, Object key) {
-    return !(scanned.from().key() instanceof TableKey start && isCell(start))
+    return !(scanned.from().key() instanceof TableKey start && isSearch(start))
         || meet(boxIn(start), boxIn((TableKey) key));
   }
 
@@ -184,8 +185,9 @@ public final class Grid {
     return true;
   }
 
-  private static boolean isCell(TableKey key) {
-    return key.bytes().length > PLACE_BYTES && key.bytes()[0] == TableKey.CELL;
+  private static boolean isSearch(TableKey key) {
+    byte[] bytes = key.bytes();
+    return bytes.length > PLACE_BYTES && bytes[0] == TableKey.CELL && bytes[PLACE_BYTES] == SEARCH;
   }
 
   private static TableKey key(int[] place, byte form, double[] box) {

@@ -7,6 +7,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.HashMap;
@@ -86,7 +87,8 @@ public final class TableCheck {
                           value,
                           (index, key) -> {
                             if (balances.containsKey(index.id())
-                                && reader.trees().apply(index.treeFor(key)).get(key) != id) {
+                                && new Tree(reader.internals(), index.treeFor(key)).get(key)
+                                    != id) {
                               fault(
                                   "The %s of Table#%d lacks \"%s\" for object %d"
                                       .formatted(index.spec(), Membership.tableOf(value), key, id));

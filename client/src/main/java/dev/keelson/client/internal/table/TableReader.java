@@ -34,12 +34,27 @@ import org.jspecify.annotations.Nullable;
 public record TableReader(
     Values members,
     View internals,
-    Function<IndexId, Entries> trees,
+    Scanner trees,
     LongPredicate isWritten,
     List<MemberWrites> writes) {
   /** Gives an object's value, or null if it does not exist. */
   public interface Values {
     byte @Nullable [] get(long id);
+  }
+
+  /** Scans the stripes of an index, and the scans of uncommitted candidates, as one. */
+  public interface Scanner {
+    Entries.Scan scan(
+        List<IndexId> stripes, List<Entries.Scan> candidates, KeyRange range, boolean ascending);
+
+    static Scanner of(Function<IndexId, Entries> trees) {
+      return (stripes, candidates, range, ascending) -> {
+        List<Entries.Scan> sources = new ArrayList<>();
+        stripes.forEach(stripe -> sources.add(trees.apply(stripe).scan(range, ascending)));
+        sources.addAll(candidates);
+        return sources.size() == 1 ? sources.getFirst() : new UnionScan(sources, ascending);
+      };
+    }
   }
 
   /** A view that has uncommitted writes. */
@@ -54,7 +69,7 @@ public record TableReader(
   }
 
   static TableReader ofStored(View view, StoredStructures stored) {
-    return new TableReader(view::get, view, stored::entries, id -> false, List.of());
+    return new TableReader(view::get, view, Scanner.of(stored::entries), id -> false, List.of());
   }
 
   /** Tells of each member of a table. */
@@ -118,19 +133,14 @@ public record TableReader(
   private Entries.Scan scan(
       long table, StoredIndex index, List<IndexId> stripes, KeyRange range, boolean ascending) {
     List<Entries.Scan> sources = new ArrayList<>();
-    sources.add(
-        stripes.size() == 1
-            ? trees.apply(stripes.getFirst()).scan(range, ascending)
-            : trees
-                .apply(stripes.getFirst())
-                .scanWith(stripes.stream().skip(1).map(trees).toList(), range, ascending));
+
     for (MemberWrites written : writes) {
       NavigableMap<Object, Long> candidates = written.candidates(table, index);
       if (!candidates.isEmpty()) {
         sources.add(UnionScan.of(candidates, range, ascending));
       }
     }
-    Entries.Scan all = sources.size() == 1 ? sources.getFirst() : new UnionScan(sources, ascending);
+    Entries.Scan all = trees.scan(stripes, sources, range, ascending);
     return () -> {
       Entry entry = all.next();
       while (entry != null

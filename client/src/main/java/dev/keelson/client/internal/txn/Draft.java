@@ -7,6 +7,8 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
@@ -47,16 +49,22 @@ public final class Draft extends Tx {
     boolean created();
   }
 
-  /** The session's part in a draft. */
-  public interface Host {
-    @Nullable Unsaved unsaved(long id);
-
+  /** All but objects, as one view of an edit reads it. What is read is recorded by key. */
+  public interface Sources {
     Structures structures();
 
     TableReader tables();
 
+    /** The ids of the roots, by name. */
+    Entries roots();
+  }
+
+  /** The session's part in a draft. */
+  public interface Host extends Sources {
+    @Nullable Unsaved unsaved(long id);
+
     /** For a nested read, which has these views. */
-    Structures committedStructures(View objects, BaseView nodes);
+    Sources committed(View objects, BaseView nodes);
 
     /** The id that a new object is to have again, or 0 for a new one. */
     long formerId(byte[] value);
@@ -95,6 +103,12 @@ public final class Draft extends Tx {
   private final PageMasks readUnsaved = new PageMasks();
   private final Set<Long> restsOn = new HashSet<>();
   private boolean readsNode;
+
+  /** The objects whose values the body was given before it wrote them. */
+  private final PageMasks readByBody = new PageMasks();
+
+  private boolean readsToReplace;
+
   private long newestRead;
 
   public Draft(Transactions shared, Cache cache, long present, Host host) {
@@ -106,6 +120,31 @@ public final class Draft extends Tx {
     if (cached != null) {
       moveTo(cached.latest());
     }
+  }
+
+  /**
+   * Reads a value only to check that it may be replaced. In an edit, the new value then does not
+   * count as made from this one.
+   */
+  public static byte @Nullable [] readToReplace(Transaction tx, long id) {
+    if (!(tx instanceof Draft edit)) {
+      return tx.get(id);
+    }
+    long outer = edit.viewLock.acquire();
+    try {
+      edit.readsToReplace = true;
+      return edit.get(id);
+    } finally {
+      edit.readsToReplace = false;
+      edit.viewLock.holder = outer;
+    }
+  }
+
+  /**
+   * Whether the body, which has ended, was given the value that its write of this object replaces.
+   */
+  public boolean wasReadByBody(long id) {
+    return readByBody.contains(id);
   }
 
   /** Runs the body, and ends the reading. */
@@ -136,19 +175,19 @@ public final class Draft extends Tx {
   }
 
   /**
-   * A view for the nodes of indexes. What it reads keeps the draft at one snapshot, but is left out
-   * of the versions that the edit rests on.
+   * A view for the nodes of indexes and the buckets of roots. What it reads keeps the draft at one
+   * snapshot, but is left out of the versions that the edit rests on.
    */
   public BaseView nodeView() {
     return nodesOf(this);
   }
 
-  Structures structuresOf(BaseView nestedRead, BaseView itsNodes) {
-    return host.committedStructures(nestedRead, itsNodes);
+  Sources sourcesOf(BaseView nestedRead) {
+    return host.committed(nestedRead, nodesOf(nestedRead));
   }
 
   /** A {@link #nodeView} over this draft or a nested read of it. */
-  BaseView nodesOf(BaseView source) {
+  private BaseView nodesOf(BaseView source) {
     return new OverlayView(source, id -> null) {
       @Override
       protected void locateBelow(long id, Need need) {
@@ -158,7 +197,7 @@ public final class Draft extends Tx {
         } finally {
           readsNode = false;
         }
-        if (!at.exists()) {
+        if (!at.exists() && isObject(id)) {
           restOnNode(id); // The body is told that the index is gone.
         }
       }
@@ -173,6 +212,20 @@ public final class Draft extends Tx {
   @Override
   public TableReader tables() {
     return host.tables();
+  }
+
+  @Override
+  protected Entries rootsByName() {
+    return host.roots();
+  }
+
+  @Override
+  void changeRoot(String name, @Nullable Long id) {
+    change(
+        () -> {
+          checkOpen();
+          host.roots().change(new TreeMap<>(Map.of(name, id == null ? Entry.NONE : id)));
+        });
   }
 
   /** The upkeep that the body's writes would need now. Empty if none does, or it is offline. */
@@ -237,6 +290,9 @@ public final class Draft extends Tx {
     }
     if (!readsNode && need == Need.VALUE) {
       host.onRead(id);
+      if (!readsToReplace && !writes.ids().contains(id)) {
+        readByBody.add(id);
+      }
     }
   }
 
@@ -291,7 +347,7 @@ public final class Draft extends Tx {
         super.locate(id, need); // The earlier write may have been blind.
       }
       if (!isObject(id)) {
-        // Unrelated roots share a bucket. This read keeps the snapshot where the bucket fits.
+        // A bucket that 0.5.0 stored. This read keeps the snapshot where the bucket fits.
         super.locate(id, Need.VERSION);
         unsaved.state().checkFits(id, at.number());
       }
@@ -341,6 +397,7 @@ public final class Draft extends Tx {
             read.objects.forEach(
                 id -> {
                   restOnNode(id);
+                  readByBody.add(id);
                   if (!reads.contains(id)) {
                     readApart.putIfAbsent(id, read.number);
                   }

@@ -1,12 +1,11 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -116,26 +115,29 @@ sealed class NestedRead extends OverlayView {
     }
   }
 
-  /** Reads indexes by entry, as the edit itself does. */
+  /** Reads indexes by entry and roots by name, as the edit itself does. */
   private static final class InEdit extends NestedRead
       implements Structures.Holder, TableReader.Holder {
-    private final BaseView nodes;
-    private final Structures structures;
+    private final Draft.Sources committed;
 
     InEdit(Draft edit) {
       super(edit);
-      nodes = edit.nodesOf(this);
-      structures = edit.structuresOf(this, nodes);
+      committed = edit.sourcesOf(this);
     }
 
     @Override
     public Structures structures() {
-      return structures;
+      return committed.structures();
     }
 
     @Override
     public TableReader tables() {
-      return new TableReader(this::get, nodes, structures::entries, id -> false, List.of());
+      return committed.tables();
+    }
+
+    @Override
+    protected Entries rootsByName() {
+      return committed.roots();
     }
   }
 }

@@ -532,7 +532,7 @@ public sealed class Tx extends Attempt
     return new TableReader(
         membersAsOfNow(this),
         this,
-        index -> new Tree(this, index),
+        TableReader.Scanner.of(index -> new Tree(this, index)),
         this::hasWritten,
         memberWrites());
   }
@@ -1080,7 +1080,7 @@ public sealed class Tx extends Attempt
     return id;
   }
 
-  private void changeRoot(String name, @Nullable Long id) {
+  void changeRoot(String name, @Nullable Long id) {
     change(
         () -> {
           checkOpen();

@@ -6,6 +6,9 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import java.nio.Buffer;
@@ -171,6 +174,11 @@ public abstract class BaseView implements View {
   public final OptionalLong root(String name) {
     long outer = viewLock.acquire();
     try {
+      if (rootsByName() instanceof Entries named) {
+        checkOpen();
+        long target = named.get(name);
+        return target == Entry.NONE ? OptionalLong.empty() : OptionalLong.of(target);
+      }
       Long id = findRoot(name);
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     } finally {
@@ -190,13 +198,25 @@ public abstract class BaseView implements View {
     long outer = viewLock.acquire();
     try {
       Map<String, Long> roots = new TreeMap<>();
-      for (int slot = 0; slot < Ids.SLOTS; slot++) {
-        roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+      if (rootsByName() instanceof Entries named) {
+        Entries.Scan all = named.scan(KeyRange.ALL, true);
+        for (Entry root = all.next(); root != null; root = all.next()) {
+          roots.put((String) root.key(), root.id());
+        }
+      } else {
+        for (int slot = 0; slot < Ids.SLOTS; slot++) {
+          roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
+        }
       }
       return roots;
     } finally {
       viewLock.holder = outer;
     }
+  }
+
+  /** The roots of an editing session's view, which notes each name. Null for any other view. */
+  protected @Nullable Entries rootsByName() {
+    return null;
   }
 
   protected @Nullable Long findRoot(String name) {

@@ -34,7 +34,10 @@ public class OverlayView extends BaseView {
       this.replaces = replaces;
     }
 
-    /** Refuses to show a bucket of roots over a later version than it was made of. */
+    /**
+     * Refuses to show a bucket of roots, as release 0.5.0 stored it in an edit, over a later
+     * version than it was made of.
+     */
     public void checkFits(long id, long committedVersion) {
       if (committedVersion > replaces) {
         throw new ConflictException(
@@ -42,7 +45,7 @@ public class OverlayView extends BaseView {
             replaces,
             committedVersion,
             "An unsaved edit has changed a root that is stored with these. To read them again,"
-                + " redo or discard the edits that clash.");
+                + " reopen the session online, or discard the edits that clash.");
       }
     }
 
@@ -69,6 +72,9 @@ public class OverlayView extends BaseView {
     Written written = need == Need.VERSION ? null : overlay.find(id);
     if (written != null) {
       checkOpen();
+      if (!isObject(id)) {
+        written.checkFits(id, below.committedVersion(id));
+      }
       written.showIn(at);
     } else {
       locateBelow(id, need);

@@ -30,6 +30,9 @@ public final class Roots {
 
   public static final Decoder<Map<String, Long>> DECODER = Roots::decode;
 
+  /** The type that a clash or a conflict over roots names. */
+  public static final String TYPE = "Roots";
+
   private Roots() {}
 
   public static boolean isHidden(String name) {

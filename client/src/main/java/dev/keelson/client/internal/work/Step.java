@@ -1,14 +1,17 @@
 package dev.keelson.client.internal.work;
 
-import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Write;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change of a stored session, which is stored whole or not at all. A session is the sum of its
- * steps. A change to any of these records needs a new {@link WorkFormat#VERSION}.
+ * steps. A change to any of these records needs a new format in {@link StepCodec}.
  *
  * @param basis the commits that the database's history must contain for the edits to fit it
  * @param clears whether all earlier edits are gone
@@ -29,7 +32,7 @@ public record Step(
     long spareEnd,
     @Nullable Saving saving,
     Shown shown) {
-  static final Codec<Step> CODEC = Codec.of(Step.class);
+  static final StepCodec CODEC = new StepCodec();
 
   /** A commit in one history of one database (I10). */
   public record Position(long identity, long epoch, long number) {}
@@ -59,6 +62,7 @@ public record Step(
       long newestRead,
       List<Write> writes,
       long[] replaced,
+      @Since(FormatVersion.V0_6) long[] madeFrom,
       ObjectSet created,
       long[] readIds,
       long[] readVersions,
@@ -69,7 +73,40 @@ public record Step(
       long[] sums,
       long[] amounts,
       long[] sumsRead,
-      Evidence evidence) {}
+      Evidence evidence) {
+    /** Whether its n-th write replaces a later version than the display had shown. */
+    public boolean replacesUnseen(int n) {
+      return IntStream.range(0, readIds.length)
+          .anyMatch(i -> readIds[i] == writes.get(n).id() && readVersions[i] < replaced[n]);
+    }
+
+    /**
+     * An edit of format 1 with only the writes at these positions, and the use of one more index.
+     */
+    public Edit with(List<Integer> kept, IndexUse use) {
+      return new Edit(
+          serial,
+          label,
+          message,
+          origin,
+          snapshot,
+          newestRead,
+          kept.stream().map(writes::get).toList(),
+          kept.stream().mapToLong(i -> replaced[i]).toArray(),
+          madeFrom,
+          created,
+          readIds,
+          readVersions,
+          readUnsaved,
+          nodes,
+          restsOn,
+          Stream.concat(indexes.stream(), Stream.of(use)).toList(),
+          sums,
+          amounts,
+          sumsRead,
+          evidence);
+    }
+  }
 
   /**
    * What only a stored edit needs.
@@ -111,5 +148,11 @@ public record Step(
   public record Versions(long[] ids, long[] numbers, long earliest, boolean hasForgotten) {}
 
   /** See {@code ShownEntries}. */
-  public record ShownRange(long root, String type, Range range, long asOf, boolean isForgotten) {}
+  public record ShownRange(
+      long root,
+      String type,
+      Range range,
+      long asOf,
+      boolean isForgotten,
+      @Since(FormatVersion.V0_6) @Nullable Range occupied) {}
 }

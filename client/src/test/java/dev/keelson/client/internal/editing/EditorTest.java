@@ -491,14 +491,11 @@ class EditorTest extends ScriptedTest {
           agreed.add(named == (value(tx, Z) == 1));
           tx.setRoot(theirs, Y);
         };
-    if (namedDuringTheEdit) {
-      session.write("look", body);
-      assertThat(agreed).containsExactly(true);
-    } else {
+    if (!namedDuringTheEdit) {
       naming.run();
-      assertThatThrownBy(() -> session.write("look", body)).isInstanceOf(ConflictException.class);
-      assertThat(agreed).isEmpty();
     }
+    session.write("look", body);
+    assertThat(agreed).containsExactly(true);
   }
 
   private static Consumer<Transaction> adding(long amount) {

@@ -119,10 +119,11 @@ public final class EditLog {
       if (edit.origin == Step.Origin.RESOLVED) {
         edit.reads.forEach(id -> resolvedObjects.put(id, edit.serial));
         edit.indexes.forEach(
-            (index, use) ->
-                resolvedKeys
-                    .computeIfAbsent(index, unused -> new TreeMap<>())
-                    .put(use.looked().firstKey(), edit.serial));
+            (index, use) -> {
+              Map<Object, Long> keys =
+                  resolvedKeys.computeIfAbsent(index, unused -> new TreeMap<>());
+              use.looked().keySet().forEach(key -> keys.put(key, edit.serial));
+            });
       }
       edits.put(edit.serial, edit);
     }

@@ -15,13 +15,19 @@ public record EntryRead(KeyRange range, Node found) {
   /** In place of an id: nothing was learnt about the key's committed entry. */
   public static final long UNKNOWN = -1;
 
-  private static final int READ_BYTES = 256;
+  /** The heap that one takes without its entries. */
+  public static final int READ_BYTES = 256;
+
   private static final int ENTRY_BYTES = 12;
 
   public static EntryRead of(Object key, long id) {
     Node.Builder found = new Node.Builder(0, 1);
     found.add(key, id);
     return new EntryRead(KeyRange.only(key), found.build());
+  }
+
+  public static long heapBytesOfEntry(Object key) {
+    return ENTRY_BYTES + heapBytesOf(key);
   }
 
   static long heapBytesOf(Object key) {
@@ -50,7 +56,7 @@ public record EntryRead(KeyRange range, Node found) {
   public long heapBytes() {
     long bytes = READ_BYTES;
     for (int i = 0; i < found.size(); i++) {
-      bytes += ENTRY_BYTES + heapBytesOf(found.key(i));
+      bytes += heapBytesOfEntry(found.key(i));
     }
     return bytes;
   }

@@ -31,7 +31,8 @@ public final class Evidences {
       long id = objects.versions()[2 * i];
       if (RecordedEdit.indexOf(objects.writes(), id) >= 0
           && log.objects.latest(id) == null
-          && read(session, log.cache, objects, i) instanceof Copy copy
+          && !objects.created().contains(id)
+          && cached(session, log.cache, id, objects.snapshot()) instanceof Copy copy
           && copy.value() instanceof byte[] value) {
         bases.add(new Write(id, Write.Kind.PUT, value));
       }
@@ -71,6 +72,9 @@ public final class Evidences {
           edit.replaced()[write] = edit.readVersions()[i];
         }
       }
+      long[] madeFrom = edit.madeFrom();
+      Arrays.setAll(
+          madeFrom, i -> madeFrom[i] == RecordedEdit.REPLACED ? madeFrom[i] : RecordedEdit.NO_BASE);
     } finally {
       restored.viewLock.holder = outer;
     }
@@ -83,10 +87,12 @@ public final class Evidences {
     if (version == 0) {
       return Copy.NEVER_USED;
     }
-    Copy copy =
-        session.<@Nullable Copy>callInOrder(
-            () -> cache.find(id, Math.max(version, objects.snapshot())));
+    Copy copy = cached(session, cache, id, Math.max(version, objects.snapshot()));
     return copy != null && copy.number() <= version ? copy : null;
+  }
+
+  private static @Nullable Copy cached(Session session, Cache cache, long id, long commit) {
+    return session.<@Nullable Copy>callInOrder(() -> cache.find(id, commit));
   }
 
   public static long digest(byte @Nullable [] value) {

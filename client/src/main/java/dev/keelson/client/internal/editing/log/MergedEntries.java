@@ -7,7 +7,6 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
-import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.client.internal.view.BaseView;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +26,7 @@ public abstract class MergedEntries implements Entries {
   private static final int MOST_STARTS = 16;
 
   public final IndexId index;
-  public final Tree committed;
+  public final CommittedIndex committed;
 
   private final BaseView view;
   private final int entriesAReport;
@@ -48,7 +47,7 @@ public abstract class MergedEntries implements Entries {
     this.view = view;
     this.index = index;
     this.entriesAReport = entriesAReport;
-    committed = new Tree(view, index);
+    committed = CommittedIndex.of(view, index);
   }
 
   /** The first unsaved change that a scan of this range would meet. A removal has no id. */
@@ -105,7 +104,7 @@ public abstract class MergedEntries implements Entries {
 
   private final class MergedScan implements Scan {
     private final boolean ascending;
-    private TreeScan stored;
+    private CommittedIndex.LeafScan stored;
 
     /** The range from the last report on, and the part of that which is still to come. */
     private KeyRange sinceReport;
@@ -133,7 +132,7 @@ public abstract class MergedEntries implements Entries {
       Start start = lastKey == null && !ended ? skipRemoved() : null;
       while (!ended) {
         if (!hasLookedAhead) {
-          ahead = stored.next();
+          ahead = stored.entries().next();
           hasLookedAhead = true;
         }
         Entry unsaved = firstUnsaved(rest, ascending);
@@ -197,7 +196,8 @@ public abstract class MergedEntries implements Entries {
       Node entries = found.build();
       if (!covered.isEmpty()) {
         onScanned(
-            new EntryRead(covered, ascending ? entries : entries.reversed()), stored.leafId());
+            new EntryRead(covered, ascending ? entries : entries.reversed()),
+            stored.lastLeaf().getAsLong());
       }
       unreported.remove(this);
       found = new Node.Builder(0, 0);

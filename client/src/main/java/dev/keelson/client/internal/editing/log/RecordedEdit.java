@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of an edit's body read and changed. All but the body is plain, unchanging data. */
 public final class RecordedEdit implements Edit {
+  /** In {@link #madeFrom}: the value was made from the one that it replaces. */
+  public static final long REPLACED = 0;
+
+  /** In {@link #madeFrom}: it was made from no value, or from one that is no longer known. */
+  public static final long NO_BASE = -1;
+
   private static final int EDIT_BYTES = 768;
 
   /** A write or an addition, and its entries in the {@link EditLog}. */
@@ -48,6 +54,12 @@ public final class RecordedEdit implements Edit {
   /** For each write, a number at which the committed object was as the edit found it. */
   final long[] replaced;
 
+  /**
+   * For each write, {@link #REPLACED}, {@link #NO_BASE}, or the earlier version that the display
+   * showed, if the body replaced a later one without reading it.
+   */
+  final long[] madeFrom;
+
   /** The committed objects that it read. */
   public final ObjectSet reads;
 
@@ -64,6 +76,7 @@ public final class RecordedEdit implements Edit {
       @Nullable Consumer<Transaction> body,
       Footprint objects,
       long[] replaced,
+      long[] madeFrom,
       Map<IndexId, IndexUse> indexes,
       Map<Long, Long> added,
       Set<Long> sumsRead,
@@ -75,6 +88,7 @@ public final class RecordedEdit implements Edit {
     this.body = body;
     this.objects = objects;
     this.replaced = replaced;
+    this.madeFrom = madeFrom;
     this.indexes = indexes;
     this.added = added;
     this.sumsRead = sumsRead;
@@ -115,6 +129,11 @@ public final class RecordedEdit implements Edit {
   /** See {@link #replaced}, for an object that it writes. */
   public long versionReplaced(long id) {
     return replaced[indexOf(objects.writes(), id)];
+  }
+
+  /** See {@link #madeFrom}, for an object that it writes. */
+  public long versionMadeFrom(long id) {
+    return madeFrom[indexOf(objects.writes(), id)];
   }
 
   @Override

@@ -52,13 +52,32 @@ public final class ShownEntries {
     }
   }
 
-  private record Forgotten(KeyRange range, long asOf) {
+  /**
+   * What is left of some segments.
+   *
+   * @param range lies around all that they showed
+   * @param occupied lies around all the keys under which they showed an entry. It may be empty.
+   */
+  private record Forgotten(KeyRange range, KeyRange occupied, long asOf) {
+    static Forgotten of(EntryRead read, long asOf) {
+      Node found = read.found();
+      return new Forgotten(
+          read.range(),
+          found.size() == 0
+              ? new KeyRange(Cut.LAST, Cut.FIRST)
+              : new KeyRange(Cut.below(found.key(0)), Cut.above(found.key(found.size() - 1))),
+          asOf);
+    }
+
     Forgotten and(Forgotten other) {
       return new Forgotten(
-          new KeyRange(
-              Collections.min(List.of(range.from(), other.range.from())),
-              Collections.max(List.of(range.to(), other.range.to()))),
-          Math.min(asOf, other.asOf));
+          around(range, other.range), around(occupied, other.occupied), Math.min(asOf, other.asOf));
+    }
+
+    private static KeyRange around(KeyRange one, KeyRange other) {
+      return new KeyRange(
+          Collections.min(List.of(one.from(), other.from())),
+          Collections.max(List.of(one.to(), other.to())));
     }
   }
 
@@ -90,12 +109,40 @@ public final class ShownEntries {
 
   /** Null if the key has never been shown. */
   public synchronized @Nullable Sight of(IndexId index, Object key) {
-    if (segmentWith(index, key) instanceof Segment segment) {
-      return new Sight(segment.read.found().idOf(key), segment.asOf, false);
-    }
-    return forgotten.get(index) instanceof Forgotten vague && vague.range.contains(key)
+    Sight exact =
+        segmentWith(index, key) instanceof Segment segment
+            ? new Sight(segment.read.found().idOf(key), segment.asOf, false)
+            : null;
+    return (exact == null || exact.id == EntryRead.UNKNOWN)
+            && forgotten.get(index) instanceof Forgotten vague
+            && vague.range.contains(key)
         ? new Sight(EntryRead.UNKNOWN, vague.asOf, true)
-        : null;
+        : exact;
+  }
+
+  /** Whether a key whose sight is forgotten may have been shown with an entry. */
+  public synchronized boolean mayHaveShownEntry(IndexId index, Object key) {
+    return forgotten.get(index) instanceof Forgotten vague && vague.occupied.contains(key);
+  }
+
+  /** Counts every key of an index as shown at this commit or at a later one. */
+  public synchronized void forgetAll(IndexId index, long asOf) {
+    forget(index, new Forgotten(KeyRange.ALL, KeyRange.ALL, asOf));
+  }
+
+  /** Takes in forgotten sights. They may be later than the segments in their range, so those go. */
+  private void forget(IndexId index, Forgotten vague) {
+    forgotten.merge(index, vague, Forgotten::and);
+    hasForgottenMore = true;
+    while (lastOverlapping(index, vague.range) instanceof Segment older) {
+      forget(older);
+    }
+  }
+
+  private void forget(Segment segment) {
+    remove(segment);
+    hasForgottenMore = true;
+    forgotten.merge(segment.index, Forgotten.of(segment.read, segment.asOf), Forgotten::and);
   }
 
   /** If this is what the key last showed, counts it as shown just now and returns true. */
@@ -121,11 +168,7 @@ public final class ShownEntries {
     clear(index, read.range());
     add(new Segment(index, read, asOf));
     while (bytes > mostBytes) {
-      Segment oldest = oldestFirst.getFirst();
-      remove(oldest);
-      hasForgottenMore = true;
-      forgotten.merge(
-          oldest.index, new Forgotten(oldest.read.range(), oldest.asOf), Forgotten::and);
+      forget(oldestFirst.getFirst());
     }
   }
 
@@ -141,10 +184,8 @@ public final class ShownEntries {
 
   /** Takes over what one display showed at its snapshot. Nothing else may be using that table. */
   public synchronized void putAll(ShownEntries display, long snapshot, SaveAttempt since) {
-    hasForgottenMore |= !display.forgotten.isEmpty();
     display.forgotten.forEach(
-        (index, vague) ->
-            forgotten.merge(index, new Forgotten(vague.range, snapshot), Forgotten::and));
+        (index, vague) -> forget(index, new Forgotten(vague.range, vague.occupied, snapshot)));
     display.oldestFirst.forEach(segment -> put(segment.index, segment.read, snapshot, since));
   }
 
@@ -187,10 +228,12 @@ public final class ShownEntries {
     if (all || hasForgottenMore) {
       forgotten.forEach(
           (index, vague) ->
-              ranges.add(stored(index, new EntryRead(vague.range, Node.EMPTY), vague.asOf, true)));
+              ranges.add(
+                  stored(
+                      index, new EntryRead(vague.range, Node.EMPTY), vague.asOf, vague.occupied)));
     }
     for (Segment segment : all ? oldestFirst : Objects.requireNonNull(unstored)) {
-      ranges.add(stored(segment.index, segment.read, segment.asOf, false));
+      ranges.add(stored(segment.index, segment.read, segment.asOf, null));
     }
     trackChanges();
     return ranges;
@@ -198,9 +241,12 @@ public final class ShownEntries {
 
   public synchronized void load(Step.ShownRange stored) {
     IndexId index = new IndexId(stored.root(), stored.type().intern());
-    EntryRead read = new StoredKeys(index.type()).load(stored.range());
+    StoredKeys keys = new StoredKeys(index.type());
+    EntryRead read = keys.load(stored.range());
     if (stored.isForgotten()) {
-      forgotten.merge(index, new Forgotten(read.range(), stored.asOf()), Forgotten::and);
+      KeyRange occupied =
+          (stored.occupied() instanceof Step.Range known ? keys.load(known) : read).range();
+      forget(index, new Forgotten(read.range(), occupied, stored.asOf()));
     } else {
       put(index, read, stored.asOf());
     }
@@ -211,10 +257,25 @@ public final class ShownEntries {
     forgotten.clear();
   }
 
+  /** Only a forgotten range has the last argument. */
   private static Step.ShownRange stored(
-      IndexId index, EntryRead read, long asOf, boolean isForgotten) {
+      IndexId index, EntryRead read, long asOf, @Nullable KeyRange occupied) {
+    StoredKeys keys = new StoredKeys(index.type());
     return new Step.ShownRange(
-        index.root(), index.type(), new StoredKeys(index.type()).store(read), asOf, isForgotten);
+        index.root(),
+        index.type(),
+        keys.store(read),
+        asOf,
+        occupied != null,
+        occupied == null ? null : keys.store(new EntryRead(occupied, Node.EMPTY)));
+  }
+
+  private @Nullable Segment lastOverlapping(IndexId index, KeyRange range) {
+    return segments.get(index) instanceof NavigableMap<Cut, Segment> shown
+            && shown.lowerEntry(range.to()) instanceof Map.Entry<Cut, Segment> last
+            && last.getValue().read.range().to().compareTo(range.from()) > 0
+        ? last.getValue()
+        : null;
   }
 
   private @Nullable Segment segmentWith(IndexId index, Object key) {
@@ -227,10 +288,7 @@ public final class ShownEntries {
 
   /** Cuts a range out of the segments that overlap it. */
   private void clear(IndexId index, KeyRange range) {
-    while (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
-        && shown.lowerEntry(range.to()) instanceof Map.Entry<Cut, Segment> last
-        && last.getValue().read.range().to().compareTo(range.from()) > 0) {
-      Segment old = last.getValue();
+    while (lastOverlapping(index, range) instanceof Segment old) {
       remove(old);
       KeyRange had = old.read.range();
       if (had.from().compareTo(range.from()) < 0) {

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing.log;
 
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import java.util.Arrays;
@@ -168,7 +169,9 @@ public final class ShownVersions {
     hasForgotten |= stored.hasForgotten();
     earliest = Math.min(earliest, stored.earliest());
     for (int i = 0; i < stored.ids().length; i++) {
-      put(stored.ids()[i], stored.numbers()[i], earliest);
+      if (BaseView.isObject(stored.ids()[i])) {
+        put(stored.ids()[i], stored.numbers()[i], earliest);
+      }
     }
   }
 

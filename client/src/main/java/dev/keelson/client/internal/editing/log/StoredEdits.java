@@ -34,6 +34,7 @@ public final class StoredEdits {
         objects.newestRead(),
         objects.writes(),
         edit.replaced,
+        edit.madeFrom,
         objects.created(),
         IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i]).toArray(),
         IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i + 1]).toArray(),
@@ -74,6 +75,7 @@ public final class StoredEdits {
         null,
         objects,
         edit.replaced(),
+        madeFrom(edit),
         indexes,
         added,
         set(edit.sumsRead()),
@@ -82,7 +84,22 @@ public final class StoredEdits {
         edit.evidence());
   }
 
-  private static Step.IndexUse store(IndexId index, IndexUse use) {
+  /** Release 0.5.0 did not store whether a body had read a later version than was shown. */
+  private static long[] madeFrom(Step.Edit edit) {
+    if (edit.madeFrom().length == edit.writes().size()) {
+      return edit.madeFrom();
+    }
+    long[] madeFrom = new long[edit.writes().size()];
+    for (int i = 0; i < edit.readIds().length; i++) {
+      int write = RecordedEdit.indexOf(edit.writes(), edit.readIds()[i]);
+      if (write >= 0 && edit.readVersions()[i] < edit.replaced()[write]) {
+        madeFrom[write] = RecordedEdit.NO_BASE;
+      }
+    }
+    return madeFrom;
+  }
+
+  static Step.IndexUse store(IndexId index, IndexUse use) {
     StoredKeys keys = new StoredKeys(index.type());
     Map<Object, Long> unseen = new TreeMap<>();
     use.unseen().forEach((key, sight) -> unseen.put(key, sight.id()));

@@ -5,6 +5,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
@@ -67,7 +68,7 @@ record StoredKeys(String type) {
   private byte[] encode(Collection<Object> keys) {
     if (keys.isEmpty()) {
       return new byte[0];
-    } else if (type.equals(TEXT)) {
+    } else if (hasTextKeys()) {
       Output out = new Output();
       for (Object key : keys) {
         out.writeVarLong(((String) key).length());
@@ -81,7 +82,7 @@ record StoredKeys(String type) {
   }
 
   private List<Object> decode(byte[] bytes) {
-    if (bytes.length > 0 && !type.equals(TEXT)) {
+    if (bytes.length > 0 && !hasTextKeys()) {
       Node node = form().decode(bytes);
       return IntStream.range(0, node.size()).mapToObj(node::key).toList();
     }
@@ -94,6 +95,10 @@ record StoredKeys(String type) {
       keys.add(new String(text));
     }
     return keys;
+  }
+
+  private boolean hasTextKeys() {
+    return type.equals(TEXT) || type.equals(Roots.TYPE);
   }
 
   /** A set's own form takes only keys that equal their ids. */

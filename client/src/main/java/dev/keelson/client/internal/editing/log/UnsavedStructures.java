@@ -1,9 +1,12 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -103,6 +106,7 @@ public final class UnsavedStructures {
   public Changes changes(UnsavedObjects objects) {
     Changes changes = new Changes();
     indexes.entrySet().stream()
+        .filter(index -> !index.getKey().equals(RootIndex.ID))
         .filter(index -> !objects.isDeleted(index.getKey().root()))
         .sorted(Comparator.comparingLong(index -> index.getKey().root()))
         .forEach(
@@ -118,6 +122,14 @@ public final class UnsavedStructures {
               }
             });
     return changes;
+  }
+
+  /** Sets and removes the roots that the edits have changed. */
+  public void writeRootsIn(Tx tx) {
+    indexes
+        .getOrDefault(RootIndex.ID, Collections.emptyNavigableMap())
+        .forEach(
+            (name, root) -> tx.restoreRoot((String) name, root.id == Entry.NONE ? null : root.id));
   }
 
   /** The last state of each changed key, by index. */

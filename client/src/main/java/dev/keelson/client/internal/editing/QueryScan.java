@@ -5,38 +5,55 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
+import dev.keelson.client.internal.view.BaseView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An edit's scan of all the stripes of a table's index. Merging them looks one entry ahead in each,
- * but the edit rests only on the keys up to the last that it was given.
+ * An edit's scan of a table's index. Merging the stripes and the unsaved members looks one entry
+ * ahead in each, but the edit rests only on the keys up to the last that it was given.
+ *
+ * <p>It is recorded in one piece however long it is, since the start of its range holds the query:
+ * see {@code Grid.matters}.
  */
-final class StripedScan implements Entries.Scan {
+final class QueryScan implements Entries.Scan {
   private final Map<DraftEntries, List<Entry>> fetched = new LinkedHashMap<>();
+  private final BaseView nodes;
   private final Entries.Scan union;
   private final KeyRange range;
   private final boolean ascending;
   private @Nullable KeyRange covered;
 
-  StripedScan(List<DraftEntries> stripes, KeyRange range, boolean ascending) {
+  QueryScan(
+      BaseView nodes,
+      List<DraftEntries> stripes,
+      List<Entries.Scan> candidates,
+      KeyRange range,
+      boolean ascending) {
+    this.nodes = nodes;
     this.range = range;
     this.ascending = ascending;
-    union = new UnionScan(stripes.stream().map(this::noting).toList(), ascending);
+    union =
+        new UnionScan(
+            Stream.concat(stripes.stream().map(this::noting), candidates.stream()).toList(),
+            ascending);
   }
 
   private Entries.Scan noting(DraftEntries stripe) {
     List<Entry> entries = new ArrayList<>();
     fetched.put(stripe, entries);
-    Entries.Scan scan = stripe.committed.scan(range, ascending);
+    Entries.Scan scan = new Tree(nodes, stripe.index).scan(range, ascending);
     return () -> {
       Entry entry = scan.next();
       if (entry != null) {
         entries.add(entry);
+        stripe.count(EntryRead.heapBytesOfEntry(entry.key()));
       }
       return entry;
     };
@@ -44,6 +61,7 @@ final class StripedScan implements Entries.Scan {
 
   @Override
   public @Nullable Entry next() {
+    nodes.checkOpen();
     Entry entry = union.next();
     covered = entry == null ? range : range.through(entry.key(), ascending);
     return entry;
@@ -60,7 +78,8 @@ final class StripedScan implements Entries.Scan {
                 .stream()
                     .filter(entry -> read.contains(entry.key()))
                     .forEach(entry -> found.add(entry.key(), entry.id()));
-            stripe.onScanned(new EntryRead(read, found.build()), 0);
+            stripe.use.scanned().add(new EntryRead(read, found.build()));
+            stripe.count(EntryRead.READ_BYTES);
           });
     }
   }

@@ -1,0 +1,90 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.index.UnionScan;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.protocol.Ids;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The roots as an index from names to ids, whose leaves are the buckets. So a session reads, shows,
+ * clashes on and merges a root by its name, with the code that does so for any other key.
+ */
+public final class RootIndex implements CommittedIndex {
+  /** It always exists, whether or not its first bucket does. */
+  public static final IndexId ID = new IndexId(Ids.of(Ids.ROOT_PAGE, 0), Roots.TYPE);
+
+  private final BaseView view;
+  private final Map<Long, Node> buckets = new HashMap<>();
+
+  RootIndex(BaseView view) {
+    this.view = view;
+  }
+
+  @Override
+  public Tree.Stored leafFor(Object name) {
+    long id = Roots.bucketOf((String) name);
+    return new Tree.Stored(id, buckets.computeIfAbsent(id, this::asNode));
+  }
+
+  @Override
+  public LeafScan scan(KeyRange range, boolean ascending) {
+    return new LeafScan(
+        UnionScan.of(new TreeMap<>(view.allRoots()), range, ascending), this::newestBucket);
+  }
+
+  /** The buckets share one page. */
+  @Override
+  public void prefetchLeaves(Collection<Object> names) {}
+
+  @Override
+  public int storedBytes(long bucket) {
+    return locked(
+        () -> {
+          view.locate(bucket, BaseView.Need.VALUE);
+          return view.at.exists() ? view.at.length : 0;
+        });
+  }
+
+  @Override
+  public long version(long bucket) {
+    return locked(() -> view.committedVersion(bucket));
+  }
+
+  Map<String, Long> namesIn(long bucket) {
+    return locked(() -> view.bucket(bucket));
+  }
+
+  private Node asNode(long bucket) {
+    Map<String, Long> names = namesIn(bucket);
+    Node.Builder node = new Node.Builder(0, names.size());
+    names.forEach(node::add);
+    return node.build();
+  }
+
+  private long newestBucket() {
+    return IntStream.range(0, Ids.SLOTS)
+        .mapToObj(slot -> Ids.of(Ids.ROOT_PAGE, slot))
+        .max(Comparator.comparingLong(this::version))
+        .orElseThrow();
+  }
+
+  private <T> T locked(Supplier<T> read) {
+    long outer = view.viewLock.acquire();
+    try {
+      return read.get();
+    } finally {
+      view.viewLock.holder = outer;
+    }
+  }
+}
