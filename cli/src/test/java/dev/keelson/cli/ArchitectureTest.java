@@ -82,7 +82,7 @@ class ArchitectureTest {
     "index, index",
     "table, cache index",
     "txn, platform cache session view index table",
-    "work, platform cache cachefile session view txn",
+    "work, platform cache cachefile session view table txn",
     "editing, platform cache session view index table txn work",
   })
   void clientPackagesAreLayered(String part, String below) {

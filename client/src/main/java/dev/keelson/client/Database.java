@@ -154,8 +154,7 @@ public interface Database extends AutoCloseable {
    * <p>The writer holds a claim until it closes the session while online, an operator breaks the
    * claim, or 30 days pass. An edit that threw {@link UnavailableException} may be found in the
    * alternative until the session's next change. An edit must fit in one commit together with the
-   * values that it replaces. A merge also deletes about one object for every 100 edits, and undoing
-   * it need not bring the alternative back.
+   * values that it replaces. A merge also deletes about one object for every 100 edits.
    *
    * <p>Alternatives are plain objects under the root {@code keelson.alternatives}, so backups
    * include them. After a restore, an edit clashes if an object that it read has another value.

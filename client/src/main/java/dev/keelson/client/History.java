@@ -174,6 +174,13 @@ public interface History {
    * correction. The sum records the undo, and refuses a second one unless the first has been
    * undone. It keeps the newest 1,000 undone commits, and then refuses to undo any older one.
    *
+   * <p>A program without {@code keelson-objects} cannot undo an addition to a sum.
+   *
+   * <p>A table that the commit created is dropped, and later members or indexes are in the way. A
+   * dropped table returns, and so does a merged or dropped alternative, unless another has its
+   * name. An edit of an alternative is refused. So is every step of an import, a copy or a restore,
+   * except that the roots which an import or a copy set can be put back.
+   *
    * <p>Later references to an object that the commit created are left dangling. If that or anything
    * else would break a table's constraint, {@link UndoRefusedException#objects} names the members
    * in the way. Undoing {@link Commit#NONE} throws {@link IllegalArgumentException}.

@@ -47,7 +47,10 @@ public interface Transaction extends View {
   /**
    * Gives a name to an object, in place of whatever had that name.
    *
-   * <p>The name {@code keelson.unfinished-restore} is reserved.
+   * <p>These names are reserved: {@code keelson.tables}, {@code keelson.alternatives}, {@code
+   * keelson.unfinished-restore}, and those that begin with {@code keelson.copy/} or {@code
+   * keelson.unfinished-import.}. Changing such a root, or an object that Keelson keeps under it,
+   * throws {@link IllegalArgumentException}.
    */
   void setRoot(String name, long id);
 

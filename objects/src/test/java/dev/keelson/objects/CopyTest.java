@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.DanglingReferenceException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.table.Copier;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
@@ -82,6 +84,28 @@ class CopyTest {
         .isInstanceOf(DanglingReferenceException.class);
     assertThatThrownBy(() -> db.copy(original, SISTER, shared)).hasMessageContaining("exists");
     assertThat(db.unfinishedCopies()).isEmpty();
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  void ofACopysCommitsOnlyTheNamingIsUndoneAndItsObjectsStay() {
+    long first = db.history().newest() + 1;
+    db.copy(original, SISTER, shared);
+    List<Long> copied = objects();
+    List<String> undone = new ArrayList<>();
+    for (long commit = db.history().newest(); commit >= first; commit--) {
+      try {
+        if (db.history().undo(commit) != Commit.NONE) {
+          undone.add(db.history().commit(commit).message());
+        }
+      } catch (UndoRefusedException expected) {
+        assertThat(expected).hasMessageNotContaining("Changed since");
+      }
+      assertThat(db.unfinishedCopies()).isEmpty();
+    }
+    assertThat(undone).containsExactly("Set the root of a copy");
+    assertThat(db.<Boolean>read(view -> view.findRoot(SISTER).isEmpty())).isTrue();
+    assertThat(objects()).isEqualTo(copied);
     assertThat(Yard.faults(db)).isEmpty();
   }
 

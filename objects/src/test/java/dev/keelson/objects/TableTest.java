@@ -464,7 +464,7 @@ class TableTest {
     long saved = session.save();
     assertThat(bob.read(own::tags)).containsExactly("keel");
     bob.history().undo(saved);
-    assertThat(bob.read(own::tags)).isEmpty();
+    assertThatThrownBy(() -> bob.read(own::tags)).isInstanceOf(NoSuchObjectException.class);
     assertThat(Yard.faults(ann)).isEmpty();
   }
 

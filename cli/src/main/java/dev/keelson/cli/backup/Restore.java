@@ -6,7 +6,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
-import dev.keelson.client.internal.view.Roots;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * last of the real roots. The database is then a rehearsal until it is promoted.
  */
 public final class Restore {
-  public static final String UNFINISHED = Roots.UNFINISHED_RESTORE;
+  public static final String UNFINISHED = ReservedRoots.UNFINISHED_RESTORE;
 
   /** More commits than the original can plausibly have made since its backup. */
   private static final long SKIPPED_COMMITS = 1_000_000_000;

@@ -192,6 +192,7 @@ record RestoreMark(
 
   void storeIn(Transaction transaction) {
     Tx tx = (Tx) transaction;
+    tx.allowReserved();
     byte[] bytes = toJson().getBytes(StandardCharsets.UTF_8);
     OptionalLong id = tx.root(Restore.UNFINISHED);
     if (id.isPresent()) {
@@ -203,6 +204,7 @@ record RestoreMark(
   }
 
   static void removeFrom(Transaction transaction) {
+    ((Tx) transaction).allowReserved();
     transaction.delete(transaction.root(Restore.UNFINISHED).orElseThrow());
     transaction.removeRoot(Restore.UNFINISHED);
   }

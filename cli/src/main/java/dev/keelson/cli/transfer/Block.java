@@ -1,6 +1,7 @@
 package dev.keelson.cli.transfer;
 
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
@@ -162,6 +163,12 @@ final class Block {
       }
       case Line.Root root -> {
         Roots.checkName(root.name());
+        // An export has these two if the database has alternatives, or an import of 0.4.0.
+        if (ReservedRoots.contains(root.name())
+            && !root.name().equals(ReservedRoots.ALTERNATIVES)
+            && !root.name().startsWith(ReservedRoots.UNFINISHED_IMPORT)) {
+          throw ReservedRoots.refusal(root.name());
+        }
         references.add(name(root.id()).index);
         roots.add(new Root(root.name(), lastLine, reference));
       }

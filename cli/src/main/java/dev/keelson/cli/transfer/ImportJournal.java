@@ -8,8 +8,10 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.work.ImportEntry;
 import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
 import java.time.Instant;
@@ -34,11 +36,14 @@ import org.jspecify.annotations.Nullable;
  * the run left it. Its batches do not touch the head, and read its token instead: an empty object,
  * which is deleted when the import ends, is discarded or passes to another run. So no batch can
  * commit after that. A restore gives both new versions, and so stops the run too.
+ *
+ * <p>{@link ImportEntry} reads these objects too, to keep applications and undos from changing
+ * them.
  */
 public final class ImportJournal {
-  private static final String ROOT_PREFIX = "keelson.unfinished-import.";
-  private static final String HEAD_TYPE = "UnfinishedImport";
-  private static final String PAGES_TYPE = "keelson.ImportedPages";
+  private static final String ROOT_PREFIX = ReservedRoots.UNFINISHED_IMPORT;
+  private static final String HEAD_TYPE = ImportEntry.HEAD_TYPE;
+  private static final String PAGES_TYPE = ImportEntry.PAGES_TYPE;
 
   /** The lists of 0.4.0 and earlier, which refer to each object. */
   private static final String OBJECTS_TYPE = "ImportedBatch";
@@ -150,7 +155,10 @@ public final class ImportJournal {
     first.putNull("latest").put("input", input).put("stored", 0).put("run", run);
     lastCommit =
         database.write(
-            tx -> tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode())));
+            tx -> {
+              ReservedRoots.allowIn(tx);
+              tx.setRoot(root, tx.createApart(new Document(HEAD_TYPE, first).encode()));
+            });
     for (int from = 0; from < pages.size(); from += BATCHES_PER_LIST) {
       ObjectNode list = JsonNodeFactory.instance.objectNode();
       ArrayNode runs = list.putArray("pages");
@@ -217,7 +225,7 @@ public final class ImportJournal {
     lastCommit =
         database.write(
             tx -> {
-              Entry head = head(tx);
+              Entry head = headToChange(tx);
               if (head == null
                   || !head.isIn(State.LOADING)
                   || (lastCommit != 0 && head.version != lastCommit)) {
@@ -276,7 +284,7 @@ public final class ImportJournal {
     lastCommit =
         database.write(
             tx -> {
-              Entry head = head(tx);
+              Entry head = headToChange(tx);
               if (head == null || head.version != lastCommit) {
                 throw stopped();
               }
@@ -295,7 +303,7 @@ public final class ImportJournal {
     boolean isOwn =
         database.update(
             tx -> {
-              Entry head = head(tx);
+              Entry head = headToChange(tx);
               if (head != null && head.fields.path("run").asLong() != run) {
                 return false;
               }
@@ -337,7 +345,7 @@ public final class ImportJournal {
 
   /** Ends the loading, and removes a head that has no lists. Returns null if nothing was left. */
   private @Nullable Stopped stop(Transaction tx) {
-    Entry head = head(tx);
+    Entry head = headToChange(tx);
     if (head == null) {
       return null;
     } else if (head.isIn(State.LOADING)) {
@@ -390,7 +398,7 @@ public final class ImportJournal {
   }
 
   private void dropList(Transaction tx, Entry list) {
-    Entry head = head(tx);
+    Entry head = headToChange(tx);
     if (head != null && !head.isIn(State.LOADING) && tx.version(list.id) == list.version) {
       tx.delete(list.id);
       head.fields.set("latest", list.fields.path("earlier"));
@@ -407,6 +415,11 @@ public final class ImportJournal {
 
   private static void put(Transaction tx, Entry head) {
     tx.put(head.id, new Document(HEAD_TYPE, head.fields).encode());
+  }
+
+  private @Nullable Entry headToChange(Transaction tx) {
+    ReservedRoots.allowIn(tx);
+    return head(tx);
   }
 
   private @Nullable Entry head(View view) {

@@ -10,7 +10,7 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -105,9 +105,10 @@ public final class Importer {
           tx -> {
             checkRootsAreFree(tx, graph);
             // The file's alternatives are of no use, so they must not displace the database's own.
-            OptionalLong alternatives = tx.root(Alternatives.ROOT);
+            OptionalLong alternatives = tx.root(ReservedRoots.ALTERNATIVES);
             graph.roots().forEach((name, object) -> tx.setRoot(name, loader.idOf(object)));
-            alternatives.ifPresent(id -> tx.setRoot(Alternatives.ROOT, id));
+            alternatives.ifPresent(id -> tx.setRoot(ReservedRoots.ALTERNATIVES, id));
+            tx.setMessage("Set the roots of an import");
           });
     } catch (InDoubtException doubt) {
       Outcome outcome = complete ? settle(doubt) : new Outcome.Aborted();
@@ -215,6 +216,7 @@ public final class Importer {
   /** Tries the last step in a transaction that is never committed. */
   private void checkRootsFit(Graph graph) {
     try (var trial = database.begin()) {
+      ReservedRoots.allowIn(trial);
       long id = trial.create(new byte[0]);
       graph.roots().keySet().forEach(name -> trial.setRoot(name, id));
     } catch (LimitExceededException e) {
@@ -226,7 +228,9 @@ public final class Importer {
 
   private void checkRootsAreFree(View view, Graph graph) {
     for (String name : graph.roots().keySet()) {
-      if (!replaceRoots && !name.equals(Alternatives.ROOT) && view.root(name).isPresent()) {
+      if (!replaceRoots
+          && !name.equals(ReservedRoots.ALTERNATIVES)
+          && view.root(name).isPresent()) {
         throw new CommandException(
             "The root \"" + name + "\" exists. Rename it in the file, or give --replace-roots.");
       }

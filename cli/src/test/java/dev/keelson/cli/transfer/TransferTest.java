@@ -40,6 +40,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -372,6 +373,38 @@ class TransferTest {
     assertThatThrownBy(() -> db.raw().write(tx -> tx.setRoot(name, tx.create(new byte[1]))))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("reserved");
+  }
+
+  @Test
+  void noCommitOfAKilledImportCanBeUndoneSoItResumesWhole() throws IOException {
+    loadAndDieHalfWay();
+    for (long commit : LongStream.rangeClosed(1, db.history().newest()).toArray()) {
+      assertThatThrownBy(() -> db.history().undo(commit)).hasMessageContaining("an import");
+    }
+    String journal = journalIn(db).root();
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.removeRoot(journal)))
+        .hasMessageContaining("reserved");
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.delete(tx.root(journal).orElseThrow())))
+        .hasMessageContaining("journal of an import");
+    db.history().undo(db.raw().write(tx -> tx.create(new byte[1])));
+
+    load(ring(20_000));
+    assertThat(stored(db)).hasSize(20_000);
+  }
+
+  @Test
+  void undoingTheCommitThatSetAnImportsRootsLeavesItFinished() throws IOException {
+    load(ring(3));
+    long naming =
+        db.history()
+            .commitsAfter(0)
+            .filter(commit -> commit.message().equals("Set the roots of an import"))
+            .findAny()
+            .orElseThrow()
+            .number();
+    db.history().undo(naming);
+    assertThat(db.raw().read(View::roots)).isEmpty();
+    assertThat(stored(db)).hasSize(3);
   }
 
   @Test

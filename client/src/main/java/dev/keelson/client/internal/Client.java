@@ -46,6 +46,7 @@ import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
 import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -97,7 +98,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
     refiller = new Refiller(session, revalidator);
-    transactions = new Transactions(session, fetcher, refiller, timeoutNanos);
+    transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
     keptSessions = new KeptSessions(transactions, this::history);

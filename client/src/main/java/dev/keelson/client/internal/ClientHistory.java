@@ -5,6 +5,8 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.CommitLogReader;
@@ -12,7 +14,11 @@ import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.PastView;
 import dev.keelson.client.internal.view.Revisions;
 import dev.keelson.client.internal.view.Timeline;
+import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.work.Bookkeeping;
+import dev.keelson.client.internal.work.UndoPlan;
 import dev.keelson.protocol.CommitRecord;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +145,25 @@ final class ClientHistory implements History {
     }
     PastReads reads = reads();
     CommitRecord record = new CommitLogReader(reads).record(commit);
-    Undo undo = new Undo(commit, record.message(), changesToUndo(reads, commit, changedBy(record)));
+    Function<Tx, Boolean> undo =
+        UndoPlan.of(
+            commit,
+            record.message(),
+            changesToUndo(reads, commit, changedBy(record)),
+            bookkeepingAt(reads, commit),
+            new Alternatives(client.transactions, reads.cache()));
     return client.runner.update(reads.cache(), undo).commitNumber();
+  }
+
+  /** Takes no pin, so that it needs no more than the rest of an undo does. */
+  private static Bookkeeping bookkeepingAt(PastReads reads, long commit) {
+    long[] buckets =
+        IntStream.range(0, Ids.SLOTS).mapToLong(slot -> Ids.of(Ids.ROOT_PAGE, slot)).toArray();
+    Map<String, Long> roots = new HashMap<>();
+    reads.forEachObject(commit, buckets, (id, copy) -> roots.putAll(Undo.rootsIn(copy.value())));
+    return new Bookkeeping(
+        roots,
+        id -> reads.objects(commit, new long[] {id}).getOrDefault(id, Copy.NEVER_USED).value());
   }
 
   /** A commit may have deleted more than a transaction can put back. */

@@ -29,8 +29,14 @@ public final class IndexNodes {
               + "\\xD8\\x27(\\x18.|\\x19..|\\x1A.{4}|\\x1B.{8})");
 
   private static final Pattern SUM = Pattern.compile("(?s)\\xD9KE\\x83..Sum<Long>");
+  private static final Pattern SUM_PART = Pattern.compile("(?s)\\xD9KE\\x83..Sum<Part>");
 
   private IndexNodes() {}
+
+  /** Whether it is the root of a sum, or one of its parts. */
+  public static boolean isOfSum(byte @Nullable [] value) {
+    return begins(value, SUM) || begins(value, SUM_PART);
+  }
 
   /** A sum that is spread is to the offline picture like a root that has split. */
   static boolean isNodeOrSum(byte @Nullable [] value) {

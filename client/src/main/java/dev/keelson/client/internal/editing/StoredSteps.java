@@ -98,6 +98,9 @@ final class StoredSteps {
   private void write(Change change, EditLog after, PageMasks abandoned) {
     if (!rewriteIfDue(change.clears, after, abandoned)) {
       store.append(toStep.apply(change), after.soFar().size());
+      if (store.isUncertain()) {
+        rewrite(after, abandoned);
+      }
     }
   }
 

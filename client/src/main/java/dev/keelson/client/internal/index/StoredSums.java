@@ -31,7 +31,7 @@ public final class StoredSums {
     return new NoSuchObjectException("Sum#" + id + " was deleted or never existed");
   }
 
-  public static boolean isSum(byte @Nullable [] value) {
+  private static boolean isSum(byte @Nullable [] value) {
     return value != null
         && StoredForms.ifInstalled().filter(forms -> forms.sums().isSum(value)).isPresent();
   }

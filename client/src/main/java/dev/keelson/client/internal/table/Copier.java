@@ -9,6 +9,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
@@ -80,6 +81,9 @@ public final class Copier {
 
   /** Copies what an object leads to, names the copy, and returns its id. */
   public static long copy(Database database, long start, String name, Shared shared) {
+    if (ReservedRoots.contains(name)) {
+      throw ReservedRoots.refusal(name);
+    }
     database.write(tx -> checkIsFree(tx, name));
     try (Snapshot source = database.snapshot()) {
       Originals graph = new Originals(source, start, shared);
@@ -98,6 +102,7 @@ public final class Copier {
             tx -> {
               CopyJournal found = CopyJournal.find(tx, name);
               if (found != null && found.state() == State.LOADING) {
+                ReservedRoots.allowIn(tx);
                 found.in(State.DISCARDED).write(tx);
                 Dropper.countAsDeletion(tx);
               }
@@ -158,6 +163,7 @@ public final class Copier {
             Stream.of(sharedTargets).forEach(upkeep::requireTarget);
             upkeep.applyIn(tx);
             tx.setRoot(name, copyOf(start));
+            tx.setMessage("Set the root of a copy");
             Objects.requireNonNull(CopyJournal.find(tx, name)).in(State.COMPLETE).write(tx);
           });
     } catch (UnavailableException | OverloadedException | InDoubtException e) {
@@ -196,6 +202,7 @@ public final class Copier {
         database.update(
             tx -> {
               checkIsFree(tx, name);
+              ReservedRoots.allowIn(tx);
               long id = tx.createApart(new byte[0]);
               new CopyJournal(id, State.LOADING, runs).write(tx);
               tx.setRoot(CopyJournal.rootFor(name), id);

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.table;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.protocol.Ids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param runs the first page and the number of pages of each allocation
  */
 public record CopyJournal(long id, State state, List<Run> runs) {
-  private static final String ROOT_PREFIX = "keelson.copy/";
+  private static final String ROOT_PREFIX = ReservedRoots.UNFINISHED_COPY;
+  private static final int RUN_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Only the pages of a complete copy belong to the database. */
   public enum State {
@@ -73,9 +75,18 @@ public record CopyJournal(long id, State state, List<Run> runs) {
 
   private static CopyJournal read(View view, long id) {
     byte[] bytes = view.get(id);
-    if (bytes == null || bytes.length <= Long.BYTES || ByteBuffer.wrap(bytes).getLong() != id) {
+    if (bytes == null || !isOne(id, bytes, 0, bytes.length)) {
       throw new KeelsonException("Object " + id + " is not the journal of a copy");
     }
+    return decode(id, bytes);
+  }
+
+  /** Whether a value has the form of a journal, which begins with its own id. */
+  public static boolean isOne(long id, byte[] bytes, int from, int to) {
+    return (to - from) % RUN_BYTES == Long.BYTES + 1 && ByteBuffer.wrap(bytes).getLong(from) == id;
+  }
+
+  public static CopyJournal decode(long id, byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
     State state = State.values()[in.get()];
     List<Run> runs = new ArrayList<>();
@@ -87,8 +98,7 @@ public record CopyJournal(long id, State state, List<Run> runs) {
 
   @SuppressWarnings("EnumOrdinal") // New states go at the end.
   void write(Transaction tx) {
-    ByteBuffer out =
-        ByteBuffer.allocate(Long.BYTES + 1 + runs.size() * (Long.BYTES + Integer.BYTES));
+    ByteBuffer out = ByteBuffer.allocate(Long.BYTES + 1 + runs.size() * RUN_BYTES);
     out.putLong(id).put((byte) state.ordinal());
     runs.forEach(run -> out.putLong(run.firstPage).putInt(run.pages));
     tx.put(id, out.array());

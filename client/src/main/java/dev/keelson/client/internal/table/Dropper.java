@@ -84,12 +84,17 @@ public final class Dropper {
             throw new IllegalStateException(
                 "An index of Table#" + table + " is half dropped. Call dropIndex again first.");
           }
-          definition
-              .indexes()
-              .forEach(index -> index.trees().forEach(tree -> new Tree(tx, tree).delete()));
-          tx.delete(definition.users());
-          tx.delete(table);
+          deleteEmpty(tx, table);
         });
+  }
+
+  static void deleteEmpty(Transaction tx, long table) {
+    TableDefinition definition = TableDefinition.read(tx, table);
+    definition
+        .indexes()
+        .forEach(index -> index.trees().forEach(tree -> new Tree(tx, tree).delete()));
+    tx.delete(definition.users());
+    tx.delete(table);
   }
 
   /**

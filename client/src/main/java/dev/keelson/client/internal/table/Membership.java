@@ -62,9 +62,12 @@ public final class Membership {
   }
 
   public static boolean isDefinition(byte @Nullable [] value) {
-    return value != null
-        && isTyped(value, 0, value.length)
-        && has(value, TYPE_AT, value.length, DEFINITION_TYPE);
+    return value != null && hasType(value, 0, value.length, DEFINITION_TYPE);
+  }
+
+  /** Whether it is a typed object with this name, which {@link #shortText} has encoded. */
+  public static boolean hasType(byte[] bytes, int from, int to, byte[] type) {
+    return isTyped(bytes, from, to) && has(bytes, from + TYPE_AT, to, type);
   }
 
   /** Whether a write of this value, or over it, needs {@link Upkeep}. */
@@ -131,7 +134,8 @@ public final class Membership {
         && Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length);
   }
 
-  private static byte[] shortText(String text) {
+  /** ASCII text of under 24 characters, in CBOR. */
+  public static byte[] shortText(String text) {
     return ((char) (TEXT | text.length()) + text).getBytes(StandardCharsets.US_ASCII);
   }
 }

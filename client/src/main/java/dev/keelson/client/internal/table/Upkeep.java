@@ -2,6 +2,7 @@ package dev.keelson.client.internal.table;
 
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -26,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * changes a table's own objects.
  */
 public final class Upkeep {
-  /** Is set with the first table, and stays. Without it, no write asks what it replaces. */
-  public static final String ROOT = "keelson.tables";
+  public static final String ROOT = ReservedRoots.TABLES;
 
   /** A transaction that can do without upkeep, for code that keeps the tables right itself. */
   public interface Bypass {
@@ -169,6 +169,7 @@ public final class Upkeep {
 
   static void noteTable(Transaction tx) {
     if (tx.root(ROOT).isEmpty()) {
+      ReservedRoots.allowIn(tx);
       tx.setRoot(ROOT, tx.create(TableForms.installed().encodeUsers(List.of())));
     }
   }

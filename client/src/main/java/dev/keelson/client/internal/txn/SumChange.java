@@ -2,6 +2,7 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.History;
 import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.SumObject;
@@ -52,7 +53,7 @@ final class SumChange {
   /** Deletes the sum if it has its first total, and tells whether it has. */
   boolean revertCreation(Tx tx) {
     StoredSums sums = new StoredSums(tx);
-    boolean stands = StoredSums.isSum(tx.get(id)) && sums.total(id) == added();
+    boolean stands = IndexNodes.isOfSum(tx.get(id)) && sums.total(id) == added();
     if (stands) {
       sums.delete(id);
     }
@@ -66,7 +67,12 @@ final class SumChange {
   void revertAddition(Tx tx, long commit) {
     StoredSums sums = new StoredSums(tx);
     sums.setUndone(id, notesAfterUndo(sums.load(id).undone(), commit));
-    sums.add(id, Math.negateExact(added()));
+    long added = added();
+    if (added == Long.MIN_VALUE) { // Its opposite is one more than a long holds.
+      sums.add(id, 1);
+      added++;
+    }
+    sums.add(id, -added);
   }
 
   /** If the commit is an undo itself, its own notes are reversed too. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
   public final Session session;
   final Heat heat;
+  final WriteGuard guard;
   final HotObjectUsage hotUsage;
   public final Fetcher fetcher;
   public final Refiller refiller;
@@ -27,7 +28,9 @@ public final class Transactions {
   private final long timeoutNanos;
   private @Nullable AllocatedPages space;
 
-  public Transactions(Session session, Fetcher fetcher, Refiller refiller, long timeoutNanos) {
+  public Transactions(
+      Session session, Fetcher fetcher, Refiller refiller, WriteGuard guard, long timeoutNanos) {
+    this.guard = guard;
     this.session = session;
     heat = new Heat(session.platform);
     session.addParticipant(heat);

@@ -14,6 +14,7 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Contention;
@@ -42,7 +43,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An attempt that also writes, and that commits only if all that it read is still current. */
 public sealed class Tx extends Attempt
-    implements OpenTransaction, Structures.Holder, TableReader.Holder, Upkeep.Bypass, Contention
+    implements OpenTransaction,
+        Structures.Holder,
+        TableReader.Holder,
+        Upkeep.Bypass,
+        ReservedRoots.Writer,
+        Contention
     permits Draft {
   private static final long FRESH_NANOS = 5_000_000;
   private static final byte[] NO_VALUE = {};
@@ -89,6 +95,9 @@ public sealed class Tx extends Attempt
 
   /** Whether the upkeep of tables has been done, or is not wanted. */
   private boolean bypassesUpkeep;
+
+  /** Whether the library is making the writes that follow. */
+  private boolean allowsReserved;
 
   private @Nullable Reserver reserver;
   private @Nullable DeferredValues deferred;
@@ -282,6 +291,7 @@ public sealed class Tx extends Attempt
         () -> {
           readExisting(id);
           Replaced replaced = replacedAtCursor(false);
+          guardAtCursor(id);
           writes.put(id, Write.Kind.PUT, value);
           noteWrite(id, replaced, value);
         });
@@ -300,6 +310,7 @@ public sealed class Tx extends Attempt
             remember(id);
           }
           Replaced replaced = replacedAtCursor(earlier == null);
+          guardAtCursor(id);
           writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
           overwritten.add(id);
           noteWrite(id, replaced, value);
@@ -312,6 +323,7 @@ public sealed class Tx extends Attempt
         () -> {
           readExisting(id);
           Replaced replaced = replacedAtCursor(false);
+          guardAtCursor(id);
           writes.put(id, Write.Kind.DELETE, NO_VALUE);
           noteWrite(id, replaced, NO_VALUE);
         });
@@ -320,7 +332,9 @@ public sealed class Tx extends Attempt
   @Override
   public void setRoot(String name, long id) {
     Roots.checkName(name);
-    if (!isObject(id)) {
+    if (!allowsReserved && ReservedRoots.contains(name)) {
+      throw ReservedRoots.refusal(name);
+    } else if (!isObject(id)) {
       throw new NoSuchObjectException(id + " is not an object's id");
     }
     changeRoot(name, id);
@@ -333,11 +347,37 @@ public sealed class Tx extends Attempt
 
   @Override
   public void removeRoot(String name) {
-    if (name.equals(Upkeep.ROOT) && !bypassesUpkeep) {
-      throw new IllegalArgumentException(
-          "The root " + name + " marks a database that has tables, and stays");
+    // An earlier release may have let the application give such a name to an object of its own.
+    if (!allowsReserved
+        && ReservedRoots.contains(name)
+        && (name.equals(ReservedRoots.TABLES)
+            || root(name).stream().anyMatch(id -> ownerOf(id) != null))) {
+      throw ReservedRoots.refusal(name);
     }
     changeRoot(name, null);
+  }
+
+  @Override
+  public void allowReserved() {
+    allowsReserved = true;
+  }
+
+  private void guardAtCursor(long id) {
+    if (!allowsReserved && at.length > 0 && writes.get(id) == null) {
+      guard(id, at.bytes, at.offset, at.offset + at.length);
+    }
+  }
+
+  /** Refuses to replace this value if its object is the library's own. */
+  void guard(long id, byte[] bytes, int from, int to) {
+    if (shared.guard.isSuspect(id, bytes, from, to) && ownerOf(id) instanceof String owner) {
+      throw new IllegalArgumentException(
+          "Object %d is part of %s, which only Keelson writes".formatted(id, owner));
+    }
+  }
+
+  private @Nullable String ownerOf(long id) {
+    return shared.guard.ownerOf(id, allRoots(), this::replacedValue);
   }
 
   @Override
@@ -524,6 +564,7 @@ public sealed class Tx extends Attempt
   @Override
   public void bypassUpkeep() {
     bypassesUpkeep = true;
+    allowsReserved = true;
     tableWrites = null;
   }
 

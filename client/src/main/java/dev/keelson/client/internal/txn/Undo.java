@@ -5,15 +5,15 @@ import dev.keelson.client.History;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredForms;
-import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
-import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.table.TableChanges;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import java.security.MessageDigest;
@@ -42,7 +42,12 @@ import org.jspecify.annotations.Nullable;
 public final class Undo implements Function<Tx, Boolean> {
   private static final String MESSAGE = "Undo commit ";
 
+  private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
+
   private final long commit;
+  private final long[] ids;
+  private final List<RootChange> roots = new ArrayList<>();
+  private final TableChanges tables;
   private final List<History.Change> objects = new ArrayList<>();
   private final List<SumChange> createdSums = new ArrayList<>();
   private final List<SumChange> additions = new ArrayList<>();
@@ -70,28 +75,22 @@ public final class Undo implements Function<Tx, Boolean> {
     wasUndo = message.startsWith(MESSAGE);
     List<History.Change> nodes = new ArrayList<>();
     List<History.Change> sums = new ArrayList<>();
+    List<History.Change> ofTables = new ArrayList<>();
     for (History.Change change : changes) {
-      if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
-        // The upkeep derives the entries anew. A table that the commit created stays, and is empty.
-        if (Membership.isDefinition(change.before())) {
-          throw new UndoRefusedException(
-              commit,
-              "It changes which indexes a table has. Use addIndex or dropIndex",
-              List.of(change.id()));
-        }
+      if (!BaseView.isObject(change.id())) {
+        addRoots(rootsIn(change.before()), rootsIn(change.after()));
+      } else if (Membership.isInternal(change.before()) || Membership.isInternal(change.after())) {
+        ofTables.add(change);
       } else if (IndexNodes.isNode(change.before()) || IndexNodes.isNode(change.after())) {
         nodes.add(change);
       } else {
         (isOfSum(change) ? sums : objects).add(change);
       }
     }
-    for (SumChange sum : SumChange.of(sums)) {
-      if (sum.isDeletion()) {
-        objects.addAll(sum.objects);
-      } else {
-        (sum.isCreation() ? createdSums : additions).add(sum);
-      }
-    }
+    ids = changes.stream().mapToLong(History.Change::id).toArray();
+    tables = new TableChanges(commit, ofTables);
+    objects.addAll(tables.ofDropped());
+    addSums(sums);
     Optional<IndexChanges> byEntry =
         StoredForms.ifInstalled().flatMap(forms -> IndexChanges.of(nodes, forms));
     indexes = byEntry.map(IndexChanges::differences).orElse(List.of());
@@ -103,6 +102,66 @@ public final class Undo implements Function<Tx, Boolean> {
         () -> wholeNodes.addAll(nodes));
   }
 
+  /** Name by name, since unrelated names share an object. The library's own roots stay. */
+  private void addRoots(Map<String, Long> before, Map<String, Long> after) {
+    Set<String> names = new TreeSet<>(before.keySet());
+    names.addAll(after.keySet());
+    names.removeIf(name -> Objects.equals(before.get(name), after.get(name)));
+    for (String name : names) {
+      if (ReservedRoots.isOfJournal(name)) {
+        throw new UndoRefusedException(
+            commit,
+            "It begins or ends the journal %s. Of an import or a copy, only the commit that sets its roots can be undone"
+                .formatted(name),
+            List.of());
+      } else if (!ReservedRoots.contains(name)) {
+        roots.add(new RootChange(name, before.get(name), after.get(name)));
+      }
+    }
+  }
+
+  private void addSums(List<History.Change> sums) {
+    if (StoredForms.ifInstalled().isEmpty()) {
+      // Bytes will do for a sum's creation or deletion. An addition needs a note in the sum.
+      List<Long> added =
+          sums.stream()
+              .filter(sum -> sum.before() != null && sum.after() != null)
+              .map(History.Change::id)
+              .toList();
+      if (!added.isEmpty()) {
+        throw new UndoRefusedException(
+            commit,
+            "An addition to a sum cannot be reversed without the library keelson-objects. Use `keelson undo`",
+            added);
+      }
+      objects.addAll(sums);
+      return;
+    }
+    for (SumChange sum : SumChange.of(sums)) {
+      if (sum.isDeletion()) {
+        objects.addAll(sum.objects);
+      } else {
+        (sum.isCreation() ? createdSums : additions).add(sum);
+      }
+    }
+  }
+
+  /** Whether the commit says that it is an undo itself. */
+  public boolean wasUndo() {
+    return wasUndo;
+  }
+
+  /** Whether the commit changed any of the application's roots. */
+  public boolean changesRoots() {
+    return !roots.isEmpty();
+  }
+
+  /** The objects that the commit wrote, and the indexes whose entries it changed. */
+  public LongStream written() {
+    return LongStream.concat(
+        Arrays.stream(ids), indexes.stream().mapToLong(difference -> difference.index.root()));
+  }
+
   /**
    * All that an undo needs of a value that the commit left. An ordinary object's is only compared,
    * so a digest will do, and an undo then takes no more memory than a commit of the earlier values.
@@ -112,7 +171,7 @@ public final class Undo implements Function<Tx, Boolean> {
       return value == null
               || !BaseView.isObject(id)
               || IndexNodes.isNode(value)
-              || StoredSums.isSum(value)
+              || IndexNodes.isOfSum(value)
               || Membership.isInternal(value)
           ? value
           : MessageDigest.getInstance("SHA-256").digest(value);
@@ -137,15 +196,11 @@ public final class Undo implements Function<Tx, Boolean> {
                 indexes.stream().mapToLong(difference -> difference.index.root()))
             .toArray());
     for (History.Change change : objects) {
-      if (BaseView.isObject(change.id())) {
-        revert(
-            tx,
-            change,
-            Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
-      } else {
-        revertRoots(tx, rootsIn(change.before()), rootsIn(change.after()));
-      }
+      revert(
+          tx, change, Arrays.equals(fingerprint(change.id(), tx.get(change.id())), change.after()));
     }
+    roots.forEach(root -> revertRoot(tx, root));
+    changedObjects.addAll(tables.changedSince(tx));
     revertWholeNodes(tx);
     indexes.forEach(difference -> revertEntries(tx, difference));
     revertSums(tx);
@@ -160,6 +215,10 @@ public final class Undo implements Function<Tx, Boolean> {
     } catch (NoSuchObjectException | IllegalArgumentException e) {
       // A member's table has been dropped, or its earlier value does not fit a later index.
       throw refusal(e, List.of());
+    }
+    List<Long> laterMembers = tables.dropCreated(tx);
+    if (!laterMembers.isEmpty()) {
+      throw new UndoRefusedException(commit, laterMembers, List.of());
     }
     tx.setMessage(MESSAGE + commit);
     return true;
@@ -246,7 +305,7 @@ public final class Undo implements Function<Tx, Boolean> {
       }
     }
     for (SumChange sum : additions) {
-      if (!StoredSums.isSum(tx.get(sum.id))) {
+      if (!IndexNodes.isOfSum(tx.get(sum.id))) {
         changedObjects.add(sum.id);
       }
     }
@@ -258,30 +317,21 @@ public final class Undo implements Function<Tx, Boolean> {
 
   private static boolean isOfSum(History.Change change) {
     return change.before() == null
-        ? StoredSums.isSum(change.after())
-        : StoredSums.isSum(change.before())
-            && (change.after() == null || StoredSums.isSum(change.after()));
+        ? IndexNodes.isOfSum(change.after())
+        : IndexNodes.isOfSum(change.before())
+            && (change.after() == null || IndexNodes.isOfSum(change.after()));
   }
 
-  /** Name by name, since unrelated names share an object. */
-  private void revertRoots(Tx tx, Map<String, Long> before, Map<String, Long> after) {
-    Set<String> names = new TreeSet<>(before.keySet());
-    names.addAll(after.keySet());
-    names.remove(Upkeep.ROOT);
-    names.removeIf(name -> Objects.equals(before.get(name), after.get(name)));
-    for (String name : names) {
-      OptionalLong now = tx.root(name);
-      if (!Objects.equals(now.isPresent() ? now.getAsLong() : null, after.get(name))) {
-        changedRoots.add(name);
-      } else if (before.get(name) instanceof Long id) {
-        tx.setRoot(name, id);
-      } else {
-        tx.removeRoot(name);
-      }
+  private void revertRoot(Tx tx, RootChange root) {
+    OptionalLong now = tx.root(root.name);
+    if (Objects.equals(now.isPresent() ? now.getAsLong() : null, root.after)) {
+      tx.restoreRoot(root.name, root.before);
+    } else {
+      changedRoots.add(root.name);
     }
   }
 
-  private static Map<String, Long> rootsIn(byte @Nullable [] bucket) {
+  public static Map<String, Long> rootsIn(byte @Nullable [] bucket) {
     return bucket == null ? Map.of() : Roots.DECODER.decode(bucket);
   }
 }

@@ -19,9 +19,6 @@ import java.util.TreeMap;
 public final class Roots {
   private static final int FORMAT = 1;
 
-  /** A root while a restore is under way, or after it was interrupted. */
-  public static final String UNFINISHED_RESTORE = "keelson.unfinished-restore";
-
   /**
    * Begins a name that is too long for an application's root, and that no list of roots shows. A
    * restore keeps its progress in one, in each commit that becomes a baseline.
@@ -42,10 +39,6 @@ public final class Roots {
 
   public static void checkName(String name) {
     checkName("A root's", name);
-    if (name.equals(UNFINISHED_RESTORE)) {
-      throw new IllegalArgumentException(
-          "The root " + name + " is reserved: it marks a database that is only partly restored");
-    }
   }
 
   /** Checks a name that a user has chosen. The message begins with whose it is. */

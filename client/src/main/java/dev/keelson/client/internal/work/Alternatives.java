@@ -5,6 +5,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.Roots;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the last slot of a page, and holds its own id. A restore keeps that, and no import does.
  */
 public final class Alternatives {
-  public static final String ROOT = "keelson.alternatives";
+  private static final String ROOT = ReservedRoots.ALTERNATIVES;
   private static final long IMPORTED = 0;
   private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -49,6 +50,11 @@ public final class Alternatives {
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Head(long token, String writer, int edits, long[] chunks, int loose) {
+    /** No session has this token. */
+    Head withoutWriter() {
+      return new Head(0, writer, edits, chunks, loose);
+    }
+
     byte[] encode() {
       Output out = WorkFormat.begin();
       HEAD.write(this, out);
@@ -125,7 +131,32 @@ public final class Alternatives {
   }
 
   static @Nullable Head head(View view, long id) {
-    return view.get(id) instanceof byte[] stored ? decode(HEAD, stored) : null;
+    return view.get(id) instanceof byte[] stored ? head(stored) : null;
+  }
+
+  static Head head(byte[] stored) {
+    return decode(HEAD, stored);
+  }
+
+  /** What a stored directory lists. The ids in an imported one mean nothing. */
+  static Map<Long, String> namesByHead(long id, byte[] stored) {
+    Directory directory = decode(DIRECTORY, stored);
+    Map<Long, String> names = new TreeMap<>();
+    if (directory.ownId == id) {
+      directory.entries.forEach(entry -> names.put(entry.head, entry.name));
+      names.remove(IMPORTED);
+    }
+    return names;
+  }
+
+  /** Gives its name back to one that an undo has restored, unless another has that name. */
+  boolean listAgain(Tx tx, String name, long head) {
+    Map<String, Long> heads = heads(tx);
+    if (heads.putIfAbsent(name, head) instanceof Long listed) {
+      return listed == head;
+    }
+    store(tx, heads);
+    return true;
   }
 
   private long findOrCreate(Tx tx, String name) {
@@ -141,6 +172,7 @@ public final class Alternatives {
   }
 
   private void store(Tx tx, Map<String, Long> heads) {
+    tx.allowReserved();
     long id = tx.root(ROOT).orElse(0);
     if (!(tx.get(id) instanceof byte[] stored) || !isOriginal(tx, id, decode(DIRECTORY, stored))) {
       id = Ids.of(shared.takeEmptyPage(cache), Ids.SLOTS - 1);

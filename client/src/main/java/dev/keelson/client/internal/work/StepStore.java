@@ -2,6 +2,7 @@ package dev.keelson.client.internal.work;
 
 /** Where a session's steps are kept. A write that returns is durable. */
 public interface StepStore {
+  /** Adds nothing, and becomes uncertain, if it finds that somebody else has changed the steps. */
   void append(Step step, int editsAfter);
 
   /** The same for a step that a power cut may take back. */
@@ -12,7 +13,10 @@ public interface StepStore {
   /** Replaces all steps by this one, atomically. */
   void rewrite(Step whole);
 
-  /** Whether a write has failed and may have left its step. Only a rewrite may then follow. */
+  /**
+   * Whether it may hold other steps than the session, as after a failed write. Only a rewrite may
+   * then follow.
+   */
   boolean isUncertain();
 
   long bytes();

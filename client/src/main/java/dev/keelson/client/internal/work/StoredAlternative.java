@@ -7,6 +7,8 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Alternatives.Head;
 import dev.keelson.protocol.Limits;
@@ -14,7 +16,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -36,6 +38,9 @@ public final class StoredAlternative implements StepStore {
 
   /** Is 0 unless this is the writer. */
   private long token;
+
+  /** The chunks that hold the steps which this session has read or written. */
+  private long[] knownChunks = {};
 
   private long bytes;
   private boolean isUncertain;
@@ -61,15 +66,16 @@ public final class StoredAlternative implements StepStore {
     change(
         tx -> {
           Head head = ownHead(tx);
+          if (!Arrays.equals(head.chunks(), knownChunks)) {
+            isUncertain = true; // Release 0.5.0 lets an undo take steps out.
+            return head;
+          }
           boolean joins = head.loose() == MOST_LOOSE || added.length > Limits.SMALL_OBJECT_BYTES;
           int kept = head.chunks().length - (joins ? head.loose() : 0);
           Output tail = read(tx, Arrays.copyOfRange(head.chunks(), kept, head.chunks().length));
           tail.append(added, 0, added.length);
           long[] chunks = replaceFrom(tx, head, kept, tail.toArray());
-          tx.put(
-              id,
-              new Head(token, head.writer(), editsAfter, chunks, joins ? 0 : head.loose() + 1)
-                  .encode());
+          return new Head(token, head.writer(), editsAfter, chunks, joins ? 0 : head.loose() + 1);
         });
     bytes += added.length;
   }
@@ -81,7 +87,7 @@ public final class StoredAlternative implements StepStore {
         tx -> {
           Head head = ownHead(tx);
           long[] chunks = replaceFrom(tx, head, 0, content);
-          tx.put(id, new Head(token, head.writer(), whole.edits().size(), chunks, 0).encode());
+          return new Head(token, head.writer(), whole.edits().size(), chunks, 0);
         });
     bytes = content.length;
     isUncertain = false;
@@ -110,6 +116,7 @@ public final class StoredAlternative implements StepStore {
   }
 
   public void deleteIn(Transaction tx) {
+    ReservedRoots.allowIn(tx);
     replaceFrom(tx, head(tx), 0, new byte[0]);
     tx.delete(id);
   }
@@ -135,7 +142,7 @@ public final class StoredAlternative implements StepStore {
     change(
         tx -> {
           Head head = head(tx);
-          tx.put(id, new Head(token, writer, head.edits(), head.chunks(), head.loose()).encode());
+          return new Head(token, writer, head.edits(), head.chunks(), head.loose());
         });
   }
 
@@ -152,7 +159,8 @@ public final class StoredAlternative implements StepStore {
 
   /** The encoded steps, one after another. */
   byte[] content(View view) {
-    byte[] content = read(view, head(view).chunks()).toArray();
+    knownChunks = head(view).chunks();
+    byte[] content = read(view, knownChunks).toArray();
     bytes = content.length;
     return content;
   }
@@ -183,15 +191,20 @@ public final class StoredAlternative implements StepStore {
     return chunks.build().toArray();
   }
 
-  private void change(Consumer<Transaction> body) {
+  /** The body returns the new head. */
+  private void change(Function<Transaction, Head> body) {
     try {
-      shared.runner.update(
-          cache,
-          tx -> {
-            body.accept(tx);
-            tx.setMessage("Work on the alternative \"" + name + "\"");
-            return true;
-          });
+      Runner.Result<Head> stored =
+          shared.runner.update(
+              cache,
+              tx -> {
+                tx.allowReserved();
+                Head head = body.apply(tx);
+                tx.put(id, head.encode());
+                tx.setMessage("Work on the alternative \"" + name + "\"");
+                return head;
+              });
+      knownChunks = stored.value().chunks();
     } catch (InDoubtException e) {
       isUncertain = true; // The rewrite replaces the head, so this commit cannot land after it.
       KeelsonException failed =

@@ -16,6 +16,7 @@ import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.view.Refiller;
 import dev.keelson.client.internal.view.Revalidator;
+import dev.keelson.client.internal.work.Bookkeeping;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
@@ -173,6 +174,7 @@ class ReadGuardsTest extends ScriptedTest {
             client.session,
             client.fetcher,
             new Refiller(client.session, new Revalidator(client.session, client.fetcher)),
+            Bookkeeping.GUARD,
             1);
     var making =
         CompletableFuture.runAsync(

@@ -1,0 +1,20 @@
+package dev.keelson.client.internal.txn;
+
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps an application from changing the objects that the library stores for itself. */
+public interface WriteGuard {
+  /** A quick test of a value that is about to be replaced. If it is false, the write is allowed. */
+  boolean isSuspect(long id, byte[] bytes, int from, int to);
+
+  /**
+   * What the library keeps in an object, in words for a message, or null if it is the
+   * application's.
+   *
+   * @param values gives committed values by id
+   */
+  @Nullable String ownerOf(
+      long id, Map<String, Long> roots, LongFunction<byte @Nullable []> values);
+}

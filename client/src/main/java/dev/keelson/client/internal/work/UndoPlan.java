@@ -1,0 +1,104 @@
+package dev.keelson.client.internal.work;
+
+import dev.keelson.client.History.Change;
+import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.Undo;
+import dev.keelson.client.internal.view.BaseView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
+ *
+ * <ul>
+ *   <li>An alternative returns or goes whole, with its name. Its single steps are not undone.
+ *   <li>A load's journal never goes back, since whoever reads it trusts that nobody has reached the
+ *       objects of an unfinished load. Of the load's commits, only the setting of the application's
+ *       roots is undone.
+ * </ul>
+ */
+public final class UndoPlan {
+  private UndoPlan() {}
+
+  /**
+   * The body of the transaction.
+   *
+   * @param changes as {@link Undo} takes them
+   * @param books as the commit left them
+   */
+  public static Function<Tx, Boolean> of(
+      long commit, String message, List<Change> changes, Bookkeeping books, Alternatives all) {
+    for (Change change : changes) {
+      if (books.loadRecordedIn(change.id()) instanceof String load) {
+        List<Change> buckets =
+            changes.stream().filter(each -> !BaseView.isObject(each.id())).toList();
+        Undo roots = new Undo(commit, message, buckets);
+        if (roots.wasUndo() || !roots.changesRoots()) {
+          throw stepOf(load, commit, change.id());
+        }
+        return roots;
+      }
+    }
+    Map<String, Long> returning = new TreeMap<>();
+    Undo undo = new Undo(commit, message, withWholeAlternatives(commit, changes, books, returning));
+    undo.written()
+        .forEach(
+            id -> {
+              if (books.loadFilling(id) instanceof String load) {
+                throw stepOf(load, commit, id);
+              }
+            });
+    return tx -> {
+      boolean result = undo.apply(tx);
+      returning.forEach(
+          (name, head) -> {
+            if (!all.listAgain(tx, name, head)) {
+              throw new UndoRefusedException(
+                  commit,
+                  "Another alternative is called \"%s\" now. Merge or drop that first"
+                      .formatted(name),
+                  List.of());
+            }
+          });
+      return result;
+    };
+  }
+
+  /** Leaves out the directory, and notes the alternatives that the commit merged or dropped. */
+  private static List<Change> withWholeAlternatives(
+      long commit, List<Change> changes, Bookkeeping books, Map<String, Long> returning) {
+    List<Change> kept = new ArrayList<>();
+    for (Change change : changes) {
+      if (books.alternativeWithHead(change.id()) instanceof String name
+          && change.before() instanceof byte[] head) {
+        if (change.after() != null) {
+          throw new UndoRefusedException(
+              commit,
+              "It is work on the alternative \"%s\". Open that, and discard the edit"
+                  .formatted(name),
+              List.of(change.id()));
+        }
+        returning.put(name, change.id());
+        kept.add(new Change(change.id(), Alternatives.head(head).withoutWriter().encode(), null));
+      } else if (!books.isDirectory(change.id())) {
+        kept.add(change);
+      }
+    }
+    if (kept.isEmpty() && !changes.isEmpty()) {
+      throw new UndoRefusedException(commit, "It drops an imported alternative", List.of());
+    }
+    return kept;
+  }
+
+  private static UndoRefusedException stepOf(String load, long commit, long id) {
+    return new UndoRefusedException(
+        commit,
+        "It is a step of %s. Of an import or a copy, only the commit that sets its roots can be undone"
+            .formatted(load),
+        List.of(id));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.History;
+import dev.keelson.client.Transaction;
+import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.objects.SessionFileTest.Zone;
+import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What writes and undos may do to the library's own roots and objects. */
+class BookkeepingTest {
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  @AutoClose final Keelson db = Keelson.of(database.connect());
+  final Zone zone = db.update(Zone::create);
+  final ObjectEditingSession trial = db.alternative("trial");
+  long edit;
+
+  @BeforeEach
+  void route() {
+    trial.write("route", tx -> zone.route(tx, 1));
+    edit = db.history().newest();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUndoneMergeOrDropBringsTheAlternativeBack(boolean merges) {
+    if (merges) {
+      trial.save();
+    } else {
+      db.dropAlternative("trial");
+    }
+    long mistake = db.history().newest();
+    db.alternative("unrelated").close();
+
+    db.history().undo(mistake);
+    assertThat(db.<List<Integer>>read(zone::bores)).isEmpty();
+    assertThat(db.viewAlternative("trial").edits()).hasToString("[route]");
+    assertThatThrownBy(() -> trial.write("late", tx -> zone.route(tx, 2)))
+        .hasMessageContaining("\"trial\"");
+  }
+
+  @Test
+  void aMergeIsNotUndoneWhileAnotherAlternativeHasItsName() {
+    long merge = trial.save();
+    db.alternative("trial").close();
+    assertThatThrownBy(() -> db.history().undo(merge)).isInstanceOf(UndoRefusedException.class);
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1);
+
+    db.dropAlternative("trial");
+    db.history().undo(db.history().undo(merge));
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1);
+    assertThat(db.alternatives()).isEmpty();
+  }
+
+  @Test
+  void anEditOfAnAlternativeIsNotUndone() {
+    assertThatThrownBy(() -> db.history().undo(edit))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContaining("alternative \"trial\"");
+  }
+
+  @Test
+  void aWriterStoresAllItsEditsAgainAfterAnEarlierReleasesUndo() {
+    List<History.Change> changes = db.raw().history().changes(edit);
+    db.raw().write(tx -> changes.forEach(each -> ((Tx) tx).restore(each.id(), each.before())));
+
+    trial.write("route more", tx -> zone.route(tx, 2));
+    db.alternative("trial").save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1, 2);
+  }
+
+  @Test
+  void noWriteChangesAnAlternativesObjects() {
+    long directory = db.raw().read(view -> view.root("keelson.alternatives")).orElseThrow();
+    assertIsGuarded(directory);
+    assertThat(db.raw().history().changes(edit))
+        .hasSize(2)
+        .allSatisfy(change -> assertIsGuarded(change.id()));
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.removeRoot("keelson.alternatives")))
+        .hasMessageContaining("reserved");
+  }
+
+  @Test
+  void anApplicationsObjectWithTheSameBytesIsOrdinary() {
+    for (History.Change change : db.raw().history().changes(edit)) {
+      long copy = db.raw().update(tx -> tx.create(Objects.requireNonNull(change.after())));
+      db.history().undo(db.raw().write(tx -> tx.put(copy, new byte[1])));
+      assertThat(db.raw().write(tx -> tx.delete(copy))).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keelson.alternatives", "keelson.copy/a", "keelson.unfinished-import.a"})
+  void aReservedRootCannotBeSetButOneThatAnApplicationOnceSetCanBeRemoved(String name) {
+    long own = zone.main().id();
+    assertThatThrownBy(() -> db.raw().write(tx -> tx.setRoot(name, own)))
+        .hasMessageContaining("reserved");
+    db.raw().write(tx -> ((Tx) tx).restoreRoot(name, own));
+    db.raw().write(tx -> tx.removeRoot(name));
+    assertThat(db.raw().read(View::roots)).doesNotContainKey(name);
+  }
+
+  private void assertIsGuarded(long id) {
+    List<Consumer<Transaction>> ways =
+        List.of(
+            tx -> tx.put(id, new byte[1]),
+            tx -> tx.overwrite(id, new byte[1]),
+            tx -> tx.delete(id));
+    for (Consumer<Transaction> way : ways) {
+      assertThatThrownBy(() -> db.raw().write(way)).hasMessageContaining("only Keelson writes");
+      assertThatThrownBy(() -> db.raw().edit().write("meddle", way))
+          .hasMessageContaining("only Keelson writes");
+    }
+  }
+}
