@@ -152,9 +152,10 @@ public interface Database extends AutoCloseable {
    * client of this name has on it can no longer write.
    *
    * <p>The writer holds a claim until it closes the session while online, an operator breaks the
-   * claim, or 30 days pass. An edit that threw {@link UnavailableException} may be found in the
-   * alternative until the session's next change. An edit must fit in one commit together with the
-   * values that it replaces. A merge also deletes about one object for every 100 edits.
+   * claim, or 30 days pass. An edit or discard that the cluster does not confirm throws {@link
+   * InDoubtException}. The session goes on without it, and may repeat it. Until the session's next
+   * change, whoever opens the alternative may find it. An edit must fit in one commit together with
+   * the values that it replaces. A merge also deletes about one object for every 100 edits.
    *
    * <p>Alternatives are plain objects under the root {@code keelson.alternatives}, so backups
    * include them. After a restore, an edit clashes if an object that it read has another value.
@@ -286,7 +287,7 @@ public interface Database extends AutoCloseable {
   /** Everyone's claims, broken ones included, oldest first. */
   List<Claim> claims();
 
-  /** Those {@link #claims} that belong to this client's name. */
+  /** Those {@link #claims} that belong to this client's name, except those of its alternatives. */
   List<Claim> ownClaims();
 
   /** The claim that stands on an object, if any. */

@@ -208,7 +208,7 @@ public final class Keelson implements AutoCloseable {
     return database.claims();
   }
 
-  /** Those {@link #claims} that belong to this client's name. */
+  /** Those {@link #claims} that belong to this client's name, except those of its alternatives. */
   public List<Claim> ownClaims() {
     return database.ownClaims();
   }

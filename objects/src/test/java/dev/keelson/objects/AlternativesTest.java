@@ -47,7 +47,7 @@ class AlternativesTest {
 
     assertThat(bob.<List<Integer>>read(zone::bores)).containsExactly(1);
     assertThat(bob.alternatives()).extracting(Alternative::name).doesNotContain(name);
-    assertThat(ann.ownClaims()).isEmpty();
+    assertThat(ann.claims()).isEmpty();
     assertThatThrownBy(() -> viewed.read(zone::bores)).hasMessageContaining("merged");
     assertThatThrownBy(viewed::offline).hasMessageContaining("merged");
     assertThatThrownBy(trial::save).hasMessageContaining("merged");

@@ -49,6 +49,10 @@ class BookkeepingTest {
     assertThat(db.viewAlternative("trial").edits()).hasToString("[route]");
     assertThatThrownBy(() -> trial.write("late", tx -> zone.route(tx, 2)))
         .hasMessageContaining("\"trial\"");
+
+    db.alternative("trial").write("route more", tx -> zone.route(tx, 3));
+    db.alternative("trial").save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1, 3);
   }
 
   @Test

@@ -47,6 +47,7 @@ import dev.keelson.client.internal.view.Revalidator;
 import dev.keelson.client.internal.view.Watches;
 import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Bookkeeping;
+import dev.keelson.client.internal.work.WriterClaims;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -282,7 +283,10 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   @Override
   public List<Claim> ownClaims() {
-    return transactions.claims.list(true);
+    WriterClaims ofAlternatives = new WriterClaims(transactions.claims, session.cache());
+    return transactions.claims.list(true).stream()
+        .filter(claim -> !ofAlternatives.includes(claim))
+        .toList();
   }
 
   @Override

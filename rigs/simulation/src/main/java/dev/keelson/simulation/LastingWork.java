@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
@@ -207,6 +208,10 @@ final class LastingWork implements Tap {
         expect(shown == returned, "shows", shown);
       } catch (UnavailableException | OverloadedException e) {
         world.trace().count("lasting calls refused", 1);
+        attempted = returned;
+      } catch (InDoubtException e) {
+        expect(isAlternative, "in a file has a doubt after", returned);
+        world.trace().count("lasting edits in doubt", 1);
       }
     }
     insist(session::save);

@@ -226,6 +226,26 @@ class ClaimsTest {
     assertThat(renewals).allMatch(count -> count.get() > 0);
   }
 
+  @Test
+  void aDeadClientsLateChangeTakesNobodysTurn() {
+    Probe dead = scene.open(scene.leader());
+    long client = ((Reply.Registered) scene.ask(dead, new Request.Register())).client();
+    Request late =
+        new Request.Ticketed(
+            (Reply.Ticket) scene.ask(dead, new Request.Ticket()),
+            new Request.Claims(new ClaimCall.Release(new TxId(client, 0, 1), "night")));
+    User successor = connect("probe");
+    successor.call(db -> db.claim("night", x));
+    for (int copies = 0; copies < 3; copies++) {
+      assertThat(scene.ask(dead, late)).isInstanceOf(Reply.Fenced.class);
+    }
+    List<Reply> replies = scene.repliesTo(Request.Ticketed.class);
+
+    successor.call(db -> db.claim("night", x));
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Claims.class);
+  }
+
   /** Gives a workstation round trips of 200 ms. */
   private void moveAway(User user) {
     for (Machine machine : scene.cluster.machines()) {

@@ -6,9 +6,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * been decided before it set out, and it is turned away if one on the same subject came after
  * those. Nothing is stored, since the next sequencer honours none of this one's tickets.
  *
- * <p>A client whose change to a claim is turned away has the next turn on that subject. Otherwise
- * nearer clients could overtake it for ever.
+ * <p>A client whose change to a claim is turned away, and again with a newer ticket, has the next
+ * turn on that subject. Otherwise nearer clients could overtake it for ever. The newer ticket shows
+ * that it is alive: late copies from a dead process take no turn.
  */
 final class Tickets {
   /** Bounds the memory. Subjects that share a number only make each other ask again. */
@@ -25,8 +28,12 @@ final class Tickets {
 
   private static final int CLUSTER = CLAIM_SUBJECTS;
 
-  /** Time to fetch a ticket and send the change again. A dead client's turn costs this much. */
+  /** Time to fetch a ticket and send the change again. A turn that is not used costs this much. */
   private static final long TURN_MICROS = 5_000_000;
+
+  private static final int MOST_TURNED_AWAY = 1 << 16;
+
+  private record Attempt(long client, int subject) {}
 
   private record Turn(long client, long untilMicros) {}
 
@@ -37,6 +44,9 @@ final class Tickets {
 
   /** By subject, the only client whose change is let through for now. It may have lapsed. */
   private final Map<Integer, Turn> turns = new HashMap<>();
+
+  /** Oldest first, the value of {@link #changes} when each was last turned away. */
+  private final SequencedMap<Attempt, Long> turnedAway = new LinkedHashMap<>();
 
   /** How many ticketed changes this sequencer has decided. */
   private long changes;
@@ -69,7 +79,17 @@ final class Tickets {
       if (turns.get(key) instanceof Turn turn && turn.client != sender && now < turn.untilMicros) {
         return new Reply.Refused(Reply.Reason.OVERLOADED, "Another client is changing that claim");
       }
-      turns.compute(key, (_, _) -> isOvertaken ? new Turn(sender, now + TURN_MICROS) : null);
+      Attempt attempt = new Attempt(sender, key);
+      boolean triedAgain =
+          turnedAway.remove(attempt) instanceof Long then && ticket.changes() >= then;
+      turns.compute(
+          key, (_, _) -> isOvertaken && triedAgain ? new Turn(sender, now + TURN_MICROS) : null);
+      if (isOvertaken) {
+        turnedAway.put(attempt, changes);
+      }
+      if (turnedAway.size() > MOST_TURNED_AWAY) {
+        turnedAway.pollFirstEntry();
+      }
     }
     return isOvertaken ? new Reply.Fenced() : null;
   }

@@ -112,7 +112,7 @@ final class AlternativeKeeper implements Keeper {
 
   @Override
   public void close() {
-    if (!isClosed && stored.isWriter() && !isMerged) {
+    if (!isClosed) {
       stored.release();
     }
     isClosed = true;

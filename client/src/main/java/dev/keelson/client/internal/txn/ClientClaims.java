@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +49,24 @@ public final class ClientClaims {
       throw new LimitExceededException(
           "A claim lasts at most " + Limits.CLAIM_DAYS + " days. Take it again to renew it.");
     }
-    Reply reply = change(cache, id -> new ClaimCall.Take(id, name, life.toMillis(), objects));
+    Reply reply =
+        change(cache, () -> true, id -> new ClaimCall.Take(id, name, life.toMillis(), objects));
     return claimsIn(reply).getFirst();
   }
 
   public void release(Cache cache, String name) {
     Roots.checkName("A claim's", name);
-    Caller.expect(change(cache, id -> new ClaimCall.Release(id, name)), Reply.Done.class);
+    releaseIf(cache, name, () -> true);
+  }
+
+  /**
+   * Releases a claim if a condition holds, and the claim has not been taken again since that was
+   * tested. The test follows the ticket, and the sequencer turns away a ticket that is older than
+   * the claim's last change.
+   */
+  public void releaseIf(Cache cache, String name, BooleanSupplier condition) {
+    Caller.expect(
+        change(cache, condition, id -> new ClaimCall.Release(id, name)), Reply.Done.class);
   }
 
   public List<Claim> list(boolean ownOnly) {
@@ -80,13 +92,17 @@ public final class ClientClaims {
   }
 
   /** Making a change twice does no harm, so one whose answer was lost goes again under a new id. */
-  private Reply change(Cache cache, Function<TxId, ClaimCall.Change> change) {
+  private Reply change(
+      Cache cache, BooleanSupplier isWanted, Function<TxId, ClaimCall.Change> change) {
     Caller caller = new Caller(session, timeoutNanos);
     TxId sent = null;
     try {
       while (true) {
         Incarnation incarnation = registrar.incarnation(cache, caller);
         Reply.Ticket ticket = caller.ticket(cache);
+        if (!isWanted.getAsBoolean()) {
+          return Reply.DONE;
+        }
         TxId id = incarnation.takeClaimId();
         if (id == null) {
           caller.pauseAfter(LANES_BUSY);

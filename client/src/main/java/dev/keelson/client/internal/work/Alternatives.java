@@ -1,8 +1,11 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.client.Alternative;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
@@ -17,6 +20,7 @@ import dev.keelson.protocol.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -50,11 +54,6 @@ public final class Alternatives {
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Head(long token, String writer, int edits, long[] chunks, int loose) {
-    /** No session has this token. */
-    Head withoutWriter() {
-      return new Head(0, writer, edits, chunks, loose);
-    }
-
     byte[] encode() {
       Output out = WorkFormat.begin();
       HEAD.write(this, out);
@@ -64,10 +63,12 @@ public final class Alternatives {
 
   final Transactions shared;
   final Cache cache;
+  final WriterClaims claims;
 
   public Alternatives(Transactions shared, Cache cache) {
     this.shared = shared;
     this.cache = cache;
+    claims = new WriterClaims(shared.claims, cache);
   }
 
   public List<Alternative> list() {
@@ -90,11 +91,33 @@ public final class Alternatives {
   /** Makes the alternative if there is none, becomes its writer, and reads its steps. */
   public StoredAlternative take(String name, Consumer<Step> steps) {
     Roots.checkName("An alternative's", name);
-    long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
-    StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
-    taken.becomeWriter();
-    decode(name, shared.runner.read(cache, taken::content), steps);
-    return taken;
+    releaseLeftOverClaims();
+    while (true) {
+      long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
+      StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
+      try {
+        if (taken.becomeWriter() instanceof byte[] content) {
+          decode(name, content, steps);
+          return taken;
+        }
+      } catch (UnavailableException | OverloadedException | InDoubtException e) {
+        throw e; // A release would only wait as long again.
+      } catch (RuntimeException e) {
+        taken.release();
+        throw e;
+      }
+      taken.release(); // It was merged or dropped meanwhile, so the name is free for a new one.
+    }
+  }
+
+  void releaseLeftOverClaims() {
+    claims.releaseLeftOvers(head -> presentHead(head) == null);
+  }
+
+  /** Unlike a plain read, this sees every commit that has been confirmed to anybody. */
+  @Nullable Head presentHead(long id) {
+    shared.fetcher.readIndex(cache, shared.fetcher.newDeadline());
+    return shared.runner.read(cache, view -> Optional.ofNullable(head(view, id))).orElse(null);
   }
 
   /** Reads an alternative's steps. */
@@ -110,6 +133,7 @@ public final class Alternatives {
 
   /** Tells whether there was one. */
   public boolean drop(String name) {
+    releaseLeftOverClaims();
     Long head = shared.runner.read(cache, Alternatives::heads).get(name);
     if (head == null) {
       return false;
@@ -152,10 +176,11 @@ public final class Alternatives {
   /** Gives its name back to one that an undo has restored, unless another has that name. */
   boolean listAgain(Tx tx, String name, long head) {
     Map<String, Long> heads = heads(tx);
-    if (heads.putIfAbsent(name, head) instanceof Long listed) {
-      return listed == head;
+    if (heads.putIfAbsent(name, head) instanceof Long listed && listed != head) {
+      return false;
     }
     store(tx, heads);
+    new StoredAlternative(this, name, head).forgetVersions(tx);
     return true;
   }
 
@@ -218,7 +243,7 @@ public final class Alternatives {
     return head;
   }
 
-  private static void decode(String name, byte[] content, Consumer<Step> steps) {
+  static void decode(String name, byte[] content, Consumer<Step> steps) {
     try {
       for (Input in = Input.ofOwn(content, 0, content.length); in.remaining() > 0; ) {
         steps.accept(Step.CODEC.read(in));

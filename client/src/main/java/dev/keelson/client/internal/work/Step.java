@@ -112,4 +112,10 @@ public record Step(
 
   /** See {@code ShownEntries}. */
   public record ShownRange(long root, String type, Range range, long asOf, boolean isForgotten) {}
+
+  /** The same, with version numbers that count for nothing in any database. */
+  Step ofNoDatabase() {
+    List<Position> nowhere = List.of(new Position(0, 0, 0));
+    return new Step(nowhere, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
+  }
 }

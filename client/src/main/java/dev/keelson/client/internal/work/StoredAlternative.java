@@ -3,21 +3,21 @@ package dev.keelson.client.internal.work;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Alternatives.Head;
 import dev.keelson.protocol.Limits;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Output;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of one alternative. A claim on its head keeps other names out. The head's token keeps
@@ -25,12 +25,12 @@ import java.util.stream.LongStream;
  */
 public final class StoredAlternative implements StepStore {
   private static final System.Logger LOG = System.getLogger(StoredAlternative.class.getName());
-  private static final Duration CLAIM_LIFE = Duration.ofDays(30);
   private static final int CHUNK_BYTES = 1 << 20;
 
   /** So many small steps are joined into one chunk, which keeps the head short. */
   private static final int MOST_LOOSE = 128;
 
+  private final Alternatives all;
   private final Transactions shared;
   private final Cache cache;
   private final String name;
@@ -39,6 +39,9 @@ public final class StoredAlternative implements StepStore {
   /** Is 0 unless this is the writer. */
   private long token;
 
+  /** The name under which this session has taken the claim, until it has let go of it. */
+  private @Nullable String holder;
+
   /** The chunks that hold the steps which this session has read or written. */
   private long[] knownChunks = {};
 
@@ -46,6 +49,7 @@ public final class StoredAlternative implements StepStore {
   private boolean isUncertain;
 
   StoredAlternative(Alternatives all, String name, long id) {
+    this.all = all;
     this.shared = all.shared;
     this.cache = all.cache;
     this.name = name;
@@ -121,29 +125,64 @@ public final class StoredAlternative implements StepStore {
     tx.delete(id);
   }
 
-  /** Lets another name write, if the cluster can be reached. Otherwise the claim stands. */
+  /**
+   * Lets another name write, if the cluster can be reached. Otherwise the claim stands, and a later
+   * call tries again. It also stands if another session of this name has become the writer.
+   */
   public void release() {
     try {
-      if (shared.session.isOpen()
-          && shared.runner.read(
-              cache,
-              view ->
-                  !(Alternatives.head(view, id) instanceof Head head) || head.token() == token)) {
-        shared.claims.release(cache, claimName());
+      if (holder != null && shared.session.isOpen()) {
+        all.claims.releaseIf(id, () -> !isOfLaterSession(all.presentHead(id)));
+        holder = null;
       }
     } catch (KeelsonException e) {
-      LOG.log(System.Logger.Level.WARNING, "The claim \"" + claimName() + "\" still stands", e);
+      LOG.log(System.Logger.Level.WARNING, "The alternative \"" + name + "\" is still claimed", e);
     }
   }
 
-  void becomeWriter() {
-    String writer = shared.claims.take(cache, claimName(), CLAIM_LIFE, ObjectSet.of(id)).holder();
+  private boolean isOfLaterSession(@Nullable Head head) {
+    return head != null
+        && head.token() != token
+        && head.token() != 0
+        && head.writer().equals(holder);
+  }
+
+  /** Returns the {@link #content}, or null if the alternative has been merged or dropped. */
+  byte @Nullable [] becomeWriter() {
+    String writer = all.claims.take(id);
+    holder = writer;
     token = shared.session.platform.randomLong() | 1;
-    change(
-        tx -> {
-          Head head = head(tx);
-          return new Head(token, writer, head.edits(), head.chunks(), head.loose());
+    try {
+      change(
+          tx -> {
+            Head head = head(tx);
+            return new Head(token, writer, head.edits(), head.chunks(), head.loose());
+          });
+      // An earlier session that saw its own token may have released the claim, or be about to.
+      all.claims.take(id);
+      return shared.runner.read(cache, this::content);
+    } catch (NoSuchObjectException gone) {
+      return null;
+    }
+  }
+
+  /**
+   * For one that an undo has brought back. What its merge wrote has the old values under new
+   * versions, so its reads must be compared by value, as those from another database are. It has no
+   * writer, since the claim is gone.
+   */
+  void forgetVersions(Transaction tx) {
+    Output steps = new Output();
+    Alternatives.decode(
+        name,
+        content(tx),
+        step -> {
+          byte[] encoded = Step.CODEC.encode(step.ofNoDatabase());
+          steps.append(encoded, 0, encoded.length);
         });
+    Head head = head(tx);
+    long[] chunks = replaceFrom(tx, head, 0, steps.toArray());
+    tx.put(id, new Head(0, head.writer(), head.edits(), chunks, 0).encode());
   }
 
   void drop() {
@@ -207,10 +246,12 @@ public final class StoredAlternative implements StepStore {
       knownChunks = stored.value().chunks();
     } catch (InDoubtException e) {
       isUncertain = true; // The rewrite replaces the head, so this commit cannot land after it.
+      // The commit's outcome is not final for the session, so the id is of no database.
       KeelsonException failed =
-          new UnavailableException(
+          new InDoubtException(
+              new Doubt(0, Doubt.parse(e.transactionId()).id()).text(),
               ("The cluster did not confirm a change of the alternative \"%s\". This session goes on without"
-                      + " it. Until its next change, whoever opens the alternative may find it.")
+                      + " it, and may make it again. Until its next change, whoever opens the alternative may find it.")
                   .formatted(name));
       failed.initCause(e);
       throw failed;
@@ -235,10 +276,6 @@ public final class StoredAlternative implements StepStore {
   }
 
   private KeelsonException gone() {
-    return new KeelsonException("The alternative \"" + name + "\" has been merged or dropped");
-  }
-
-  private String claimName() {
-    return "alternative " + id;
+    return new NoSuchObjectException("The alternative \"" + name + "\" has been merged or dropped");
   }
 }

@@ -52,6 +52,9 @@ public final class UndoPlan {
                 throw stepOf(load, commit, id);
               }
             });
+    if (!returning.isEmpty()) {
+      all.releaseLeftOverClaims();
+    }
     return tx -> {
       boolean result = undo.apply(tx);
       returning.forEach(
@@ -74,7 +77,7 @@ public final class UndoPlan {
     List<Change> kept = new ArrayList<>();
     for (Change change : changes) {
       if (books.alternativeWithHead(change.id()) instanceof String name
-          && change.before() instanceof byte[] head) {
+          && change.before() != null) {
         if (change.after() != null) {
           throw new UndoRefusedException(
               commit,
@@ -83,8 +86,8 @@ public final class UndoPlan {
               List.of(change.id()));
         }
         returning.put(name, change.id());
-        kept.add(new Change(change.id(), Alternatives.head(head).withoutWriter().encode(), null));
-      } else if (!books.isDirectory(change.id())) {
+      }
+      if (!books.isDirectory(change.id())) {
         kept.add(change);
       }
     }

@@ -20,7 +20,14 @@ final class Editor {
   /** By label, oldest first: the run of each edit's body that stands. */
   private final Map<String, String> standing = new LinkedHashMap<>();
 
+  private final boolean isAlternative;
+
   Editor(Connection connection, ObjectEditingSession session) {
+    this(connection, session, false);
+  }
+
+  private Editor(Connection connection, ObjectEditingSession session, boolean isAlternative) {
+    this.isAlternative = isAlternative;
     this.connection = connection;
     this.session = session;
     labels().forEach(label -> standing.put(label, label + ".1"));
@@ -50,13 +57,13 @@ final class Editor {
     String name = connection.name() + " " + Chance.stamp();
     List<String> kept;
     try (ObjectEditingSession session = connection.db().alternative(name)) {
-      Editor editor = new Editor(connection, session);
+      Editor editor = new Editor(connection, session, true);
       editor.edit();
       kept = editor.labels();
     }
     if (!kept.isEmpty()) {
       try (ObjectEditingSession session = connection.db().alternative(name)) {
-        Editor editor = new Editor(connection, session);
+        Editor editor = new Editor(connection, session, true);
         connection.tape().require(editor.labels().equals(kept), Rule.FILE_KEEPS_EDITS, name);
         editor.edit();
         editor.display();
@@ -82,12 +89,17 @@ final class Editor {
                 .toList());
     call.make(
         () -> {
-          session.write(
-              call.id,
-              tx -> {
-                call.run(tx, Editor::change);
-                standing.put(call.id, call.lastAttempt());
-              });
+          try {
+            session.write(
+                call.id,
+                tx -> {
+                  call.run(tx, Editor::change);
+                  standing.put(call.id, call.lastAttempt());
+                });
+          } catch (InDoubtException e) {
+            // The session goes on without the edit, so its save is held to have none of it.
+            throw isAlternative ? new UnavailableException(String.valueOf(e.getMessage())) : e;
+          }
           return -1;
         });
     forgetGone();
