@@ -238,6 +238,8 @@ public interface Database extends AutoCloseable {
   /**
    * Checks objects out, all or none, so that no other client can change them.
    *
+   * <p>Here, as in a claim or a watch, the id of a sum, an index or a set stands for all of it.
+   *
    * <p>The lock belongs to the connection, and any thread may close it. If it expires, commits that
    * read or wrote one of its objects fail until it is closed: with {@link ConflictException} if the
    * object has changed, and otherwise with {@link LockedException}.
@@ -303,6 +305,9 @@ public interface Database extends AutoCloseable {
    * <p>The listener's calls come one at a time, and may run transactions or close the watch.
    * Whatever it throws is logged, and the watch continues. A slow listener delays its own watch,
    * which then reports the newest values. A change costs only the watches of that object.
+   *
+   * <p>A change anywhere in a sum, an index or a set is told under its id. The objects that it
+   * consists of are fetched, and count as watched.
    *
    * <p>Values held by listeners that have not returned may take a sixteenth of the heap. Past that,
    * all watches wait. One call gets at most a quarter of that, and a commit's changes are split

@@ -229,6 +229,8 @@ public sealed interface Request {
    * @param defers whether its number may be deferred, which takes a reservation that defers. If it
    *     has none and would wait for readers, it is answered with a conflict at once.
    * @param deferredReads those of the reads that were of deferred values, and not at the snapshot
+   * @param wholes unwritten objects of which a written one is a hidden part, such as a sum or an
+   *     index. Another's lock or claim on one refuses the commit.
    */
   @Tag(8)
   record Commit(
@@ -242,7 +244,8 @@ public sealed interface Request {
       List<Held> bases,
       String message,
       boolean defers,
-      List<DeferredRead> deferredReads)
+      List<DeferredRead> deferredReads,
+      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes)
       implements Request {
     public static final int MAX_DELTAS = 1024;
 
@@ -266,7 +269,8 @@ public sealed interface Request {
           List.of(),
           "",
           false,
-          List.of());
+          List.of(),
+          new long[0]);
     }
 
     public Commit with(List<Write> writes, List<Held> bases) {
@@ -281,7 +285,8 @@ public sealed interface Request {
           bases,
           message,
           defers,
-          deferredReads);
+          deferredReads,
+          wholes);
     }
   }
 

@@ -145,7 +145,8 @@ public final class WarmUp {
               new long[0],
               "",
               List.of(),
-              null);
+              null,
+              new long[0]);
       context.send(raft.leader(), new PeerMessage.DecideOnceStaged(request));
       var stored = List.of(new PeerMessage.PartResult(call, 0, PeerMessage.Status.OK));
       members.forEach(

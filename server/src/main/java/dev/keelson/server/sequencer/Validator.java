@@ -59,6 +59,12 @@ final class Validator {
     if (objection == null) {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
+    if (objection == null) {
+      objection = ClaimRules.checkUnclaimed(ledger, request.name(), request.wholes());
+    }
+    if (objection == null) {
+      objection = checkUnlocked(ledger, request.lockingClient(), request.wholes());
+    }
     return objection != null ? objection : checkReads(request, speculative);
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
@@ -240,6 +241,7 @@ public sealed interface PeerMessage {
    * @param placements the sum of the placement versions of the shards written, as staged
    * @param unstaged the writes, if they are to go in the log instead of having been staged
    * @param deferral null unless the commit defers
+   * @param wholes see {@link Request.Commit}
    */
   @Tag(10)
   record Decide(
@@ -256,7 +258,8 @@ public sealed interface PeerMessage {
       long[] locks,
       String message,
       List<Write> unstaged,
-      @Nullable Deferral deferral)
+      @Nullable Deferral deferral,
+      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes)
       implements ToSequencer {
     @Override
     public boolean bulk() {

@@ -130,7 +130,8 @@ public final class Committer {
               upload.bases(),
               tx.message,
               tx.defers(),
-              tx.deferredReads());
+              tx.deferredReads(),
+              tx.writes.wholes());
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();

@@ -1,7 +1,10 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
@@ -10,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's writes, the last one for each object, within the limits. */
@@ -114,5 +119,17 @@ final class WriteSet {
   private static LimitExceededException tooMuch(String limit) {
     return new LimitExceededException(
         "A transaction writes at most " + limit + ". Split it into several.");
+  }
+
+  /** See {@link dev.keelson.protocol.Request.Commit#wholes}. */
+  long[] wholes() {
+    Set<Long> roots = new TreeSet<>();
+    for (Write write : byId.values()) {
+      long root = Membership.isInternal(write.value()) ? 0 : IndexNodes.rootOf(write.value());
+      if (Ids.isValid(root) && !byId.containsKey(root)) {
+        roots.add(root);
+      }
+    }
+    return roots.stream().mapToLong(root -> root).toArray();
   }
 }

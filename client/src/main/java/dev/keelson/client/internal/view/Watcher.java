@@ -13,7 +13,10 @@ import dev.keelson.protocol.ObjectSet;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +51,16 @@ final class Watcher {
     }
   }
 
-  final ObjectSet objects;
+  /** The objects whose changes {@link Watches} hands to this one. */
+  ObjectSet indexed;
+
+  /** The same, unless hidden parts would pass the limit. It then polls them all. */
+  private volatile ObjectSet objects;
+
+  private final HiddenParts parts;
+
+  /** Changes {@link #indexed}, and tells whether it could. Null if no parts are followed. */
+  private final @Nullable BiPredicate<Watcher, ObjectSet> move;
 
   private final Session session;
   private final Fetcher fetcher;
@@ -87,6 +99,9 @@ final class Watcher {
   /** Whether the last round left every page tracked, so that the cache notes all changes. */
   private boolean tracked = true;
 
+  /** Whether {@link #indexed} has all the {@link #objects}. */
+  private boolean followsAll = true;
+
   Watcher(
       Session session,
       Fetcher fetcher,
@@ -94,6 +109,7 @@ final class Watcher {
       Reports reports,
       WatchThreads threads,
       ObjectSet objects,
+      @Nullable BiPredicate<Watcher, ObjectSet> move,
       Consumer<List<Change>> listener,
       Cache cache,
       long since) {
@@ -103,6 +119,9 @@ final class Watcher {
     this.reports = reports;
     this.threads = threads;
     this.objects = objects;
+    this.indexed = objects;
+    this.parts = new HiddenParts(objects);
+    this.move = move;
     this.listener = listener;
     this.cache = cache;
     this.reported = Place.endOf(since);
@@ -227,14 +246,17 @@ final class Watcher {
     List<Change> changes;
     Place reached;
     try (view) {
-      ObjectSet wanted = afresh ? objects : taken.toSet();
-      fetcher.track(cache, view.snapshot(), wanted);
+      ObjectSet wanted = trackWithParts(view, afresh ? objects : taken.toSet());
       LongStream.Builder candidates = LongStream.builder();
       allTracked = session.callInOrder(() -> survey(wanted, view.snapshot(), candidates));
+      long[] changed = candidates.build().toArray();
+      Map<Long, Long> versions = new HashMap<>();
+      for (long id : changed) {
+        versions.merge(parts.wholeOf(id), view.version(id), Math::max);
+      }
       List<Place> due =
-          candidates
-              .build()
-              .mapToObj(id -> new Place(view.version(id), id))
+          versions.entrySet().stream()
+              .map(newest -> new Place(newest.getValue(), newest.getKey()))
               .filter(place -> place.compareTo(reported) > 0)
               .sorted()
               .toList();
@@ -245,13 +267,42 @@ final class Watcher {
       } else {
         reached = changes.isEmpty() ? reported : due.get(changes.size() - 1);
         session.runInOrder(
-            () -> left.forEach(next -> suspect(Ids.page(next.id), Ids.bit(next.id))));
+            () -> LongStream.of(changed).forEach(id -> suspect(Ids.page(id), Ids.bit(id))));
       }
     }
     // Last, so that a round which fails at any step is made up for by the next.
     reported = reached;
-    tracked = allTracked;
+    tracked = allTracked && followsAll;
     return changes;
+  }
+
+  /** Returns what the round must look at: all the objects, if they have other parts now. */
+  private ObjectSet trackWithParts(PinnedView view, ObjectSet suspected) {
+    ObjectSet wanted = suspected;
+    fetcher.track(cache, view.snapshot(), wanted);
+    while (findsOtherParts(view, wanted)) {
+      wanted = objects;
+      fetcher.track(cache, view.snapshot(), wanted);
+    }
+    return wanted;
+  }
+
+  /** If so, the next round looks at them all too, for changes after this snapshot. */
+  private boolean findsOtherParts(PinnedView view, ObjectSet among) {
+    BiPredicate<Watcher, ObjectSet> mover = move;
+    if (mover == null || !parts.learn(view, among)) {
+      return false;
+    }
+    ObjectSet all = parts.all();
+    objects = all;
+    followsAll =
+        session.callInOrder(
+            () -> {
+              suspectAll();
+              return mover.test(this, all);
+            });
+    session.flush();
+    return true;
   }
 
   /**
@@ -323,7 +374,9 @@ final class Watcher {
       for (long rest = wanted.mask(i); rest != 0; rest &= rest - 1) {
         int slot = Long.numberOfTrailingZeros(rest);
         long id = Ids.of(wanted.page(i), slot);
-        if (page == null || !followed || new Place(page.number(slot), id).compareTo(reported) > 0) {
+        if (page == null
+            || !followed
+            || new Place(page.number(slot), parts.wholeOf(id)).compareTo(reported) > 0) {
           candidates.add(id);
         }
         if (page != null

@@ -58,14 +58,33 @@ public final class Watches implements Session.Participant {
   }
 
   public Watch watch(Cache cache, ObjectSet objects, Consumer<List<Watch.Change>> listener) {
-    return watch(cache, objects, fetcher.readIndex(cache, fetcher.newDeadline()), listener);
+    return open(cache, objects, true, fetcher.readIndex(cache, fetcher.newDeadline()), listener);
   }
 
-  /** Tells of the changes after this commit. */
+  /** Tells of the changes after this commit to these very objects, and to no parts under them. */
   public Watch watch(
       Cache cache, ObjectSet objects, long since, Consumer<List<Watch.Change>> listener) {
+    return open(cache, objects, false, since, listener);
+  }
+
+  private Watch open(
+      Cache cache,
+      ObjectSet objects,
+      boolean withParts,
+      long since,
+      Consumer<List<Watch.Change>> listener) {
     Watcher watcher =
-        new Watcher(session, fetcher, refiller, reports, threads, objects, listener, cache, since);
+        new Watcher(
+            session,
+            fetcher,
+            refiller,
+            reports,
+            threads,
+            objects,
+            withParts ? this::move : null,
+            listener,
+            cache,
+            since);
     session.runInOrder(() -> add(watcher));
     session.flush();
     return () -> {
@@ -156,25 +175,46 @@ public final class Watches implements Session.Participant {
     }
   }
 
-  private void add(Watcher watcher) {
-    ObjectSet objects = watcher.objects;
+  /** Changes what a watch follows, unless that would pass the limit. */
+  private boolean move(Watcher watcher, ObjectSet objects) {
+    if (!watchers.contains(watcher) || !fits(objects)) {
+      return false;
+    }
+    unindex(watcher);
+    watcher.indexed = objects;
+    index(watcher);
+    tellGateway();
+    return true;
+  }
+
+  private boolean fits(ObjectSet objects) {
     Cache cache = session.cache();
     int total = watchedObjects;
     for (int i = 0; i < objects.pageCount(); i++) {
       total += Long.bitCount(objects.mask(i) & ~cache.watchedSlots(objects.page(i)));
     }
-    if (total > Limits.WATCHED_OBJECTS) {
+    return total <= Limits.WATCHED_OBJECTS;
+  }
+
+  private void add(Watcher watcher) {
+    if (!fits(watcher.indexed)) {
       throw new LimitExceededException(
           "A client watches at most " + Limits.WATCHED_OBJECTS + " objects");
     }
     watchers.add(watcher);
+    index(watcher);
+    tellGateway();
+    watcher.checkAll();
+  }
+
+  private void index(Watcher watcher) {
+    ObjectSet objects = watcher.indexed;
+    Cache cache = session.cache();
     for (int i = 0; i < objects.pageCount(); i++) {
       long page = objects.page(i);
       byPage.computeIfAbsent(page, key -> new LinkedHashSet<>()).add(watcher);
       setWatched(page, cache.watchedSlots(page) | objects.mask(i));
     }
-    tellGateway();
-    watcher.checkAll();
   }
 
   private void remove(Watcher watcher) {
@@ -182,8 +222,13 @@ public final class Watches implements Session.Participant {
       return;
     }
     watcher.stop();
-    for (int i = 0; i < watcher.objects.pageCount(); i++) {
-      long page = watcher.objects.page(i);
+    unindex(watcher);
+    tellGateway();
+  }
+
+  private void unindex(Watcher watcher) {
+    for (int i = 0; i < watcher.indexed.pageCount(); i++) {
+      long page = watcher.indexed.page(i);
       Set<Watcher> others = Objects.requireNonNull(byPage.get(page));
       others.remove(watcher);
       if (others.isEmpty()) {
@@ -191,11 +236,10 @@ public final class Watches implements Session.Participant {
       }
       long slots = 0;
       for (Watcher other : others) {
-        slots |= other.objects.maskOf(page);
+        slots |= other.indexed.maskOf(page);
       }
       setWatched(page, slots);
     }
-    tellGateway();
   }
 
   private void setWatched(long page, long slots) {

@@ -500,7 +500,8 @@ final class Commit {
         request.locks(),
         request.message(),
         parts.isEmpty() ? request.writes() : List.of(),
-        deferral());
+        deferral(),
+        request.wholes());
   }
 
   private PeerMessage.@Nullable Deferral deferral() {

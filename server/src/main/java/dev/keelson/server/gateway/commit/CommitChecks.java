@@ -27,6 +27,7 @@ final class CommitChecks {
   /** What is wrong with the commit, or null. */
   static @Nullable Refused check(Request.Commit commit, Ledger ledger) {
     if (commit.writes().size() > Limits.TRANSACTION_WRITES
+        || commit.wholes().length > Limits.TRANSACTION_WRITES
         || bytesOf(commit) > Limits.TRANSACTION_BYTES) {
       return new Refused(
           Reason.LIMIT,
