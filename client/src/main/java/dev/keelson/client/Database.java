@@ -111,18 +111,20 @@ public interface Database extends AutoCloseable {
    * the disk when it returns, and is saved at most once.
    *
    * <p>Each discard, redo and resolution is also synced before it returns. If the file cannot be
-   * written, the call throws and the session is unchanged. The file also records what was
-   * displayed, so a save still overwrites nothing unseen. One session has the file, and {@code
-   * NAME.lock} beside it, until the session or its client is closed.
+   * written, the call throws and the session is unchanged. Its message says whether the file may
+   * have the change until it is next written. The file also records what was displayed, so a save
+   * still overwrites nothing unseen. One session has the file, and {@code NAME.lock} beside it,
+   * until the session or its client is closed.
    *
    * <ul>
    *   <li>If the program died during a save, opening asks the database. The session is then empty
    *       or has all its edits, and {@link EditingSession#resolve()} tells which. Offline, it
    *       accepts no edits until it can ask.
-   *   <li>If the file was copied and one copy has been saved, the other's edits from each run of
-   *       the program that the two share clash, with {@link EditingSession.Clash#isSavedCopy}.
-   *       {@code read} and {@code save} throw {@link ConflictException} until those edits are
-   *       discarded. The rest can be saved.
+   *   <li>If the file was copied and one copy has been saved, the edits that the two share clash in
+   *       the other, with {@link EditingSession.Clash#isSavedCopy}. {@code read} and {@code save}
+   *       throw {@link ConflictException} until those edits are discarded. Later ones that do not
+   *       rest on them can be saved. To tell them apart, a save has one more write for each of the
+   *       first 4,096 edits. Past those, the edits of one run of the program clash together.
    *   <li>A file that is empty or truncated counts as damaged. Only a last write that never
    *       returned is left out.
    *   <li>If the file is deleted while it is open, the next change or {@code close} writes it

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions in files: reopening, damage, copies, other databases and working offline. */
 class SessionFileTest {
@@ -101,6 +102,31 @@ class SessionFileTest {
     copy.discard(clash.edit());
     copy.save();
     assertThat(bob.<Long>read(zone.weight::get)).isEqualTo(105);
+  }
+
+  @Test
+  void editsAfterACopyWasTakenCanBeSavedOnceTheCopyHasBeen() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("route", tx -> zone.route(tx, 5));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    session.write("route more", tx -> zone.route(tx, 6));
+    bob.edit(copy).save();
+
+    assertThat(session.discard(session.clashes().getFirst().edit())).hasToString("[route]");
+    session.save();
+    assertThat(ann.<List<Integer>>read(zone::bores)).containsExactly(5, 6);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anEditThatRestsOnOneThatACopyHasSavedCanBeKept() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    session.write("widen more", tx -> tx.modify(zone.main, pipe -> new Pipe(pipe.bore + 1)));
+    bob.edit(copy).save();
+
+    assertThat(session.discard(session.clashes().getFirst().edit())).hasToString("[widen]");
   }
 
   @Test

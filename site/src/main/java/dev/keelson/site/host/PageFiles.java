@@ -2,6 +2,7 @@ package dev.keelson.site.host;
 
 import dev.keelson.client.internal.cachefile.RecordFile;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Folders;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.site.PageStore;
@@ -269,11 +270,11 @@ final class PageFiles implements PageStore, AutoCloseable {
 
   private void eraseAll() {
     isTainted = true;
-    try (FileChannel listing = FileChannel.open(folder)) {
+    try {
       while (!files.isEmpty()) {
         dropOldest();
       }
-      listing.force(true);
+      Folders.sync(folder);
       bytes = 0;
       isTainted = false;
     } catch (IOException e) {

@@ -2,7 +2,7 @@ package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.KeelsonException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,8 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 
 /**
- * One client's exclusive use of a file's name. It locks an empty file beside it, since compaction
- * replaces the file itself. That lock file is never written or deleted.
+ * One client's exclusive use of a file's name. It locks a file beside it, since compaction replaces
+ * the file itself. That lock file holds a {@link LockNote}, and is never deleted.
  */
 public final class FileClaim implements AutoCloseable {
   /**
@@ -29,11 +29,13 @@ public final class FileClaim implements AutoCloseable {
   /** The file, with symbolic links resolved. */
   public final Path path;
 
-  private final FileChannel lock;
+  private final RandomAccessFile lock;
+  private final LockNote note;
 
-  private FileClaim(Path path, FileChannel lock) {
+  private FileClaim(Path path, RandomAccessFile lock, LockNote note) {
     this.path = path;
     this.lock = lock;
+    this.note = note;
   }
 
   /** Refuses a file that is in use, or is not a cache file. */
@@ -49,7 +51,7 @@ public final class FileClaim implements AutoCloseable {
     }
     try {
       check.accept(path);
-      return new FileClaim(path, lock(path, kind));
+      return lock(path, kind);
     } catch (IOException | RuntimeException | Error e) {
       System.clearProperty(PROPERTY_PREFIX + path);
       throw e;
@@ -69,29 +71,32 @@ public final class FileClaim implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
+      note.erase();
       lock.close();
     } finally {
       System.clearProperty(PROPERTY_PREFIX + path);
     }
   }
 
-  private static FileChannel lock(Path path, String kind) throws IOException {
+  private static FileClaim lock(Path path, String kind) throws IOException {
     Path lockFile = lockFileOf(path);
     RecordFile.createPrivate(lockFile);
     if (!Files.isRegularFile(lockFile)) {
       throw new IOException(lockFile + " is in the way of its lock file. Choose another path.");
     }
-    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+    RandomAccessFile lock = new RandomAccessFile(lockFile.toFile(), "rw");
     try {
-      if (channel.tryLock() == null) {
+      LockNote note = lock.getChannel().tryLock() == null ? null : new LockNote(lock, path);
+      if (note == null || note.namesAnotherLiveProcess()) {
         throw inUse(path, kind);
       }
-      return channel;
+      note.sign();
+      return new FileClaim(path, lock, note);
     } catch (OverlappingFileLockException e) {
-      channel.close();
+      lock.close();
       throw inUse(path, kind);
     } catch (IOException | RuntimeException | Error e) {
-      channel.close();
+      lock.close();
       throw e;
     }
   }

@@ -32,6 +32,12 @@ final class FileKeeper implements Keeper {
   /** For the ids of objects that are created offline. */
   private static final int SPARE_PAGES = 512;
 
+  /**
+   * A copy of the file may end after any edit, so each has a seal of its own. A seal is one more
+   * write of the save, so the later edits of a run share the last of these.
+   */
+  private static final int MOST_SEALS = 4096;
+
   private final SessionState state;
   private final Transactions shared;
   private final WorkFile file;
@@ -43,7 +49,7 @@ final class FileKeeper implements Keeper {
   /** False while a copy of the file from an earlier run may have the same spare pages. */
   private boolean ownsSpares;
 
-  /** For new edits, or 0 if the next one needs another. */
+  /** That of the last edit, or 0 if the next one must not share it. */
   private long seal;
 
   private boolean hasStoredEdits;
@@ -144,7 +150,9 @@ final class FileKeeper implements Keeper {
 
   @Override
   public long seal() {
-    seal = seal == 0 ? state.spareIds.take() : seal;
+    if (seal == 0 || (state.log.seals.contains(seal) && state.log.seals.size() < MOST_SEALS)) {
+      seal = state.spareIds.take();
+    }
     return seal;
   }
 
@@ -230,7 +238,7 @@ final class FileKeeper implements Keeper {
           throw new KeelsonException(
               "Another program has replaced %s. The session is closed, and its edits are in %s."
                   .formatted(file.path(), kept));
-        } else if (hasStoredEdits && file.isUncertain()) {
+        } else if ((hasStoredEdits && file.isUncertain()) || file.mayHoldFailedStep()) {
           tryTo(steps::rewrite);
         }
       } finally {

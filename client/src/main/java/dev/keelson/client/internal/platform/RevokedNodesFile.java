@@ -7,9 +7,9 @@ import static java.nio.file.StandardOpenOption.SYNC;
 
 import dev.keelson.client.internal.platform.RevokedNodes.Accusation;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -64,11 +64,7 @@ final class RevokedNodesFile {
             .collect(Collectors.joining());
     try {
       Files.writeString(folder.resolve(NAME), lines, ISO_8859_1, CREATE, APPEND, SYNC);
-      if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-        try (FileChannel names = FileChannel.open(folder)) {
-          names.force(true);
-        }
-      }
+      Folders.sync(folder);
     } catch (IOException e) {
       LOG.log(Level.WARNING, "A later run may not know of a node that has been revoked: " + e);
     }

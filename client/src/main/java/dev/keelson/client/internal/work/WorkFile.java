@@ -2,6 +2,7 @@ package dev.keelson.client.internal.work;
 
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cachefile.FileClaim;
+import dev.keelson.protocol.Folders;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -46,6 +46,9 @@ public final class WorkFile implements StepStore, AutoCloseable {
 
   /** Whether a write that failed may have left bytes beyond {@link #size}. */
   private boolean mayBeTorn;
+
+  /** Whether the file may have a step whose write threw. */
+  private boolean mayHoldFailedStep;
 
   /** Tells the file that it last opened from any other at its path, where the system can. */
   private @Nullable Object fileKey;
@@ -106,19 +109,27 @@ public final class WorkFile implements StepStore, AutoCloseable {
     isUncertain = true;
     checkNotReplaced();
     mayBeTorn = true;
+    byte[] record = Step.CODEC.encode(step);
+    long end = size + RECORD_HEAD_BYTES + record.length;
     try {
-      byte[] record = Step.CODEC.encode(step);
-      long end = writeRecord(to, size, record);
+      writeRecord(to, size, record);
       if (syncs) {
         to.getFD().sync();
+      }
+      checkFollowsOwn(record);
+      if (syncs) {
         writeHeader(to, end);
       }
       onRecord(record);
       onWritten();
     } catch (IOException e) {
       try {
-        to.setLength(size);
+        if (to.length() > size && to.length() <= end) { // Any other length is another program's.
+          to.setLength(size);
+          to.getFD().sync();
+        }
       } catch (IOException also) {
+        mayHoldFailedStep = true;
         e.addSuppressed(also);
       }
       throw cannotWrite(e);
@@ -138,6 +149,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
         file.close(); // Windows replaces no open file.
       }
       Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
+      mayHoldFailedStep = true;
       size = HEADER_BYTES;
       written = new CRC32C();
       onRecord(record);
@@ -158,6 +170,10 @@ public final class WorkFile implements StepStore, AutoCloseable {
   @Override
   public boolean isUncertain() {
     return isUncertain || !Files.isRegularFile(path); // Steps in a deleted file would not last.
+  }
+
+  public boolean mayHoldFailedStep() {
+    return mayHoldFailedStep;
   }
 
   @Override
@@ -210,10 +226,28 @@ public final class WorkFile implements StepStore, AutoCloseable {
 
   private void checkNotReplaced() {
     if (isReplaced()) {
-      throw cannotWrite(
-          new IOException(
-              "another program has replaced it. Move that file away, and the session writes its own again"));
+      throw cannotWrite(replaced());
     }
+  }
+
+  /** The file may have been replaced since the check that came before this record's write. */
+  private void checkFollowsOwn(byte[] record) throws IOException {
+    try (RandomAccessFile found = new RandomAccessFile(path.toFile(), "r")) {
+      if (!has(found, lastHeadAt, lastHead) || !has(found, size, headOf(record))) {
+        throw replaced();
+      }
+    }
+  }
+
+  private static boolean has(RandomAccessFile file, long at, byte[] wanted) throws IOException {
+    byte[] found = new byte[wanted.length];
+    file.seek(at);
+    return file.read(found) == found.length && Arrays.equals(found, wanted);
+  }
+
+  private static IOException replaced() {
+    return new IOException(
+        "another program has replaced it. Move that file away, and the session writes its own again");
   }
 
   /** A file whose time has changed is read whole, since it may only have been touched. */
@@ -246,6 +280,7 @@ public final class WorkFile implements StepStore, AutoCloseable {
   private void onWritten() {
     isUncertain = false;
     mayBeTorn = false;
+    mayHoldFailedStep = false;
     try {
       writtenAt = Files.getLastModifiedTime(path);
     } catch (IOException e) {
@@ -341,23 +376,18 @@ public final class WorkFile implements StepStore, AutoCloseable {
   }
 
   private void syncFolder() throws IOException {
-    if (!path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      return; // Windows cannot open a folder.
-    }
-    boolean wasInterrupted = Thread.interrupted(); // That would close the channel.
-    try (FileChannel folder = FileChannel.open(Objects.requireNonNull(path.getParent()))) {
-      folder.force(true);
-    } finally {
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    Folders.sync(Objects.requireNonNull(path.getParent()));
   }
 
   private KeelsonException cannotWrite(IOException cause) {
     return new KeelsonException(
-        "Cannot write the session's file %s: %s. This call did nothing, and the earlier edits are kept."
-            .formatted(path, cause),
+        "Cannot write the session's file %s: %s. %s, and the earlier edits are kept."
+            .formatted(
+                path,
+                cause,
+                mayHoldFailedStep
+                    ? "The session goes on without this change. Until the file is written again, it may or may not have it"
+                    : "This call did nothing"),
         cause);
   }
 }
