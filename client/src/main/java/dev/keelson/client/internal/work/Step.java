@@ -155,4 +155,10 @@ public record Step(
       long asOf,
       boolean isForgotten,
       @Since(FormatVersion.V0_6) @Nullable Range occupied) {}
+
+  /** The same, with version numbers that count for nothing in any database. */
+  Step ofNoDatabase() {
+    List<Position> nowhere = List.of(new Position(0, 0, 0));
+    return new Step(nowhere, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
+  }
 }
