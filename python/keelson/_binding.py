@@ -7,7 +7,7 @@ from functools import cache, partial
 from types import NoneType, UnionType
 from typing import Annotated, Any, Union, get_args, get_origin
 
-from ._codec import Codec, Json
+from ._codec import Codec, Json, Reading
 from ._containers import ANY, ListCodec, OptionalCodec, PairsCodec, SetCodec, TextMapCodec
 from ._errors import WrongTypeError
 from ._handles import Index, Ref, RefSet, Sum, Table
@@ -94,20 +94,10 @@ def objects_of(target: Any) -> Family | Documents:
     return known
 
 
-_IMMUTABLE: dict[Any, bool] = {}
-
-
-def is_immutable(target: Any) -> bool:
-    if target not in _IMMUTABLE:
-        objects = objects_of(target)
-        _IMMUTABLE[target] = isinstance(objects, Documents) or objects.is_immutable(set())
-    return _IMMUTABLE[target]
-
-
 def read_object(ref: Ref[Any], stored: Json) -> Any:
     try:
         if "value" not in stored:
             raise WrongTypeError(stored["why"])
-        return objects_of(ref.target).read_object(stored["type"], stored["value"])
+        return objects_of(ref.target).read_object(stored["type"], stored["value"], Reading())
     except WrongTypeError as error:
         raise WrongTypeError(f"Cannot read object {ref.id}: {error}") from None

@@ -8,8 +8,16 @@ from ._errors import WrongTypeError
 
 Json = Any
 
-Losses = list[str]
-"""What a decoded value does not hold of the stored one, in words."""
+
+class Reading:
+    """One decoding of stored JSON."""
+
+    def __init__(self) -> None:
+        self.losses: list[str] = []
+        """What the decoded value does not hold of the stored one, in words."""
+
+    def note_record(self, record: object, stored: Json) -> None:
+        """Is told of each dataclass instance, and of the fields that it was made from."""
 
 
 class Codec(ABC):
@@ -19,12 +27,8 @@ class Codec(ABC):
     is_primitive = False
     """Whether Java can hold it in a primitive, so that a field's `None` is an empty number."""
 
-    def is_immutable(self, assumed: set["Codec"]) -> bool:
-        """Whether nothing in a decoded value can be changed, given that for the `assumed`."""
-        return False
-
     @abstractmethod
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         """Makes a value that shares nothing changeable with `stored`."""
 
     @abstractmethod

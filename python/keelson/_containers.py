@@ -5,7 +5,17 @@ from decimal import Decimal
 from functools import partial
 from typing import Any
 
-from ._codec import Codec, Json, Losses, escape, fields_of, marked, unescape, unreadable, unwritable
+from ._codec import (
+    Codec,
+    Json,
+    Reading,
+    escape,
+    fields_of,
+    marked,
+    unescape,
+    unreadable,
+    unwritable,
+)
 from ._handles import Handle, Ref
 from ._scalars import SCALARS, HandleCodec
 from ._values import EMPTY_NUMBER, Document, FrozenDict, StoredSet, UnstatedArray
@@ -15,6 +25,21 @@ _NESTED = (list, dict)
 
 
 class _UnstatedList(list[Any]): ...
+
+
+class _DictOfPairs(dict[Any, Any]): ...
+
+
+class TextMap(dict[str, Json]):
+    """An encoded map whose keys are text."""
+
+
+class TextPairs(dict[str, Json]):
+    """The same as a set of pairs, which is how Java stores a map of characters."""
+
+
+def as_pairs(entries: TextMap) -> TextPairs:
+    return TextPairs({"$set": [(unescape(key), value) for key, value in entries.items()]})
 
 
 def _elements(stored: Json) -> tuple[str | None, list[Json]]:
@@ -30,11 +55,8 @@ class OptionalCodec(Codec):
         self.plain = content.plain
         self.is_primitive = content.is_primitive
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return self._content.is_immutable(assumed)
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
-        return None if stored is None or stored == EMPTY else self._content.decode(stored, losses)
+    def decode(self, stored: Json, reading: Reading) -> Any:
+        return None if stored is None or stored == EMPTY else self._content.decode(stored, reading)
 
     def encode(self, value: Any) -> Json:
         return None if value is None else self._content.encode(value)
@@ -45,17 +67,14 @@ class ListCodec(Codec):
         self._element = element
         self._is_tuple = is_tuple
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return self._is_tuple and self._element.is_immutable(assumed)
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         mark, elements = _elements(stored)
         plain, decode = self._element.plain, self._element.decode
-        values = [each if type(each) is plain else decode(each, losses) for each in elements]
+        values = [each if type(each) is plain else decode(each, reading) for each in elements]
         if mark == "$array":
             return UnstatedArray(values) if self._is_tuple else _UnstatedList(values)
         if mark == "$set":
-            losses.append("a set is read as a list")
+            reading.losses.append("a set is read as a list")
         return tuple(values) if self._is_tuple else values
 
     def encode(self, value: Any) -> Json:
@@ -71,14 +90,11 @@ class SetCodec(Codec):
         self._element = element
         self._is_frozen = is_frozen
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return self._is_frozen and self._element.is_immutable(assumed)
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         mark, elements = _elements(stored)
-        values = {self._element.decode(each, losses) for each in elements}
+        values = {self._element.decode(each, reading) for each in elements}
         if mark != "$set" or len(values) != len(elements):
-            losses.append("a set hides the order or the repeats of an array")
+            reading.losses.append("a set hides the order or the repeats of an array")
         return frozenset(values) if self._is_frozen else values
 
     def encode(self, value: Any) -> Json:
@@ -94,43 +110,48 @@ class TextMapCodec(Codec):
         self._key = key
         self._value = value
 
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
+        if marked(stored)[0] in ("$set", "$array"):
+            return _DictOfPairs(PairsCodec(self._key, self._value).decode(stored, reading))
         is_text, plain = self._key.plain is str, self._value.plain
         return {
-            key.removeprefix("$") if is_text else self._key.decode(unescape(key), losses): value
+            key.removeprefix("$") if is_text else self._key.decode(unescape(key), reading): value
             if type(value) is plain
-            else self._value.decode(value, losses)
+            else self._value.decode(value, reading)
             for key, value in fields_of(stored, "a map").items()
         }
 
     def encode(self, value: Any) -> Json:
         if not isinstance(value, Mapping):
             raise unwritable("a dict", value)
-        return {escape(self._key.encode(k)): self._value.encode(v) for k, v in value.items()}
+        entries = TextMap(
+            {escape(self._key.encode(k)): self._value.encode(v) for k, v in value.items()}
+        )
+        return as_pairs(entries) if isinstance(value, _DictOfPairs) else entries
 
 
 class PairsCodec(Codec):
-    """Any other map, which is stored as a set of pairs."""
+    """Any other map, which is stored as a set of pairs. Only those are encoded as tuples."""
 
     def __init__(self, key: Codec, value: Codec) -> None:
         self._key = key
         self._value = value
 
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         mark, pairs = _elements(stored)
         values = {}
         for _, pair in map(_elements, pairs):
             if len(pair) != 2:
                 raise unreadable("a key and a value", pair)
-            values[self._key.decode(pair[0], losses)] = self._value.decode(pair[1], losses)
+            values[self._key.decode(pair[0], reading)] = self._value.decode(pair[1], reading)
         if mark != "$set" or len(values) != len(pairs):
-            losses.append("a dict hides the order or the repeats of an array")
+            reading.losses.append("a dict hides the order or the repeats of an array")
         return values
 
     def encode(self, value: Any) -> Json:
         if not isinstance(value, Mapping):
             raise unwritable("a dict", value)
-        return {"$set": [[self._key.encode(k), self._value.encode(v)] for k, v in value.items()]}
+        return {"$set": [(self._key.encode(k), self._value.encode(v)) for k, v in value.items()]}
 
 
 class AnyCodec(Codec):
@@ -156,27 +177,24 @@ class AnyCodec(Codec):
             (Set, SetCodec(self, is_frozen=False)),
         ]
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return True
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         if type(stored) is list:
-            return tuple([self.decode(e, losses) if type(e) in _NESTED else e for e in stored])
+            return tuple([self.decode(e, reading) if type(e) in _NESTED else e for e in stored])
         if type(stored) is not dict:
             return stored
         mark, content = marked(stored)
         if mark is None:
             return FrozenDict(
                 {
-                    k.removeprefix("$"): self.decode(v, losses) if type(v) in _NESTED else v
+                    k.removeprefix("$"): self.decode(v, reading) if type(v) in _NESTED else v
                     for k, v in stored.items()
                 }
             )
         if mark in self._by_mark:
-            return self._by_mark[mark].decode(stored, losses)
+            return self._by_mark[mark].decode(stored, reading)
         if mark == "$empty":
             return EMPTY_NUMBER
-        return {"$set": StoredSet, "$array": UnstatedArray}[mark](self.decode(content, losses))
+        return {"$set": StoredSet, "$array": UnstatedArray}[mark](self.decode(content, reading))
 
     def encode(self, value: Any) -> Json:
         if value is None:

@@ -8,9 +8,11 @@ import threading
 from collections import OrderedDict
 from typing import Any
 
-from ._binding import is_immutable, read_object
+from ._binding import read_object
 from ._codec import Json
 from ._handles import Ref
+from ._sharing import is_immutable
+from ._values import Document
 
 _STORED_BYTES = 16 << 20
 _ENTRY_BYTES = 64
@@ -30,7 +32,7 @@ class Copy:
         target, value = self._decoded
         if target is not ref.target:
             value = read_object(ref, self.stored)
-            if is_immutable(ref.target):
+            if ref.target is Document or is_immutable(value):
                 self._decoded = (ref.target, value)
         return value
 

@@ -117,11 +117,11 @@ class Database:
         thread = threading.get_ident()
         if thread in self._threads_in_bodies:
             raise RuntimeError("A body cannot start a transaction. Use the one that it was given.")
-        self._threads_in_bodies.add(thread)
         try:
+            self._threads_in_bodies.add(thread)
             return Exchange(self._pipe, kind, at).complete(body)
         finally:
-            self._threads_in_bodies.remove(thread)
+            self._threads_in_bodies.discard(thread)
 
 
 def connect(

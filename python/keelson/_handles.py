@@ -5,8 +5,9 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
+from ._codec import Codec, Reading
+
 if TYPE_CHECKING:
-    from ._codec import Codec
     from ._tables import BoxIndex, KeyIndex
     from ._transaction import Transaction, View
 
@@ -90,7 +91,7 @@ class Index(Handle, Generic[K, T]):
             changes = view._index_changes[self.id]
             answer = view._call("indexRange", index=self.id, after=after, limit=limit, **bounds)
             for after, id in answer["entries"]:
-                yield self._keys.decode(after, []), Ref(self.target, id)
+                yield self._keys.decode(after, Reading()), Ref(self.target, id)
                 if changes != view._index_changes[self.id]:
                     limit = _FIRST_BATCH
                     break  # The rest of the batch may be out of date.

@@ -1,4 +1,8 @@
-"""Calls to the bridge from any thread, and their answers."""
+"""Calls to the bridge from any thread, and their answers.
+
+A signal's handler can raise anywhere in the program's main thread. So the pipe has threads of its
+own for writing and reading, which take no lock that the program's threads take.
+"""
 
 import contextlib
 import itertools
@@ -7,16 +11,59 @@ import os
 import re
 import subprocess
 import threading
-from concurrent.futures import Future
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from ._errors import BridgeError, error_in
 
 Message = dict[str, Any]
 
-_SHORT_LINE_BYTES = 16 << 10
 _ID = re.compile(rb'\{"id":(\d+)')
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
+
+
+class Call:
+    """A call and its answer, for which any thread may wait any number of times."""
+
+    def __init__(self, message: Message) -> None:
+        self.id: int = message["id"]
+        self.unwritten = (_ENCODER.encode(message) + "\n").encode()
+        self._outcome: bytes | BridgeError | None = None
+        self._waiters: list[SimpleQueue[None]] = []
+
+    def settle(self, outcome: bytes | BridgeError) -> None:
+        self._outcome = self._outcome or outcome
+        for waiter in self._waiters.copy():
+            waiter.put(None)
+
+    def wait(self, timeout: float | None = None) -> bool:
+        """Tells whether it has its answer, or the bridge has ended."""
+        waiter: SimpleQueue[None] = SimpleQueue()
+        self._waiters.append(waiter)
+        try:
+            if self._outcome is None:
+                waiter.get(timeout=timeout)
+        except Empty:
+            return False
+        finally:
+            self._waiters.remove(waiter)
+        return True
+
+    def answer(self) -> Message:
+        """Waits for the answer, which may be an error."""
+        while self._outcome is None:
+            self.wait()
+        if isinstance(self._outcome, BridgeError):
+            raise self._outcome
+        answer: Message = json.loads(self._outcome)
+        return answer
+
+    def result(self) -> Message:
+        """Waits for the answer, and raises its error if it has one."""
+        answer = self.answer()
+        if "error" in answer:
+            raise error_in(answer)
+        return answer
 
 
 class Pipe:
@@ -27,10 +74,12 @@ class Pipe:
         self._answers = process.stdout
         self._owner = os.getpid()
         self._ids = itertools.count(1)
-        self._waiting: dict[int, Future[bytes]] = {}
-        self._sending = threading.Lock()
+        self._waiting: dict[int, Call] = {}
+        self._outbox: SimpleQueue[Call | None] = SimpleQueue()
         self._why_closed: str | None = None
+        self._writer = threading.Thread(target=self._write, name="keelson-calls", daemon=True)
         self._reader = threading.Thread(target=self._read, name="keelson-answers", daemon=True)
+        self._writer.start()
         self._reader.start()
 
     def new_id(self) -> int:
@@ -38,33 +87,23 @@ class Pipe:
 
     def call(self, op: str, /, **arguments: object) -> Message:
         """Makes a call outside any transaction, and raises its error if it has one."""
-        answer: Message = json.loads(self.send(op, arguments).result())
-        if "error" in answer:
-            raise error_in(answer)
-        return answer
+        return self.send(op, arguments).result()
 
-    def send(self, op: str, arguments: Message) -> Future[bytes]:
+    def send(self, op: str, arguments: Message) -> Call:
+        return self.send_once(Call({"id": self.new_id(), "op": op, **arguments}))
+
+    def send_once(self, call: Call) -> Call:
+        """Sends a call unless that was done before, which an interrupted caller cannot know."""
         if os.getpid() != self._owner:
             raise BridgeError("A forked process cannot use its parent's connection. Connect again.")
-        call = {"id": self.new_id(), "op": op, **arguments}
-        line = (_ENCODER.encode(call) + "\n").encode()
-        answer: Future[bytes] = Future()
-        with self._sending:
+        if call.unwritten:
+            # In this order, since the reader says why it has ended and then fails all that wait.
+            self._waiting[call.id] = call
             if self._why_closed:
+                self._waiting.pop(call.id, None)
                 raise BridgeError(self._why_closed)
-            self._waiting[call["id"]] = answer
-            try:
-                self._calls.write(line)
-                self._calls.flush()
-            except OSError:
-                pass  # The bridge has ended, and the reader fails all that wait.
-            except BaseException:
-                # A short line is in the buffer whole or not at all, and goes with the next.
-                if len(line) > _SHORT_LINE_BYTES:
-                    self._why_closed = "A large call was interrupted halfway. Connect again."
-                    self._process.kill()
-                raise
-        return answer
+            self._outbox.put(call)
+        return call
 
     def close(self) -> None:
         if os.getpid() == self._owner:
@@ -72,6 +111,14 @@ class Pipe:
             with contextlib.suppress(BridgeError):
                 self.send("close", {})
             self._reader.join()
+
+    def _write(self) -> None:
+        # If the bridge has ended, the reader fails all that wait.
+        with contextlib.suppress(OSError), self._calls:
+            while call := self._outbox.get():
+                self._calls.write(call.unwritten)
+                call.unwritten = b""
+                self._calls.flush()
 
     def _read(self) -> None:
         why = None
@@ -84,15 +131,14 @@ class Pipe:
                 why = f"The bridge sent something that answers no call: {line[:300]!r}"
                 self._process.kill()
                 break
-            waiting.set_result(line)
+            waiting.settle(line)
         code = self._process.wait()
-        with self._sending:
-            self._why_closed = self._why_closed or why or _ending(code)
-            with contextlib.suppress(OSError):
-                self._calls.close()
+        self._why_closed = why or _ending(code)
+        self._outbox.put(None)
+        self._writer.join()
         self._answers.close()
-        while self._waiting:
-            self._waiting.popitem()[1].set_exception(BridgeError(self._why_closed))
+        for call in self._waiting.copy().values():
+            call.settle(BridgeError(self._why_closed))
 
 
 def _ending(exit_code: int) -> str:

@@ -1,39 +1,67 @@
 """The codecs of dataclasses, nested or as objects of their own."""
 
 import dataclasses
-from collections.abc import Callable, Iterable
+import json
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable
 from functools import cached_property
-from types import NoneType
-from typing import Any, NamedTuple, cast, get_type_hints
+from typing import Any, NamedTuple, get_type_hints
 
-from ._codec import Codec, Json, Losses, escape, fields_of, unescape, unwritable
+from ._codec import Codec, Json, Reading, escape, fields_of, unescape, unwritable
 from ._containers import ANY, EMPTY, OptionalCodec
 from ._errors import WrongTypeError
 from ._values import Document, UnknownFields, stored_name
 
 _TYPE = "@type"
-_ABSENT = object()
-_NO_UNKNOWN_FIELDS = UnknownFields()
-_MOST_SHAPES = 256
 
-# Attributes of an instance that differs from what it was read from.
 _LOSS = "_keelson_loss"
-_BLANKS = "_keelson_blanks"
+"""The attribute of an instance that was read in part, which says what it lacks."""
 
 
 class _Field(NamedTuple):
     name: str
-    key: str
-    plain: type | None
     codec: Codec
 
 
-class _Blank(NamedTuple):
-    """A field that was absent or empty. It stays as it was while its value encodes as it did."""
+class Fields(dict[str, Json]):
+    """An encoded dataclass instance."""
 
-    key: str
-    stored: Json
-    encoded: Json
+    def __init__(self, codec: "RecordCodec", record: object) -> None:
+        self.codec = codec
+        self.record = record
+        self.unknown: dict[str, Json] = {}
+        """Those that its `UnknownFields` gave."""
+        self.content: Hashable = None
+        """Remembers its `content`, which each level above it asks for."""
+
+
+def content(encoded: Json) -> Hashable:
+    """Equal for values that differ only in the order of sets and fields."""
+    if isinstance(encoded, Fields):
+        encoded.content = encoded.content or content(dict(encoded))
+        return encoded.content
+    if isinstance(encoded, list | tuple):
+        return tuple(map(content, encoded))
+    if not isinstance(encoded, dict):
+        return repr(encoded)  # It tells 0.0 from -0.0, and 1 from True.
+    if "$set" in encoded:
+        return "$set", frozenset(Counter(map(content, encoded["$set"])).items())
+    return frozenset((key, content(value)) for key, value in encoded.items())
+
+
+def stored_fields(cls: type) -> list[dataclasses.Field[Any]]:
+    """The fields that the constructor takes. Any other must be marked as not stored.
+
+    Such a field may be derived or may be data, and `dataclasses.replace` resets it.
+    """
+    for field in dataclasses.fields(cls):
+        if field.init != field.metadata.get("stored", True):
+            raise TypeError(
+                f"{cls.__name__}.{field.name}: exactly the fields that the constructor takes are"
+                " stored. To store this one, declare it as usual. To leave it out, declare it with"
+                ' field(init=False, metadata={"stored": False})'
+            )
+    return [field for field in dataclasses.fields(cls) if field.init]
 
 
 class RecordCodec(Codec):
@@ -41,10 +69,7 @@ class RecordCodec(Codec):
         self.cls = cls
         self.name = stored_name(cls)
         self._bind = bind
-        self._options = cast(Any, cls).__dataclass_params__
-        self._shapes: dict[tuple[object, ...], list[_Field]] = {}
-        """For each usual sequence of keys and JSON types, the fields that need decoding."""
-        self._declared = {field.name: field for field in dataclasses.fields(cls) if field.init}
+        self._declared = {field.name: field for field in stored_fields(cls)}
 
     # These wait for the first use, since classes refer to one another in cycles.
 
@@ -55,21 +80,6 @@ class RecordCodec(Codec):
     @cached_property
     def _carrier(self) -> str | None:
         return next((name for name in self._declared if self._hints[name] is UnknownFields), None)
-
-    @cached_property
-    def _only_assigns(self) -> bool:
-        """Whether the constructor does no more than fill the instance's dictionary."""
-        return (
-            cast(Any, self.cls).__init__.__code__.co_filename == "<string>"
-            and not any(hasattr(self.cls, name) for name in ("__post_init__", "__slots__"))
-            and len(self._declared) == len(dataclasses.fields(self.cls))
-        )
-
-    @cached_property
-    def _names(self) -> list[str] | None:
-        """The fields' names, unless they are the same as their keys."""
-        names = [field.name for field in self._fields.values()]
-        return None if names == list(self._fields) else names
 
     @cached_property
     def _fields(self) -> dict[str, _Field]:
@@ -83,83 +93,50 @@ class RecordCodec(Codec):
                     codec = self._bind(self._hints[name])
                 except TypeError as error:
                     raise TypeError(f"{self.name}.{name}: {error}") from None
-                fields[key] = _Field(name, key, codec.plain, codec)
+                fields[key] = _Field(name, codec)
         return fields
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        if self in assumed:
-            return True
-        assumed.add(self)
-        parts = (field.codec.is_immutable(assumed) for field in self._fields.values())
-        return bool(self._options.frozen) and all(parts)
+    @property
+    def keys(self) -> Iterable[str]:
+        """The stored names of the fields that the class declares."""
+        return self._fields
 
-    def decode(self, stored: Json, losses: Losses) -> Any:
-        """Like `read`, but three times as fast for a record of a shape that was read before."""
-        if type(stored) is not dict or not self._only_assigns:
-            return self.read(stored, losses, [])
-        shape = (*stored, *map(type, stored.values()))
-        undecoded = self._shapes.get(shape)
-        if undecoded is None:
-            return self._learn(shape, stored, losses)
-        record: object = object.__new__(self.cls)
-        values = record.__dict__
-        values.update(
-            stored if self._names is None else zip(self._names, stored.values(), strict=True)
-        )
-        if undecoded:
-            earlier_losses = len(losses)
-            for name, key, _, codec in undecoded:
-                try:
-                    values[name] = value = codec.decode(stored[key], losses)
-                except WrongTypeError as error:
-                    raise WrongTypeError(f"{self.name}.{name}: {error}") from None
-                if value is None and not codec.is_primitive:
-                    values.setdefault(_BLANKS, []).append(_Blank(key, EMPTY, None))
-            if len(losses) > earlier_losses:
-                values[_LOSS] = losses[-1]
-        if self._carrier:
-            values[self._carrier] = _NO_UNKNOWN_FIELDS
-        return record
-
-    def _learn(self, shape: tuple[object, ...], stored: Json, losses: Losses) -> Any:
-        blanks: list[_Blank] = []
-        record = self.read(stored, losses, blanks)
-        if not blanks and list(stored) == list(self._fields) and len(self._shapes) < _MOST_SHAPES:
-            self._shapes[shape] = [
-                field
-                for key, field in self._fields.items()
-                if type(stored[key]) not in (field.plain, NoneType)
-            ]
-        return record
-
-    def read(self, stored: Json, losses: Losses, blanks: list[_Blank]) -> Any:
-        find = fields_of(stored, self.name).get
+    def decode(self, stored: Json, reading: Reading) -> Any:
+        stored = fields_of(stored, self.name)
+        losses = reading.losses
         earlier_losses = len(losses)
         values = {}
-        for name, key, plain, codec in self._fields.values():
-            found = find(key, _ABSENT)
-            if type(found) is plain:
-                values[name] = found
-                continue
+        for key, (name, codec) in self._fields.items():
             try:
-                value = (
-                    self._default(name, codec) if found is _ABSENT else codec.decode(found, losses)
-                )
+                if key not in stored:
+                    values[name] = self._default(name, codec)
+                elif type(found := stored[key]) is codec.plain:
+                    values[name] = found
+                else:
+                    values[name] = codec.decode(found, reading)
             except WrongTypeError as error:
                 raise WrongTypeError(f"{self.name}.{name}: {error}") from None
-            if found is _ABSENT or (value is None and (found is None) == codec.is_primitive):
-                blanks.append(_Blank(key, found, _encode_field(codec, value)))
-            values[name] = value
-        if blanks or self._carrier or len(stored) != len(values):
-            self._keep_unknown(stored, values, losses)
+        if self._carrier or stored.keys() != self._fields.keys():
+            self._keep_unknown(stored, values, reading)
         record = self.cls(**values)
-        if blanks and hasattr(record, "__dict__"):
-            vars(record)[_BLANKS] = blanks
         if len(losses) > earlier_losses:
             if not hasattr(record, "__dict__"):
                 raise WrongTypeError(f"{losses[-1]}, and a class with slots must read all")
             vars(record)[_LOSS] = losses[-1]
+        reading.note_record(record, stored)
         return record
+
+    def is_default(self, key: str, encoded: Json) -> bool:
+        """Whether this is what the constructor is given if the field is not stored."""
+        name, codec = self._fields[key]
+        try:
+            return content(_encode_field(codec, self._default(name, codec))) == content(encoded)
+        except TypeError:
+            return False  # The default is a placeholder, which the constructor replaces.
+
+    def is_none(self, key: str, encoded: Json) -> bool:
+        """Whether this reads as `None`, as both a null and an empty number can."""
+        return isinstance(self._fields[key].codec, OptionalCodec) and encoded in (None, EMPTY)
 
     def _default(self, name: str, codec: Codec) -> Any:
         declared = self._declared[name]
@@ -171,12 +148,14 @@ class RecordCodec(Codec):
             return None
         raise WrongTypeError("the stored object has no such field. Give it a default")
 
-    def _keep_unknown(self, stored: Json, values: dict[str, Any], losses: Losses) -> None:
+    def _keep_unknown(self, stored: Json, values: dict[str, Any], reading: Reading) -> None:
         unknown = {key: value for key, value in stored.items() if key not in self._fields}
         if self._carrier:
             values[self._carrier] = UnknownFields(self.cls, unknown)
         elif unknown:
-            losses.append(f"the class {self.name} lacks {', '.join(map(unescape, unknown))}")
+            reading.losses.append(
+                f"the class {self.name} lacks {', '.join(map(unescape, unknown))}"
+            )
 
     def encode(self, value: Any) -> Json:
         if type(value) is not self.cls:
@@ -186,34 +165,26 @@ class RecordCodec(Codec):
                 f"This {self.name} was read in part: {loss}."
                 " Declare what is stored, or add a field of type UnknownFields"
             )
-        fields = {}
-        for name, key, _, codec in self._fields.values():
+        fields = Fields(self, value)
+        for key, (name, codec) in self._fields.items():
             try:
                 fields[key] = _encode_field(codec, getattr(value, name))
             except TypeError as error:
                 raise TypeError(f"{self.name}.{name}: {error}") from None
-        _restore(getattr(value, _BLANKS, ()), fields)
         if self._carrier:
             unknown = getattr(value, self._carrier)
-            if unknown.stored and unknown.owner is not self.cls:
+            if not isinstance(unknown, UnknownFields):
+                raise unwritable(f"UnknownFields in {self.name}.{self._carrier}", unknown)
+            if unknown._stored and unknown._owner is not self.cls:
                 raise WrongTypeError(f"This {self.name} holds another class's unknown fields")
-            fields.update(unknown.stored)
+            fields.unknown = unknown._stored
+            fields.update(fields.unknown)
         return fields
 
 
 def _encode_field(codec: Codec, value: Any) -> Json:
     encoded = codec.encode(value)
     return EMPTY if encoded is None and codec.is_primitive else encoded
-
-
-def _restore(blanks: Iterable[_Blank], fields: dict[str, Json]) -> None:
-    for key, stored, encoded in blanks:
-        # Their text tells 0.0 from -0.0, and 1 from True.
-        if key in fields and repr(fields[key]) == repr(encoded):
-            if stored is None or stored == EMPTY:
-                fields[key] = stored
-            else:
-                del fields[key]
 
 
 class Family(Codec):
@@ -231,50 +202,52 @@ class Family(Codec):
             raise WrongTypeError(f"its type is {name}, not {self._names}")
         return self._by_name[name]
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return all(member.is_immutable(assumed) for member in self._by_name.values())
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         fields = dict(fields_of(stored, self._names))
-        return self._named(fields.pop(_TYPE, None)).decode(fields, losses)
+        return self._named(fields.pop(_TYPE, None)).decode(fields, reading)
 
     def encode(self, value: Any) -> Json:
-        name, fields = self.write_object(value)
-        return {_TYPE: name, **fields}
+        name, fields = self.encode_object(value)
+        named = {_TYPE: name, **fields}
+        fields.clear()
+        fields.update(named)
+        return fields
 
-    def read_object(self, name: str, fields: Json) -> Any:
-        return (self._by_name.get(name) or self._named(name)).decode(fields, [])
+    def read_object(self, name: str, fields: Json, reading: Reading) -> Any:
+        return self._named(name).decode(fields, reading)
 
-    def write_object(self, value: Any) -> tuple[str, Json]:
+    def encode_object(self, value: Any) -> tuple[str, Json]:
         if type(value) not in self._by_class:
             raise unwritable(self._names, value)
         member = self._by_class[type(value)]
         return member.name, member.encode(value)
 
-    def round_trip(self, name: str, fields: Json, successor: dict[str, Json]) -> Json:
-        """Reads an object and writes it again. What it lacks stays out of its successor too."""
-        member = self._named(name)
-        blanks: list[_Blank] = []
-        again = member.encode(member.read(fields, [], blanks))
-        _restore(blanks, again)
-        _restore(blanks, successor)
-        # In the stored order, which keeps the difference that travels to other caches small.
-        for key in {**fields, **successor}:
-            if key in successor:
-                successor[key] = successor.pop(key)
-        return again
+    def write_object(self, value: Any) -> tuple[str, Json]:
+        """Encodes a value for a write, and refuses one that would not read back."""
+        name, fields = self.encode_object(value)
+        cause = None
+        try:
+            read = self.read_object(name, json.loads(json.dumps(fields)), Reading())
+            again = self.encode_object(read)[1]
+            if again == fields or content(again) == content(fields):
+                return name, fields
+        except (TypeError, ValueError, WrongTypeError) as error:
+            cause = error
+        raise TypeError(
+            f"This {name} would not read back as it is written. A class's constructor must accept"
+            " the values of its fields by name, and leave them as they are"
+        ) from cause
 
 
 class Documents:
     """Reads and writes objects of any type, as a `Family` does those of its own."""
 
-    def read_object(self, name: str, fields: Json) -> Document:
-        return Document(name, ANY.decode(fields, []))
+    def read_object(self, name: str, fields: Json, reading: Reading) -> Document:
+        return Document(name, ANY.decode(fields, reading))
 
-    def write_object(self, value: Any) -> tuple[str, Json]:
+    def encode_object(self, value: Any) -> tuple[str, Json]:
         if not isinstance(value, Document):
             raise unwritable("a Document", value)
         return value.type, ANY.encode(value.fields)
 
-    def round_trip(self, name: str, fields: Json, successor: dict[str, Json]) -> Json:
-        return self.write_object(self.read_object(name, fields))[1]
+    write_object = encode_object

@@ -1,14 +1,12 @@
 """The runs of a transaction's body, which the bridge starts and ends."""
 
 import contextlib
-import json
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future
 from typing import TypeVar
 
 from ._errors import BridgeError, InDoubtError, error_in
-from ._pipe import Message, Pipe
+from ._pipe import Call, Message, Pipe
 
 T = TypeVar("T")
 
@@ -41,8 +39,7 @@ class Run:
                 raise self._ending
             # An answer that nobody reads might have said to run again.
             self._ending = RuntimeError("A call of this transaction was interrupted.")
-            pending = self._exchange.send(op, arguments)
-            answer: Message = json.loads(pending.result())
+            answer = self._exchange.send(op, arguments).answer()
             error = error_in(answer) if "error" in answer else None
             if "run" in answer:
                 self._ending = _Rerun()
@@ -68,7 +65,7 @@ class Exchange:
         self._is_committing = False
         self.has_ended = False
 
-    def send(self, op: str, arguments: Message) -> Future[bytes]:
+    def send(self, op: str, arguments: Message) -> Call:
         self._is_committing = False
         answer = self._pipe.send(op, {"tx": self._id, **arguments})
         self._is_committing = op == "commit" and self._kind == "update"
@@ -77,8 +74,7 @@ class Exchange:
     def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
         """Returns the result of the run that committed, and the commit's number."""
         try:
-            begun = self._pipe.send(self._kind, {"id": self._id, "at": self._at})
-            answer = json.loads(begun.result())
+            answer = self._pipe.send(self._kind, {"id": self._id, "at": self._at}).answer()
             if "error" in answer:
                 self.has_ended = True
                 raise error_in(answer)

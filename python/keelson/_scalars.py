@@ -10,7 +10,7 @@ from decimal import Decimal
 from typing import Any, SupportsIndex
 from uuid import UUID
 
-from ._codec import Codec, Json, Losses, marked, unreadable, unwritable
+from ._codec import Codec, Json, Reading, marked, unreadable, unwritable
 from ._handles import Handle
 from ._values import TimeKind
 
@@ -72,10 +72,7 @@ class Scalar(Codec):
         self.plain = kinds[0] if kinds[0] in (str, bool, int, float) else None
         self.is_primitive = kinds[0] in (bool, int, float, Decimal)
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return True
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         if type(stored) is self.plain:
             return stored
         try:
@@ -103,10 +100,7 @@ class HandleCodec(Codec):
         self._kind = kind
         self._make = make
 
-    def is_immutable(self, assumed: set[Codec]) -> bool:
-        return True
-
-    def decode(self, stored: Json, losses: Losses) -> Any:
+    def decode(self, stored: Json, reading: Reading) -> Any:
         try:
             return self._make(stored["$ref"])
         except (LookupError, TypeError):
@@ -153,7 +147,7 @@ def _read_float(stored: Json) -> Any:
 
 def _write_float(value: float) -> Json:
     if not math.isfinite(value):
-        return {"$double": "NaN" if math.isnan(value) else str(Decimal(value))}
+        return {"$double": "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"}
     return float(value) if float(value) == value else None
 
 
@@ -172,21 +166,25 @@ def _date_time(what: str, has_zone: bool, kind: type[_DateTime] = _DateTime) -> 
         if (value.utcoffset() is not None) != has_zone:
             return None
         written = value.astimezone(UTC) if kind is _Instant else value
-        return written.isoformat().replace("+00:00", "Z")
+        return re.sub(r"\+00:00$", "Z", written.isoformat())
 
     return Scalar((datetime,), read, write, what, kind)
 
 
-_DURATION = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
+_DURATION = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?\d+)(?:\.(\d*))?S)?)?")
 
 
 def _read_duration(stored: Json) -> Any:
     parts = _DURATION.fullmatch(stored)
     if not parts or not any(parts.groups()):
         return None
-    days, hours, minutes, seconds = (Decimal(part) for part in parts.groups("0"))
-    total = ((days * 24 + hours) * 60 + minutes) * 60 + seconds
-    return _TimeDelta(microseconds=int(total * 10**6)).spelled(stored)
+    days, hours, minutes, seconds, fraction = parts.groups("0")
+    unit = 10 ** len(fraction)
+    total = ((int(days) * 24 + int(hours)) * 60 + int(minutes)) * 60 * unit + int(
+        seconds + fraction
+    )
+    micros = abs(total) * 10**6 // unit
+    return _TimeDelta(microseconds=-micros if total < 0 else micros).spelled(stored)
 
 
 def _write_duration(value: timedelta) -> str:

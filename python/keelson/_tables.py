@@ -11,6 +11,7 @@ from uuid import UUID
 from ._binding import codec_of, unaliased
 from ._codec import Json
 from ._handles import Handle, Ref
+from ._records import stored_fields
 from ._values import Document, LocalDateTime, OffsetDateTime
 
 JAVA_KEY_TYPES: dict[object, str] = {
@@ -95,7 +96,7 @@ def _fields_of(cls: Any) -> dict[str, Any]:
     if not (isinstance(cls, type) and dataclasses.is_dataclass(cls)):
         return {}
     hints = get_type_hints(cls, localns={cls.__name__: cls}, include_extras=True)
-    return {f.metadata.get("stored_as", f.name): hints[f.name] for f in dataclasses.fields(cls)}
+    return {f.metadata.get("stored_as", f.name): hints[f.name] for f in stored_fields(cls)}
 
 
 def _held_types(hint: Any) -> list[Any]:

@@ -6,10 +6,11 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeVar, cast
 
 from ._binding import codec_of, objects_of
-from ._codec import Json
+from ._codec import Json, Reading
 from ._copies import Copies, Copy
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
+from ._replacement import Original
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
@@ -63,7 +64,7 @@ class View:
 
     def find_root(self, root: Root[H]) -> H | None:
         id = self._call("root", name=checked(root, Root).name)["object"]
-        return None if id is None else cast(H, codec_of(root.kind).decode({"$ref": id}, []))
+        return None if id is None else cast(H, codec_of(root.kind).decode({"$ref": id}, Reading()))
 
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
@@ -135,7 +136,7 @@ class Transaction(View):
 
     def delete(self, ref: Ref[Any], *, force: bool = False) -> None:
         """Deletes an object, under the same rule as `put`. References to it stay."""
-        as_read = None if force else self._as_read(ref, {})
+        as_read = None if force else self._as_read(ref, None)
         self._call("delete", object=checked(ref, Ref).id, asRead=as_read, force=force)
 
     def create_index(self, key: type[K], target: type[T]) -> Index[K, T]:
@@ -177,13 +178,19 @@ class Transaction(View):
         answer = self._call("create", type=name, value=fields, near=near_id, table=table)
         return Ref(target, answer["object"])
 
-    def _as_read(self, ref: Ref[Any], successor: dict[str, Json]) -> Json:
-        """The stored object as its class gives it back. The bridge compares the two."""
+    def _as_read(self, ref: Ref[Any], successor: dict[str, Json] | None) -> Json:
+        """The stored object as its class gives it back. The bridge compares the two.
+
+        It also fits the fields that are to replace the object, if there are any, to what is stored.
+        """
         ((_, copy),) = self._fetch([ref])
         stored = (copy or _missing(ref)).stored
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
-            return objects_of(ref.target).round_trip(stored["type"], stored["value"], successor)
+            original = Original(objects_of(ref.target), stored["type"], stored["value"])
+            if successor is not None:
+                original.fit(successor)
+            return original.as_read()
         except WrongTypeError as error:
             raise WrongTypeError(f"Cannot change object {ref.id}: {error}") from None

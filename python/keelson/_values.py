@@ -77,17 +77,17 @@ class UnknownFields:
     """As a field of a dataclass, carries the stored fields that the class does not declare."""
 
     def __init__(self, owner: type | None = None, stored: Mapping[str, Any] | None = None) -> None:
-        self.owner = owner
-        self.stored = stored or {}
+        self._owner = owner
+        self._stored = dict(stored or {})
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, UnknownFields) and self.stored == other.stored
+        return isinstance(other, UnknownFields) and self._stored == other._stored
 
     def __hash__(self) -> int:
-        return hash(frozenset(self.stored))
+        return hash(frozenset(self._stored))
 
     def __repr__(self) -> str:
-        return f"UnknownFields({', '.join(self.stored)})"
+        return f"UnknownFields({', '.join(self._stored)})"
 
 
 def stored_as(name: str) -> Callable[[C], C]:

@@ -1,14 +1,16 @@
 """Being told of changes."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+import threading
+import time
+from collections.abc import Callable
 from typing import Generic, Self, TypeVar, cast
 
 from ._binding import read_object
 from ._codec import Json
-from ._errors import BridgeError
+from ._errors import BridgeError, error_in
 from ._handles import Ref
-from ._pipe import Message, Pipe
+from ._pipe import Call, Message, Pipe
 
 T = TypeVar("T")
 
@@ -31,7 +33,13 @@ class Change(Generic[T]):
 
 
 class Watch(Generic[T]):
-    """The changes to some objects, in commit order. A slow reader gets only the newest of each."""
+    """The changes to some objects, in commit order. A slow reader gets only the newest of each.
+
+    A change stays in the watch until a call returns it, whatever ends a loop or interrupts a wait.
+    """
+
+    # Python runs a signal's handler only at a call or at the end of a loop. So each step below
+    # first computes, and then changes the state by assignments alone.
 
     def __init__(
         self, pipe: Pipe, ref_of: Callable[[int], Ref[T]], op: str, subject: Message
@@ -40,29 +48,79 @@ class Watch(Generic[T]):
         self._ref_of = ref_of
         self._id = pipe.new_id()
         self._is_closed = False
-        pipe.call(op, id=self._id, **subject)
+        self._changing = threading.RLock()
+        self._asked: Call | None = None
+        """The call whose answer is not in `_untold` yet."""
+        self._untold: list[Change[T]] = []
+        """Newest first."""
+        self._is_partial = False
+        """Whether the bridge has more of the batch that `_untold` ends with."""
+        try:
+            pipe.call(op, id=self._id, **subject)
+        except BaseException:
+            with contextlib.suppress(BridgeError):
+                pipe.send("unwatch", {"watch": self._id})
+            raise
 
     def changes(self, timeout: float | None = None) -> list[Change[T]]:
         """Waits for changes. There are none if `timeout` seconds pass, or the watch is closed."""
-        if self._is_closed:
-            return []
-        millis = None if timeout is None else round(timeout * 1000)
-        try:
-            answer = self._pipe.call("changes", watch=self._id, waitMillis=millis)
-        except KeyboardInterrupt:
-            self.close()  # The answer would go to nobody, and leave a gap.
-            raise
-        except ValueError:
-            if self._is_closed:
-                return []
-            raise
-        return [
-            Change(self._ref_of(c["object"]), c["commit"], c["state"]) for c in answer["changes"]
-        ]
+        return self._take(None, None if timeout is None else time.monotonic() + timeout)
 
-    def __iter__(self) -> Iterator[Change[T]]:
-        while not self._is_closed:
-            yield from self.changes()
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Change[T]:
+        if taken := self._take(1, None):
+            return taken[0]
+        raise StopIteration
+
+    def _take(self, most: int | None, deadline: float | None) -> list[Change[T]]:
+        oldest = slice(-most if most else 0, None)
+        taken: list[Change[T]] = []
+        has_time = True
+        try:
+            while not self._is_closed:
+                with self._changing:
+                    if self._untold and not self._is_partial:
+                        taken = self._untold[oldest][::-1]
+                        del self._untold[oldest]
+                        break
+                    if not has_time and not self._is_partial:
+                        break
+                    is_own = self._asked is None
+                    call = self._asked = self._asked or self._new_call(deadline)
+                self._pipe.send_once(call)
+                # The bridge times this thread's call. An earlier one may wait for longer.
+                if call.wait(None if is_own or self._is_partial else _seconds_until(deadline)):
+                    self._receive(call)
+                    has_time = not is_own or _seconds_until(deadline) != 0
+                else:
+                    has_time = False
+            return taken
+        except BaseException:
+            self._untold += taken[::-1]
+            raise
+
+    def _new_call(self, deadline: float | None) -> Call:
+        seconds = _seconds_until(deadline)
+        millis = None if seconds is None else round(seconds * 1000)
+        id = self._pipe.new_id()
+        return Call({"id": id, "op": "changes", "watch": self._id, "waitMillis": millis})
+
+    def _receive(self, call: Call) -> None:
+        answer = call.answer()
+        changes = [
+            Change(self._ref_of(c["object"]), c["commit"], c["state"])
+            for c in reversed(answer.get("changes", ()))
+        ]
+        with self._changing:
+            if self._asked is call:
+                self._asked = None
+                self._untold[:0] = changes
+                if "changes" in answer:
+                    self._is_partial = "more" in answer
+        if "error" in answer and not self._is_closed:
+            raise error_in(answer)
 
     def close(self) -> None:
         """Ends the watch, from any thread."""
@@ -76,3 +134,7 @@ class Watch(Generic[T]):
 
     def __exit__(self, *error: object) -> None:
         self.close()
+
+
+def _seconds_until(deadline: float | None) -> float | None:
+    return None if deadline is None else max(0, deadline - time.monotonic())

@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,7 @@ public final class Bridge {
       case "changes" -> {
         PolledWatch watch = watchOf(call);
         long millis = call.has("waitMillis") ? call.number("waitMillis") : Long.MAX_VALUE;
-        answerLater(call, () -> watch.take(millis));
+        threads.execute(() -> answer(call, () -> watch.take(millis), watch::lose));
       }
       case "unwatch" -> {
         watchOf(call).close();
@@ -163,13 +164,16 @@ public final class Bridge {
   }
 
   private void answer(ProgramCall call, Supplier<ObjectNode> work) {
-    ObjectNode answer;
+    answer(call, work, failure -> {});
+  }
+
+  private void answer(ProgramCall call, Supplier<ObjectNode> work, Consumer<Throwable> onFailure) {
     try {
-      answer = work.get();
+      pipe.send(call, work.get());
     } catch (RuntimeException | Error e) {
-      answer = Errors.answer(e);
+      onFailure.accept(e);
+      pipe.send(call, Errors.answer(e));
     }
-    pipe.send(call, answer);
   }
 
   private PolledWatch watchOf(ProgramCall call) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Pipe {
   static final int LINE_BYTES = 128 << 20;
 
+  /** An answer ends with the object that takes it past this. */
+  static final int ANSWER_CHARS = 8 << 20;
+
   private final InputStream in;
   private final OutputStream out;
 
@@ -94,6 +97,7 @@ final class Pipe {
     return null;
   }
 
+  /** If this throws, nothing was sent, and the call still needs an answer. */
   void send(ProgramCall call, ObjectNode answer) {
     if (!call.equals(ProgramCall.ABANDON)) {
       send(call.id(), answer);
@@ -105,8 +109,7 @@ final class Pipe {
     try {
       line = Json.MAPPER.writeValueAsBytes(Json.object().put("id", id).setAll(answer));
     } catch (JsonProcessingException e) {
-      send(id, Errors.answer(e));
-      return;
+      throw new UncheckedIOException(e);
     }
     synchronized (out) {
       try {

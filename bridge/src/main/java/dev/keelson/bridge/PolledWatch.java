@@ -1,7 +1,6 @@
 package dev.keelson.bridge;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Watch;
@@ -11,8 +10,11 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Matches;
 import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -22,16 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest change of each watched object until the program asks for it. */
 final class PolledWatch {
+  /** About what a change takes in an answer, besides its state. */
+  private static final int CHANGE_CHARS = 64;
+
   private final Runnable onClose;
 
-  /** By id, in commit order. */
+  /** By id. */
   private final SequencedMap<Long, Watch.Change> untold = new LinkedHashMap<>();
+
+  /** What is left of the batch that the program is taking, in commit order. */
+  private final Queue<Watch.Change> batch = new ArrayDeque<>();
 
   private @Nullable Watch watch;
   private boolean isClosed;
 
-  /** What a followed query threw. The program is told once it has taken the changes before that. */
-  private @Nullable RuntimeException failure;
+  /** Why the watch ended. The program is told once it has taken the changes before that. */
+  private @Nullable Throwable failure;
 
   PolledWatch(Runnable onClose) {
     this.onClose = onClose;
@@ -62,8 +70,10 @@ final class PolledWatch {
   }
 
   private synchronized void add(List<Watch.Change> changes) {
-    changes.forEach(change -> untold.putLast(change.id(), change));
-    notifyAll();
+    if (failure == null) {
+      changes.forEach(change -> untold.putLast(change.id(), change));
+      notifyAll();
+    }
   }
 
   private synchronized void addMatches(Matches<Document> matches) {
@@ -76,43 +86,70 @@ final class PolledWatch {
           matches.present().stream()
               .map(it -> new Watch.Change(it.ref().id(), it.version(), Documents.stored(it)))
               .toList());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       failure = e;
       notifyAll();
     }
   }
 
-  /** Waits until there are changes, the time has passed or the watch is closed. */
-  ObjectNode take(long waitMillis) {
-    return Json.object("changes", Json.array(await(waitMillis).stream().map(PolledWatch::print)));
+  /** Ends the watch, because changes that were taken from it did not reach the program. */
+  synchronized void lose(Throwable cause) {
+    failure = cause;
+    batch.clear();
+    untold.clear();
+    notifyAll();
   }
 
-  private synchronized List<Watch.Change> await(long waitMillis) {
+  /**
+   * Waits until there are changes, the time has passed or the watch is closed. A batch that is too
+   * large for one answer goes on in the next.
+   */
+  ObjectNode take(long waitMillis) {
+    if (awaitBatch(waitMillis) instanceof Throwable ending) {
+      return Errors.answer(ending);
+    }
+    ArrayNode changes = Json.MAPPER.createArrayNode();
+    long chars = 0;
+    while (chars < Pipe.ANSWER_CHARS && nextOfBatch() instanceof Watch.Change change) {
+      ObjectNode entry = changes.addObject().put("object", change.id());
+      entry.put("commit", change.version()).putNull("state");
+      chars += CHANGE_CHARS;
+      if (change.value() instanceof byte[] value) {
+        PrintedObject state = PrintedObject.of(value);
+        entry.set("state", state.toNode());
+        chars += state.text().length();
+      }
+    }
+    ObjectNode answer = Json.object("changes", changes);
+    synchronized (this) {
+      return batch.isEmpty() ? answer : answer.put("more", true);
+    }
+  }
+
+  private synchronized Watch.@Nullable Change nextOfBatch() {
+    return batch.poll();
+  }
+
+  /** Begins a batch unless one is under way. Returns the failure, if nothing else is left. */
+  private synchronized @Nullable Throwable awaitBatch(long waitMillis) {
     long began = System.nanoTime();
     long patience = TimeUnit.MILLISECONDS.toNanos(waitMillis);
     try {
       for (long left = patience;
-          left > 0 && untold.isEmpty() && !isClosed && failure == null;
+          left > 0 && batch.isEmpty() && untold.isEmpty() && !isClosed && failure == null;
           left = patience - (System.nanoTime() - began)) {
         TimeUnit.NANOSECONDS.timedWait(this, left);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    if (untold.isEmpty() && failure != null) {
-      throw failure;
+    if (batch.isEmpty()) {
+      untold.values().stream()
+          .sorted(Comparator.comparingLong(Watch.Change::version))
+          .forEachOrdered(batch::add);
+      untold.clear();
     }
-    List<Watch.Change> changes = List.copyOf(untold.values());
-    untold.clear();
-    return changes;
-  }
-
-  private static JsonNode print(Watch.Change change) {
-    byte[] value = change.value();
-    return Json.object()
-        .put("object", change.id())
-        .put("commit", change.version())
-        .set("state", value == null ? NullNode.getInstance() : PrintedObject.of(value).toNode());
+    return batch.isEmpty() ? failure : null;
   }
 
   void close() {

@@ -18,9 +18,6 @@ import java.util.stream.Stream;
 
 /** The calls that any transaction takes. */
 final class ReadCalls {
-  /** An answer ends with the object that takes it past this. */
-  private static final int ANSWER_CHARS = 8 << 20;
-
   private ReadCalls() {}
 
   static ObjectNode perform(ObjectView view, TableQueries queries, ProgramCall call) {
@@ -79,7 +76,7 @@ final class ReadCalls {
     }
     ArrayNode objects = Json.MAPPER.createArrayNode();
     long chars = 0;
-    for (int i = 0; i < ids.length && chars < ANSWER_CHARS; i++) {
+    for (int i = 0; i < ids.length && chars < Pipe.ANSWER_CHARS; i++) {
       PrintedObject printed = view.get(ids[i], PrintedObject.PRINTER);
       if (printed == null) {
         objects.addNull();

@@ -1,0 +1,159 @@
+"""Every declared field is stored and read back, or the class is refused."""
+
+import decimal
+import unittest
+from dataclasses import InitVar, dataclass, field, make_dataclass, replace
+from datetime import datetime, timedelta, timezone
+from functools import cached_property
+from typing import Any
+from uuid import UUID, uuid4
+
+from keelson import Document, OffsetDateTime, Ref, StoredSet
+
+from .cluster import connection
+
+
+class Positive:
+    def __set_name__(self, owner, name):
+        self._name = "_" + name
+
+    def __get__(self, instance, owner):
+        return getattr(instance, self._name, 100)
+
+    def __set__(self, instance, value):
+        setattr(instance, self._name, abs(value))
+
+
+@dataclass(frozen=True, slots=True)
+class Flange:
+    bolts: int
+    grade: str = "A"
+
+
+@dataclass(frozen=True)
+class Gasket:
+    bore: int
+    grade: str = "A"
+
+
+class ClassTest(unittest.TestCase):
+    def setUp(self):
+        self.db = connection("ada")
+
+    def store(self, cls, **fields):
+        return Ref(cls, self.db.update(lambda tx: tx.create(Document(cls.__name__, fields))).id)
+
+    def get(self, ref):
+        return self.db.read(lambda view: view.get(ref))
+
+    def modify(self, ref, **changes):
+        self.db.write(lambda tx: tx.modify(ref, lambda old: replace(old, **changes)))
+        return self.get(Ref(Document, ref.id)).fields
+
+    def test_a_field_with_a_descriptor_reads_as_stored_every_time(self):
+        @dataclass
+        class Pipe:
+            name: str
+            bore: int = Positive()
+
+        ref = self.store(Pipe, name="main", bore=150)
+        self.assertEqual([self.get(ref).bore for _ in range(3)], [150] * 3)
+        self.assertEqual(self.modify(ref, name="riser"), {"name": "riser", "bore": 150})
+
+    def test_a_field_outside_the_constructor_is_refused_unless_marked(self):
+        def tank(**options):
+            notes = field(default_factory=list, **options)
+            return make_dataclass("Tank", [("name", str), ("notes", list[str], notes)])
+
+        for cls in tank(init=False), tank(metadata={"stored": False}):
+            with self.assertRaisesRegex(TypeError, "Tank.notes"):
+                self.get(self.store(cls, name="aft", notes=["leaks"]))
+            with self.assertRaisesRegex(TypeError, "Tank.notes"):
+                self.db.write(lambda tx, cls=cls: tx.create(cls("aft")))
+        ref = self.store(tank(init=False, metadata={"stored": False}), name="aft")
+        self.assertEqual(self.modify(ref, name="fore"), {"name": "fore"})
+
+    def test_a_value_that_would_not_read_back_is_refused(self):
+        @dataclass
+        class Converting:
+            bore: int
+
+            def __post_init__(self):
+                self.bore *= 25
+
+        @dataclass
+        class Demanding:
+            unit: InitVar[str]
+
+        for value in Converting(6), Demanding("inch"):
+            with self.subTest(type(value)), self.assertRaisesRegex(TypeError, "not read back"):
+                self.db.write(lambda tx, value=value: tx.create(value))
+
+    def test_a_value_that_was_read_before_a_field_was_stored_can_be_put_back(self):
+        cls = make_dataclass("Valve", [("gasket", Gasket), ("deck", int, 0)], frozen=True)
+        ref = self.store(cls, gasket={"bore": 4})
+        earlier = self.get(ref)
+        self.modify(ref, deck=3, gasket=Gasket(4, "B"))
+        self.db.write(lambda tx: tx.put(ref, earlier))
+        self.assertEqual(self.modify(ref), {"gasket": {"bore": 4, "grade": "A"}, "deck": 0})
+
+    def test_a_nested_default_stays_absent_in_every_container(self):
+        four, eight = {"bolts": 4}, {"bolts": 8}
+        for hint, stored, value, wanted in (
+            (Flange | None, four, Flange(8), eight),
+            (Flange | Gasket, {"@type": "Flange"} | four, Flange(8), {"@type": "Flange"} | eight),
+            (list[list[Flange]], [[four]], [[Flange(8)]], ((eight,),)),
+            (set[Flange], StoredSet([four]), {Flange(8)}, (eight,)),
+            (dict[str, Flange], {"$a": four}, {"$a": Flange(8)}, {"$a": eight}),
+            (dict[str, Flange], {"a": four}, {"b": Flange(4)}, {"b": four}),
+            (dict[int, Flange], StoredSet([[1, four]]), {1: Flange(8)}, ((1, eight),)),
+            (dict[Flange, int], StoredSet([[four, 1]]), {Flange(4): 2}, ((four, 2),)),
+        ):
+            with self.subTest(hint):
+                ref = self.store(make_dataclass("Valve", [("part", hint)]), part=stored)
+                self.assertEqual(self.modify(ref, part=value), {"part": wanted})
+
+    def test_a_default_that_differs_each_time_is_stored_as_the_program_saw_it(self):
+        ref = self.store(make_dataclass("Tag", [("serial", UUID, field(default_factory=uuid4))]))
+        written = self.db.update(lambda tx: tx.modify(ref, lambda same: same))
+        self.assertEqual(self.get(ref), written)
+
+    def test_a_map_of_characters_is_a_dict_and_keeps_its_form(self):
+        cls = make_dataclass("Ship", [("decks", dict[str, int])])
+        for pairs in [("A", 1), ("$", 2)], []:
+            ref = self.store(cls, decks=StoredSet(pairs))
+            self.assertEqual(self.get(ref).decks, dict(pairs))
+            self.assertEqual(self.modify(ref, decks={"$": 3}), {"decks": (("$", 3),)})
+
+    def test_nothing_that_can_be_changed_is_shared_between_reads(self):
+        def add_notes(self):
+            object.__setattr__(self, "notes", [])
+
+        for fields, namespace in (
+            ([("notes", Any, field(default_factory=list))], {}),
+            ([("notes", tuple[str, ...], field(default_factory=list))], {}),
+            ([], {"__post_init__": add_notes}),
+            ([], {"notes": cached_property(lambda self: [])}),
+        ):
+            with self.subTest((fields, namespace)):
+                ref = self.store(make_dataclass("Pipe", fields, namespace=namespace, frozen=True))
+                self.get(ref).notes.append("approved")
+                self.assertEqual(self.get(ref).notes, [])
+
+    def test_an_immutable_value_is_decoded_once(self):
+        cls = make_dataclass("Pipe", [("ends", tuple[Flange, ...]), ("rest", Any)], frozen=True)
+        ref = self.store(cls, ends=[{"bolts": 4}], rest={"a": [1]})
+        self.assertTrue(self.db.read(lambda view: view.get(ref) is view.get(ref)))
+
+    def test_the_programs_decimal_context_changes_no_value(self):
+        cls = make_dataclass("Cure", [("time", timedelta), ("limit", float)])
+        with decimal.localcontext(prec=3, traps=[decimal.FloatOperation]):
+            for time in timedelta(20, 7, 1), -timedelta(20, 7, 1), timedelta(microseconds=-1):
+                for value in cls(time, 1.0), cls(time, float("-inf")):
+                    ref = self.db.update(lambda tx, value=value: tx.create(value))
+                    self.assertEqual(self.get(ref), value)
+
+    def test_an_offset_of_under_a_minute_reads_back(self):
+        cls = make_dataclass("Survey", [("at", OffsetDateTime)])
+        value = cls(datetime(2027, 1, 1, tzinfo=timezone(timedelta(seconds=30))))
+        self.assertEqual(self.get(self.db.update(lambda tx: tx.create(value))), value)
