@@ -36,10 +36,10 @@ class DatabaseReplacedError(KeelsonError):
 class InDoubtError(KeelsonError):
     """A commit was sent and its outcome is not known. It may have committed."""
 
-    def __init__(self, message: str, transaction: str | None = None) -> None:
+    def __init__(self, message: str, transaction: str = "") -> None:
         super().__init__(message)
         self.transaction = transaction
-        """What to pass to `Database.resolve`. None if the bridge died: look at the data."""
+        """What to pass to `Database.resolve`, on a new connection if the bridge died."""
 
 
 class LimitExceededError(KeelsonError):

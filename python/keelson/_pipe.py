@@ -14,11 +14,13 @@ import threading
 from queue import Empty, SimpleQueue
 from typing import Any
 
-from ._errors import BridgeError, error_in
+from ._errors import BridgeError, InDoubtError, KeelsonError, error_in
 
 Message = dict[str, Any]
 
 _ID = re.compile(rb'\{"id":(\d+)')
+_SENDING = re.compile(rb'\{"id":(\d+),"sending":"([^"]+)"\}\n')
+_SENDING_BYTES = 200
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
 
 
@@ -28,10 +30,12 @@ class Call:
     def __init__(self, message: Message) -> None:
         self.id: int = message["id"]
         self.unwritten = (_ENCODER.encode(message) + "\n").encode()
-        self._outcome: bytes | BridgeError | None = None
+        self.transaction: str | None = None
+        """The id of the last commit that the bridge has sent for this call."""
+        self._outcome: bytes | KeelsonError | None = None
         self._waiters: list[SimpleQueue[None]] = []
 
-    def settle(self, outcome: bytes | BridgeError) -> None:
+    def settle(self, outcome: bytes | KeelsonError) -> None:
         self._outcome = self._outcome or outcome
         for waiter in self._waiters.copy():
             waiter.put(None)
@@ -53,7 +57,7 @@ class Call:
         """Waits for the answer, which may be an error."""
         while self._outcome is None:
             self.wait()
-        if isinstance(self._outcome, BridgeError):
+        if isinstance(self._outcome, KeelsonError):
             raise self._outcome
         answer: Message = json.loads(self._outcome)
         return answer
@@ -125,20 +129,26 @@ class Pipe:
         for line in self._answers:
             if not line.endswith(b"\n"):
                 break
-            head = _ID.match(line)
-            waiting = self._waiting.pop(int(head[1]), None) if head else None
-            if waiting is None:
-                why = f"The bridge sent something that answers no call: {line[:300]!r}"
+            # No commit's id may be missed, even behind what a crashing JVM prints.
+            sending = _SENDING.search(line[-_SENDING_BYTES:])
+            if sending and (call := self._waiting.get(int(sending[1]))):
+                call.transaction = sending[2].decode()
+            elif (head := _ID.match(line)) and (call := self._waiting.pop(int(head[1]), None)):
+                call.settle(line)
+            else:
+                why = why or f"The bridge sent something that answers no call: {line[:300]!r}"
                 self._process.kill()
-                break
-            waiting.settle(line)
         code = self._process.wait()
         self._why_closed = why or _ending(code)
         self._outbox.put(None)
         self._writer.join()
         self._answers.close()
         for call in self._waiting.copy().values():
-            call.settle(BridgeError(self._why_closed))
+            if call.transaction:
+                message = f"The commit may have happened. {self._why_closed}"
+                call.settle(InDoubtError(message, call.transaction))
+            else:
+                call.settle(BridgeError(self._why_closed))
 
 
 def _ending(exit_code: int) -> str:

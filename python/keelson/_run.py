@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable
 from typing import TypeVar
 
-from ._errors import BridgeError, InDoubtError, error_in
+from ._errors import BridgeError, error_in
 from ._pipe import Call, Message, Pipe
 
 T = TypeVar("T")
@@ -62,14 +62,10 @@ class Exchange:
         self._kind = kind
         self._at = at
         self._id = pipe.new_id()
-        self._is_committing = False
         self.has_ended = False
 
     def send(self, op: str, arguments: Message) -> Call:
-        self._is_committing = False
-        answer = self._pipe.send(op, {"tx": self._id, **arguments})
-        self._is_committing = op == "commit" and self._kind == "update"
-        return answer
+        return self._pipe.send(op, {"tx": self._id, **arguments})
 
     def complete(self, body: Callable[[Run], T]) -> tuple[T, int]:
         """Returns the result of the run that committed, and the commit's number."""
@@ -86,10 +82,6 @@ class Exchange:
                     # It may be another transaction's, while the bridge still has this run's writes.
                     if not run.end_for_rerun():
                         raise
-        except BridgeError as error:
-            if self._is_committing:
-                raise InDoubtError(f"The commit may have happened. {error}") from error
-            raise
         finally:
             if not self.has_ended:
                 with contextlib.suppress(BridgeError):
@@ -102,4 +94,4 @@ class Exchange:
             if run.can_abort():
                 run.call("abort")  # If the error came of stale data, the body runs again.
             raise
-        return result, run.call("commit")["commit"]
+        return result, run.call("commit", announce=True)["commit"]

@@ -1,11 +1,15 @@
+import itertools
 import re
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, make_dataclass
 from pathlib import Path
+from unittest import mock
 
 import keelson
 from keelson import Ref, Root
+from keelson._launch import start_bridge
 
 from .cluster import ADDRESSES, connection, java
 
@@ -210,6 +214,21 @@ class TransactionTest(unittest.TestCase):
             db.update(body)
         self.assertEqual(self.value(), 0)
 
+    def test_a_thousand_transactions_can_be_open_at_once(self):
+        all_open = threading.Barrier(1000)
+
+        def read_twice():
+            try:
+                for _ in range(2):
+                    db.read(lambda view: all_open.wait())
+            except keelson.KeelsonError:
+                all_open.abort()
+                raise
+
+        with keelson.connect(*ADDRESSES, timeout=14) as db, ThreadPoolExecutor(1000) as threads:
+            for done in [threads.submit(read_twice) for _ in range(1000)]:
+                done.result()
+
     def test_the_manuals_program_runs(self):
         self.run_page("../docs/develop/languages.md")
 
@@ -222,6 +241,27 @@ class TransactionTest(unittest.TestCase):
         program, count = re.subn(r"keelson.connect\(.*\)", "connection('ada')", program)
         self.assertEqual(count, 1)
         exec(program, {"connection": connection, "__name__": __name__})
+
+
+class DyingBridgeTest(unittest.TestCase):
+    def test_a_commit_whose_answer_dies_with_the_bridge_can_be_resolved(self):
+        other = connection("ben")
+        ref = other.update(lambda tx: tx.create(Count(0)))
+        bridge = start_bridge()
+
+        def until_the_commits_answer(answers):
+            with answers:
+                yield from itertools.takewhile(lambda line: b'"commit":' not in line, answers)
+                bridge.kill()
+
+        bridge.stdout = until_the_commits_answer(bridge.stdout)
+        with (
+            mock.patch("keelson._database.start_bridge", return_value=bridge),
+            keelson.connect(*ADDRESSES) as db,
+            self.assertRaises(keelson.InDoubtError) as doubt,
+        ):
+            db.write(lambda tx: add(tx, ref, 1))
+        self.assertIsInstance(other.resolve(doubt.exception.transaction), keelson.Committed)
 
 
 class WithoutQuorumTest(unittest.TestCase):

@@ -2,6 +2,7 @@ package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Outcome;
 import dev.keelson.objects.Keelson;
 import dev.keelson.protocol.ReleaseNumber;
@@ -13,10 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,12 +33,14 @@ public final class Bridge {
   private static final long STACK_BYTES = 16 << 20;
 
   /** Each open transaction, and each other call that is not answered yet, has a thread. */
-  private static final int MOST_THREADS = 1000;
+  private static final int MOST_OPEN = 1000;
 
   private final Pipe pipe;
-  private final ExecutorService threads =
-      new ThreadPoolExecutor(
-          0, MOST_THREADS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), Bridge::newThread);
+  private final ExecutorService threads = Executors.newCachedThreadPool(Bridge::newThread);
+
+  /** Each is given back before its answer is sent, so the program's next call finds it free. */
+  private final Semaphore places = new Semaphore(MOST_OPEN);
+
   private final Map<Long, RemoteBody> transactions = new ConcurrentHashMap<>();
   private final Map<Long, PolledWatch> watches = new ConcurrentHashMap<>();
   private @Nullable Keelson connection;
@@ -99,7 +100,14 @@ public final class Bridge {
         if (call.op().equals("update") && call.has("at")) {
           throw new IllegalArgumentException("The past can only be read");
         }
-        RemoteBody body = new RemoteBody(pipe, call, () -> transactions.remove(call.id()));
+        RemoteBody body =
+            new RemoteBody(
+                pipe,
+                call,
+                () -> {
+                  transactions.remove(call.id());
+                  places.release();
+                });
         open(transactions, call, body, () -> body.run(db));
       }
       case "watch" -> {
@@ -127,7 +135,7 @@ public final class Bridge {
       case "changes" -> {
         PolledWatch watch = watchOf(call);
         long millis = call.has("waitMillis") ? call.number("waitMillis") : Long.MAX_VALUE;
-        threads.execute(() -> answer(call, () -> watch.take(millis), watch::lose));
+        start(() -> answer(call, () -> watch.take(millis), watch::lose));
       }
       case "unwatch" -> {
         watchOf(call).close();
@@ -147,11 +155,18 @@ public final class Bridge {
       throw new IllegalArgumentException("The id " + call.id() + " is still in use");
     }
     try {
-      threads.execute(work);
-    } catch (RejectedExecutionException e) {
+      start(work);
+    } catch (LimitExceededException e) {
       all.remove(call.id());
       throw e;
     }
+  }
+
+  private void start(Runnable work) {
+    if (!places.tryAcquire()) {
+      throw new LimitExceededException("Too many transactions and calls are open at once");
+    }
+    threads.execute(work);
   }
 
   private void openWatch(ProgramCall call, Function<PolledWatch, ObjectNode> start) {
@@ -160,7 +175,7 @@ public final class Bridge {
   }
 
   private void answerLater(ProgramCall call, Supplier<ObjectNode> work) {
-    threads.execute(() -> answer(call, work));
+    start(() -> answer(call, work));
   }
 
   private void answer(ProgramCall call, Supplier<ObjectNode> work) {
@@ -169,7 +184,13 @@ public final class Bridge {
 
   private void answer(ProgramCall call, Supplier<ObjectNode> work, Consumer<Throwable> onFailure) {
     try {
-      pipe.send(call, work.get());
+      ObjectNode answer;
+      try {
+        answer = work.get();
+      } finally {
+        places.release();
+      }
+      pipe.send(call, answer);
     } catch (RuntimeException | Error e) {
       onFailure.accept(e);
       pipe.send(call, Errors.answer(e));

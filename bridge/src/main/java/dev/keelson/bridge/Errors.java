@@ -15,7 +15,6 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.objects.WrongTypeException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.RejectedExecutionException;
 
 /** The protocol's names for what can go wrong. */
 final class Errors {
@@ -31,10 +30,16 @@ final class Errors {
       case InDoubtException e -> answer.put("transaction", e.transactionId());
       case ConflictException e -> answer.put("object", e.id());
       case ConstraintException e -> answer.set("members", Json.MAPPER.valueToTree(e.members()));
-      case RejectedExecutionException e ->
-          answer.put("message", "Too many transactions and calls are open at once");
       default -> answer;
     };
+  }
+
+  /** A failure that the library did not foresee says nothing about a commit that was sent. */
+  static ObjectNode answerToCommit(Throwable failure, String transaction) {
+    return answer(
+        kindOf(failure).equals("Internal")
+            ? new InDoubtException(transaction, "The commit may have happened. " + failure)
+            : failure);
   }
 
   /** Whether only the call is refused, and its transaction may go on. */
@@ -53,7 +58,6 @@ final class Errors {
       case DatabaseReplacedException e -> "DatabaseReplaced";
       case InDoubtException e -> "InDoubt";
       case LimitExceededException e -> "LimitExceeded";
-      case RejectedExecutionException e -> "LimitExceeded";
       case ArithmeticException e -> "LimitExceeded";
       case LockedException e -> "Locked";
       case NoSuchObjectException e -> "NoSuchObject";

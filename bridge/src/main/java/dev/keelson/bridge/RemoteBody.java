@@ -2,12 +2,16 @@ package dev.keelson.bridge;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Commit;
+import dev.keelson.objects.Documents;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
+import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction whose body is in the program. The library runs it like any other body, so reruns,
@@ -25,12 +29,18 @@ final class RemoteBody {
 
   private static final String CANCEL = "cancel";
 
+  /** A body whose program is silent for this long stops keeping others from starting. */
+  private static final long IDLE_MILLIS = 100;
+
   private final Pipe pipe;
   private final Runnable onEnd;
   private final BlockingQueue<ProgramCall> calls = new LinkedBlockingQueue<>();
 
   /** The call that was taken last. Only the transaction's thread uses it. */
   private ProgramCall current;
+
+  /** The id of the commit that this run sent last. */
+  private @Nullable String sent;
 
   private int runs;
   private boolean hasEnded;
@@ -68,11 +78,11 @@ final class RemoteBody {
   void run(Keelson db) {
     ObjectNode answer = Json.object();
     try {
-      answer.put("commit", current.op().equals("read") ? read(db) : db.write(this::serve));
+      answer.put("commit", current.op().equals("read") ? read(db) : db.write(this::serveUpdate));
     } catch (Aborted e) {
       // The answer only says that it has ended.
     } catch (RuntimeException | Error e) {
-      answer = Errors.answer(e);
+      answer = sent == null ? Errors.answer(e) : Errors.answerToCommit(e, sent);
     }
     onEnd.run();
     pipe.send(current, answer.put("ended", true));
@@ -99,17 +109,31 @@ final class RemoteBody {
         });
   }
 
+  private void serveUpdate(ObjectTransaction tx) {
+    sent = null;
+    Documents.tellBeforeCommit(tx, this::announce);
+    serve(tx);
+  }
+
+  /** The line is in the pipe before the commit leaves, so the program has it if the bridge dies. */
+  private void announce(String transaction) {
+    sent = transaction;
+    if (current.flag("announce")) {
+      pipe.send(current, Json.object().put("sending", transaction));
+    }
+  }
+
   private void serve(ObjectView view) {
     if (current.op().equals(CANCEL)) {
       throw new Aborted();
     }
     TableQueries queries = new TableQueries(view);
-    answerAndTakeNext(Json.object().put("run", ++runs));
+    answerAndTakeNext(view, Json.object().put("run", ++runs));
     while (!current.op().equals("commit")) {
       if (current.op().equals("abort") || current.op().equals(CANCEL)) {
         throw new Aborted();
       }
-      answerAndTakeNext(perform(view, queries));
+      answerAndTakeNext(view, perform(view, queries));
     }
   }
 
@@ -124,11 +148,16 @@ final class RemoteBody {
     }
   }
 
-  private void answerAndTakeNext(ObjectNode answer) {
+  private void answerAndTakeNext(ObjectView view, ObjectNode answer) {
     isProgramsTurn.set(true);
     pipe.send(current, answer);
     try {
-      current = calls.take();
+      ProgramCall next = calls.poll(IDLE_MILLIS, TimeUnit.MILLISECONDS);
+      if (next == null) {
+        Documents.noteIdle(view);
+        next = calls.take();
+      }
+      current = next;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException(e);

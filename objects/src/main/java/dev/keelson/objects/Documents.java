@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -38,6 +39,21 @@ public final class Documents {
   /** A changed object as it is stored, or null if it was deleted. */
   public static byte @Nullable [] stored(Change<?> change) {
     return change.bytes();
+  }
+
+  /**
+   * Has the listener told, before each commit of this run is sent, the id that resolves it. A later
+   * id means that the earlier one will never commit.
+   */
+  public static void tellBeforeCommit(ObjectTransaction tx, Consumer<String> listener) {
+    ((Attempt) tx.view()).tellBeforeCommit(listener);
+  }
+
+  /** Says that a body is waiting for its program, so that other transactions may start. */
+  public static void noteIdle(ObjectView view) {
+    if (view.view() instanceof Attempt attempt) {
+      attempt.leavePlace();
+    }
   }
 
   /** The set with this id. Its type is checked when it is read or changed. */

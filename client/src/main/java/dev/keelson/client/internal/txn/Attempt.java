@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,12 @@ public class Attempt extends OnlineView {
   private static final long RECENT_INDEX_NANOS = 100_000_000;
 
   final PageMasks reads = cache.takeReadSet();
+
+  /** Its call's place among those that run, if it has one of its own. */
+  ConcurrencyLimiter.@Nullable Permit permit;
+
+  /** Is given the id of each commit before that is sent. */
+  @Nullable Consumer<String> beforeCommit;
 
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
@@ -294,6 +301,18 @@ public class Attempt extends OnlineView {
   public final void moveOnlyWhile(BooleanSupplier condition) {
     mayMove = condition;
     isFreeToMove = false;
+  }
+
+  /** For a body in another process, which may outlive this one and then needs the id. */
+  public final void tellBeforeCommit(Consumer<String> listener) {
+    beforeCommit = listener;
+  }
+
+  /** For a body that is known to be waiting, and so need not keep other calls from starting. */
+  public final void leavePlace() {
+    if (permit != null) {
+      permit.close();
+    }
   }
 
   /** Ends the reading. All waits from here on share this deadline. */

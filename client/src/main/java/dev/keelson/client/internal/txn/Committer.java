@@ -131,6 +131,7 @@ public final class Committer {
               tx.message,
               tx.defers(),
               tx.deferredReads());
+      announce(tx, incarnation, id);
       Reply outcome = send(incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
@@ -146,6 +147,17 @@ public final class Committer {
       } else if (!locks.isOutdated(credentials, refused)) {
         throw Caller.exceptionFor(refused);
       }
+    }
+  }
+
+  private void announce(Tx tx, Incarnation incarnation, TxId id) {
+    try {
+      if (tx.beforeCommit != null) {
+        tx.beforeCommit.accept(new Doubt(session.identityOf(incarnation.cache), id).text());
+      }
+    } catch (RuntimeException | Error e) {
+      incarnation.settle(id);
+      throw e;
     }
   }
 

@@ -97,7 +97,7 @@ public final class Runner {
     T value;
     // A nested read runs in its outer call's place, and waiting would only hold that up.
     try (var permit = isNested ? null : readLimiter.enter(deadline)) {
-      value = read(cache, body, deadline, attempt -> {});
+      value = read(cache, body, deadline, permit, attempt -> {});
       readLimiter.onCommitted(false);
     }
     if (!isNested) {
@@ -139,6 +139,7 @@ public final class Runner {
           edit.cache,
           body,
           shared.fetcher.newDeadline(),
+          null,
           ended -> attempts.add(new Draft.ReadApart(ended.reads.toSet(), ended.snapshot())));
     } finally {
       if (!attempts.isEmpty()) {
@@ -148,9 +149,13 @@ public final class Runner {
   }
 
   private <T extends @Nullable Object> T read(
-      Cache cache, Function<View, T> body, Deadline deadline, Consumer<Attempt> onEnded) {
+      Cache cache,
+      Function<View, T> body,
+      Deadline deadline,
+      @Nullable Permit permit,
+      Consumer<Attempt> onEnded) {
     try (PullPolicy.Use use = cache.beginUse()) {
-      return read(cache, body, deadline, onEnded, use);
+      return read(cache, body, deadline, permit, onEnded, use);
     }
   }
 
@@ -163,6 +168,7 @@ public final class Runner {
       Cache cache,
       Function<View, T> body,
       Deadline deadline,
+      @Nullable Permit permit,
       Consumer<Attempt> onEnded,
       PullPolicy.Use use) {
     long present =
@@ -172,6 +178,7 @@ public final class Runner {
     Attempt earlier = null;
     while (true) {
       Attempt attempt = new Attempt(session, shared.fetcher, cache, present, shared.heat.forRead());
+      attempt.permit = permit;
       boolean first = earlier == null;
       if (earlier != null) {
         attempt.beLastAfter(earlier);
@@ -235,6 +242,7 @@ public final class Runner {
         boolean mayBeLast = attempts >= SURE_ATTEMPTS;
         boolean wasTooLong = reserver.isTooLong();
         Tx tx = new Tx(shared, cache, present, start, mayBeLast || wasTooLong);
+        tx.permit = permit;
         tx.reserveThrough(reserver);
         try {
           // While others wait, what has gone stale comes in one round trip instead of many.
