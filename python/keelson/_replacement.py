@@ -1,6 +1,7 @@
 """Judges a write against the stored object that it replaces, at every depth.
 
 Only the two values count. Where the program got the new one, or any part of it, does not.
+Java has the same rules in `NestedAbsences` and `Carriers`.
 """
 
 from collections import Counter, defaultdict
@@ -55,9 +56,10 @@ class Original(Reading):
     def _fit_any(self, new: list[Json], old: list[Json]) -> None:
         """Fits values that may have changed places, as the elements of a collection may.
 
-        One that is unchanged answers to its equal. Any of the others may replace any other.
+        One that is unchanged answers to its equal. Any other answers to those that are gone, or if
+        none is, to all.
         """
-        if len(new) == len(old) == 1:
+        if not new or len(old) <= 1:
             return self._fit(new, old)
         groups = _grouped(_with_identities(new, old), _with_identities(old, new))
         changed, replaced = [], []
@@ -71,20 +73,21 @@ class Original(Reading):
                 self._fit(equal_new, equal_old)
             else:
                 changed += equal_new
-        self._fit(changed, replaced)
+        self._fit(changed, replaced or old)
 
     def _fit(self, new: list[Json], old: list[Json]) -> None:
         """Gives new values the stored form on which all that they may replace agree."""
         if not new or not old:
             return
-        added, removed = [], []
+        added, removed, old_values = [], [], []
         for place, (after, before) in _grouped(_parts(new), _parts(old)).items():
-            if after and before:
-                self._fit_any(after, before)
-            elif isinstance(place, _MapKey):
-                added += after
-                removed += before
-        self._fit_any(added, removed)
+            self._fit_any(after, before)
+            if isinstance(place, _MapKey):
+                old_values += before
+                if not (after and before):
+                    added += after
+                    removed += before
+        self._fit_any(added, removed or old_values)
         for after, before in _grouped(_by_class(new), _by_class(old)).values():
             if after and before:
                 _keep_blanks(after, list(map(self._source, before)))

@@ -10,11 +10,11 @@ import java.lang.annotation.Target;
  * collection, or else null. Without the mark they are refused, unless the field is an {@code
  * Optional}.
  *
- * <p>A field of the object itself stays absent for as long as it is written as its default. In a
- * nested record, the mark agrees to storing the default.
+ * <p>The field stays absent for as long as it is written as its default. In a nested record, it
+ * does so if every stored record that the written one may replace lacks it.
  *
- * <p>To store the default in the object itself, use {@link ObjectTransaction#forcePut}. Whatever a
- * constructor changes, such as supplying another default, counts as an edit and is stored.
+ * <p>To store the default, use {@link ObjectTransaction#forcePut}. Whatever a constructor changes,
+ * such as supplying another default, counts as an edit and is stored.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

@@ -99,7 +99,7 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
-  void aPointWithoutAHeightGetsOneOnlyIfTheMarkAgrees() {
+  void aPointWithoutAHeightGetsNone() {
     record Point(int x, int z) {}
     record Route(List<Point> points) {}
     record MarkedPoint(int x, @MayBeAbsent int z) {}
@@ -109,7 +109,16 @@ class AbsentFieldsTest extends SharedObjects {
     var moved = new Route(List.of(new Point(11, 0), new Point(12, 0)));
     assertRefused(tx -> tx.put(route, moved), "field points", "no field z");
     modify(route.as(MarkedRoute.class), same -> same);
-    assertThat(json(route)).isEqualTo("{'points':[{'x':1,'z':0},{'x':2,'z':0}]}");
+    assertThat(json(route)).isEqualTo("{'points':[{'x':1},{'x':2,'z':0}]}");
+  }
+
+  @Test
+  void aDefaultStaysAbsentOrNullAtAnyDepth() {
+    record Link(int x, @MayBeAbsent int y, @MayBeAbsent int z, Optional<Link> next) {}
+    String chain = "{'x':1,'y':null,'next':".repeat(200) + "{'x':2}" + "}".repeat(200);
+    Ref<Link> link = imported(Link.class, chain);
+    modify(link, same -> same);
+    assertThat(json(link)).isEqualTo(chain);
   }
 
   @Test

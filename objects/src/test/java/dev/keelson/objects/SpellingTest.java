@@ -52,6 +52,13 @@ class SpellingTest extends SharedObjects {
   }
 
   @Test
+  void aDoubleIsWholeWithAnyNumberOfDigits() {
+    assertKept("0.10000000000000001", Wide.class);
+    assertKept("1.000000000000000056e-01", Wide.class);
+    assertKept("0.10000000000000000555", Wide.class);
+  }
+
+  @Test
   void aNumberThatIsRoundedIsNotWritten() {
     Map<Object, Class<?>> rounded =
         Map.of(
@@ -124,10 +131,35 @@ class SpellingTest extends SharedObjects {
   }
 
   @Test
-  void aShortDecimalDoesNotGetTheDigitsOfAFloatThatWasRemoved() {
-    Ref<Curve> curve = store(new Curve(List.of(), new double[] {0.1f, 0.1}, "a"));
-    modify(curve.as(FloatCurve.class), old -> new FloatCurve(List.of(), new float[] {0.1f}, "a"));
-    assertThat(read(curve).knots()).containsExactly(0.1);
+  void anEditThatLeavesOpenWhichOfTwoNumbersStaysIsRefused() {
+    Ref<Curve> curve = store(new Curve(List.of(), new double[] {0.1f, 0.1, 5}, "a"));
+    for (float[] knots : new float[][] {{0.1f, 5}, {5, 0.1f, 0.1f}}) {
+      assertRefused(
+          tx -> tx.put(curve.as(FloatCurve.class), new FloatCurve(List.of(), knots, "a")),
+          "Curve.knots",
+          "forcePut");
+    }
+    assertThat(read(curve).knots()).containsExactly(0.1f, 0.1, 5);
+  }
+
+  @Test
+  void recordsThatChangePlacesKeepTheirSpellings() {
+    var points = List.of(new Wide(0.1f), new Wide(0.1), new Wide(5));
+    for (var some : List.of(points, points.subList(0, 2))) {
+      Ref<Curve> curve = store(new Curve(some, new double[0], "a"));
+      modify(
+          curve.as(FloatCurve.class),
+          old -> new FloatCurve(old.points().reversed(), old.knots(), "a"));
+      assertThat(read(curve).points()).isEqualTo(some.reversed());
+    }
+  }
+
+  @Test
+  void aNegativeZeroKeepsItsSignAndGivesItToNoOtherField() {
+    record Offset(BigDecimal x, int y, long z, List<BigDecimal> more) {}
+    Ref<Offset> offset = imported(Offset.class, "{'x':-0.0,'y':-0.0,'z':1,'more':[0,-0.0]}");
+    modify(offset, old -> new Offset(old.x(), old.y(), 0, old.more()));
+    assertThat(json(offset)).isEqualTo("{'x':-0.0,'y':-0.0,'z':0,'more':[0,-0.0]}");
   }
 
   @Test

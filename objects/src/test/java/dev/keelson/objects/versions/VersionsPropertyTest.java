@@ -50,6 +50,7 @@ class VersionsPropertyTest {
     REFUSED,
     REFUSED_FOR_A_PASTED_PART,
     REFUSED_FOR_AN_OLD_SET,
+    REFUSED_FOR_NESTED_FIELDS,
     STORED,
     STORED_WITH_UNKNOWN_FIELDS,
     STORED_WITH_AN_OLD_SET,
@@ -196,12 +197,13 @@ class VersionsPropertyTest {
       assertStored(leavingAbsent(tool, read, meant.tree, before), copy, meant.hasOldSet);
       return Outcome.STORED;
     }
-    return put(tx, tool, ref, choice < 5 ? read : edited, tool.meaning(read).hasOldSet);
+    return put(tx, tool, ref, choice < 5 ? read : edited, read);
   }
 
   /** Writes a value over an object that the tool has read whole. */
-  private Outcome put(
-      ObjectTransaction tx, Tool tool, Ref<Object> ref, Object value, boolean hadOldSet) {
+  private Outcome put(ObjectTransaction tx, Tool tool, Ref<Object> ref, Object value, Object read) {
+    WriteModel seen = tool.meaning(read);
+    boolean hadOldSet = seen.hasOldSet;
     ObjectNode before = stored(tx, ref.id());
     WriteModel meant = tool.meaning(value);
     Runnable put = () -> tx.put(ref, value);
@@ -214,6 +216,9 @@ class VersionsPropertyTest {
     } else if (!before.propertyStream().allMatch(field -> meant.tree.has(field.getKey()))) {
       assertRefused(tx, ref.id(), put);
       return Outcome.REFUSED;
+    } else if (NestedModel.mayDropUnknownFields(seen, meant)) {
+      assertRefused(tx, ref.id(), put);
+      return Outcome.REFUSED_FOR_NESTED_FIELDS;
     }
     try {
       put.run();
@@ -224,10 +229,13 @@ class VersionsPropertyTest {
       assertStored(before, stored(tx, ref.id()), false);
       return Outcome.REFUSED_FOR_AN_OLD_SET;
     }
+    ObjectNode after = stored(tx, ref.id());
+    NestedModel.leaveAbsent(meant, meant.tree, after, List.of(before));
     assertStored(
-        leavingAbsent(tool, value, meant.tree, before),
-        stored(tx, ref.id()),
-        hadOldSet || meant.hasOldSet);
+        leavingAbsent(tool, value, meant.tree, before), after, hadOldSet || meant.hasOldSet);
+    if (value.equals(read)) {
+      assertThat(nodesIn(after)).as("%s became %s", before, after).isEqualTo(nodesIn(before));
+    }
     if (meant.hasOldSet) {
       return Outcome.STORED_WITH_AN_OLD_SET;
     }
@@ -246,6 +254,10 @@ class VersionsPropertyTest {
     tx.forcePut(ref, value);
     assertStored(tool.meaning(value).tree, stored(tx, ref.id()), false);
     return Outcome.FORCED;
+  }
+
+  private static int nodesIn(JsonNode tree) {
+    return 1 + tree.valueStream().mapToInt(VersionsPropertyTest::nodesIn).sum();
   }
 
   private static boolean hasUnknownFields(Object record) {

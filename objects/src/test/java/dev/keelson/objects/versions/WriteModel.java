@@ -22,6 +22,7 @@ import dev.keelson.objects.versions.Shape.Text;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,12 @@ final class WriteModel {
 
   /** The records and sets in it that were read in part. */
   final List<Object> readInPart = new ArrayList<>();
+
+  /** The records in it that end with {@code UnknownFields}. */
+  final List<Object> carriers = new ArrayList<>();
+
+  /** For each record's node, the fields that hold their defaults. */
+  final IdentityHashMap<JsonNode, List<String>> defaults = new IdentityHashMap<>();
 
   boolean hasFallback;
 
@@ -132,9 +139,16 @@ final class WriteModel {
       return node;
     }
     List<Object> parts = Editor.partsOf(value);
+    defaults.put(node, new ArrayList<>());
     for (int i = 0; i < record.fields().size(); i++) {
       Field field = record.fields().get(i);
       node.set(field.name(), tree(field.shape(), parts.get(i)));
+      if (ReadModel.isDefault(field.shape(), parts.get(i))) {
+        defaults.get(node).add(field.name());
+      }
+    }
+    if (record.carries()) {
+      carriers.add(value);
     }
     if (record.carries() && !((UnknownFields) parts.getLast()).isEmpty()) {
       node.setAll(reads.unknown.get(parts.getLast()));

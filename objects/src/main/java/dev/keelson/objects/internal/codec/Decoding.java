@@ -31,14 +31,25 @@ final class Decoding extends CborInput {
   List<OldSets.Read> oldSets = List.of();
 
   // Of the object itself.
+  int objectStart;
   Gaps gaps = Gaps.NONE;
   List<Absence> absences = List.of();
   CarriedFields unknownFields = CarriedFields.NONE;
 
+  // Of the records in it.
+  boolean hasNestedAbsences;
+  boolean hasNestedUnknownFields;
+
+  /** Those of the record that is about to be constructed, whatever its constructor keeps. */
+  CarriedFields lastUnknownFields = CarriedFields.NONE;
+
+  /** The records that end with {@code UnknownFields}, if they are asked for. */
+  @Nullable Carriers carriers;
+
   /** How many numbers need {@link Spellings}. */
   int respelled;
 
-  /** Where every float and double is, if that is asked for. */
+  /** Where every float, double and zero is, if that is asked for. */
   @Nullable List<Spellings.Real> reals;
 
   /** The heap that its entries in {@link GapTable}s take. */
@@ -54,6 +65,20 @@ final class Decoding extends CborInput {
   Decoding(byte[] bytes, byte @Nullable [] original) {
     super(bytes, 0);
     this.original = original;
+  }
+
+  /** A reading from an offset, whose values will not reach the program. */
+  static Decoding from(byte[] bytes, int at) {
+    Decoding in = new Decoding(bytes, null);
+    in.at = at;
+    return in;
+  }
+
+  /** Another reading of the same object's fields. */
+  Decoding again() {
+    Decoding in = from(bytes, objectStart);
+    in.bareArray = bareArray;
+    return in;
   }
 
   /** Goes into an array or a map. */

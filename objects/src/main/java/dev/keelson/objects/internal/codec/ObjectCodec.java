@@ -169,6 +169,7 @@ public final class ObjectCodec<T> implements Decoder<T> {
     if (!in.is(Cbor.MAP)) {
       throw new CborInput.Irregular();
     }
+    in.objectStart = in.at;
     return record.read(in);
   }
 

@@ -193,6 +193,9 @@ public final class RecordBinding implements Binding {
       in.entriesLeft--;
     }
     Object record = construct(in);
+    if (in.carriers != null && carries()) {
+      in.carriers.add(this, record, in.lastUnknownFields);
+    }
     if (in.entriesLeft > 0 || in.places != null) {
       stored.finish(in);
     }
@@ -235,8 +238,11 @@ public final class RecordBinding implements Binding {
       unknown = CarriedFields.read(this, in);
       if (in.isInObjectItself()) {
         in.unknownFields = unknown;
+      } else {
+        in.hasNestedUnknownFields |= !unknown.isEmpty();
       }
     }
+    in.lastUnknownFields = unknown;
     return Objects.requireNonNull(carrier).component.wrap(unknown);
   }
 

@@ -51,6 +51,8 @@ public record RecordField(
       throw missing();
     } else if (in.isInObjectItself()) {
       in.noteAbsence(new Absence(this, found));
+    } else {
+      in.hasNestedAbsences = true;
     }
     return false;
   }

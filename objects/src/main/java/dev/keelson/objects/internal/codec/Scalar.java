@@ -62,8 +62,15 @@ public non-sealed class Scalar implements Binding {
   }
 
   private Object readNoting(Decoding in) {
+    int start = in.at;
     JsonNode stored = in.node();
     Object value = read(stored);
+    if (value instanceof Number && !(value instanceof Float || value instanceof Double)) {
+      in.respelled += Spellings.isNegativeZero(stored) ? 1 : 0;
+      if (in.reals != null && stored.decimalValue().signum() == 0) {
+        in.reals.add(new Spellings.Real(Spellings.ZERO, start, in.at));
+      }
+    }
     noteLoss(in, value, stored);
     return value;
   }
@@ -134,11 +141,11 @@ public non-sealed class Scalar implements Binding {
   }
 
   final long readLong(Decoding in) {
-    return in.isLong() ? in.integer() : (Long) readPrimitive(in);
+    return in.isLong() && in.reals == null ? in.integer() : (Long) readPrimitive(in);
   }
 
   final int readInt(Decoding in) {
-    if (in.isLong()) {
+    if (in.isLong() && in.reals == null) {
       int start = in.at;
       long value = in.integer();
       if (value == (int) value) {

@@ -107,7 +107,7 @@ public final class SealedBinding implements Binding {
   }
 
   /** The record that the next item names, first as this library writes it, or anywhere. */
-  private RecordBinding namedIn(Decoding in) {
+  RecordBinding namedIn(Decoding in) {
     int start = in.at;
     for (int left = in.is(Cbor.MAP) ? in.length() : 0; left > 0; left--) {
       if (!in.take(TYPE_KEY)) {

@@ -1,11 +1,15 @@
 package dev.keelson.objects.internal.codec;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.Cbor;
 import dev.keelson.objects.internal.cbor.CborInput;
 import dev.keelson.objects.internal.cbor.CborOutput;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,53 +30,110 @@ import org.jspecify.annotations.Nullable;
  * a wider type would read as 0.10000000149. So a value is written as it was stored in the record
  * that is passed on, or else in the object that is replaced.
  *
- * <p>Either form is the same number to the program, so this never refuses. If the source has a
- * value in several forms, each {@link Path} keeps its own.
+ * <p>The same goes for -0.0, which an integer or a {@code BigDecimal} reads as 0.
+ *
+ * <p>If the source has a value in several forms, each {@link Path} keeps its own. If one collection
+ * has several and is edited, there may be no telling which became which. A zero is then written as
+ * the 0 that the program gave, and any other number is refused.
  */
 public final class Spellings {
-  /** A {@code float} or {@code double}, and the range of bytes that it was read from. */
+  /** Stands for the zero of any type that has no negative one. */
+  static final Number ZERO = 0;
+
+  /**
+   * A {@code float}, a {@code double} or {@link #ZERO}, and the range of bytes that it was read
+   * from.
+   */
   record Real(Number value, int from, int to) {}
 
   /** A record in some bytes. */
   record Source(RecordBinding record, byte[] bytes, int at) {
     private List<Real> reals() {
       List<Real> reals = new ArrayList<>();
-      Decoding in = new Decoding(bytes, null);
-      in.at = at;
+      Decoding in = Decoding.from(bytes, at);
       in.reals = reals;
       record.read(in);
       return reals;
+    }
+
+    /** The record as the program writes it if it changes nothing. */
+    private Source rewritten() {
+      Encoding out = new Encoding(0);
+      record.write(out, record.read(Decoding.from(bytes, at)));
+      return new Source(record, out.toArray(), 0);
     }
 
     private JsonNode form(Real real) {
       return new CborInput(bytes, real.from).node();
     }
 
+    /** Whether it has the form that its value is written in. */
+    private boolean isPlain(Real real) {
+      return isWrittenAs(real.value, form(real));
+    }
+
     /** Of two forms of a value the first, unless it is only what the value is written as. */
     private Real preferred(Real first, Real second) {
-      return isWrittenAs(first.value, form(first)) ? second : first;
+      return isPlain(first) ? second : first;
     }
 
     private boolean areAlike(Real one, Real other) {
       return Arrays.equals(bytes, one.from, one.to, bytes, other.from, other.to);
     }
 
-    /** Those of its numbers that have one of these values, by path and value. */
-    private Map<Group, List<Real>> groups(List<Real> reals, Set<Number> values) {
-      Map<Integer, Real> byOffset = new HashMap<>();
+    /** Where those of its numbers are that have one of these values. */
+    private Places places(List<Real> reals, Set<Number> values) {
+      Places places = new Places();
       reals.stream()
           .filter(real -> values.contains(real.value))
-          .forEach(real -> byOffset.put(real.from, real));
-      Map<Group, List<Real>> groups = new HashMap<>();
-      walk(new CborInput(bytes, at), null, byOffset, groups);
-      return groups;
+          .forEach(real -> places.wanted.put(real.from, real));
+      places.walk(new CborInput(bytes, at), new Path(null, record.name()), false);
+      return places;
+    }
+  }
+
+  private static final class Places {
+    /** By offset. */
+    private final Map<Integer, Real> wanted = new HashMap<>();
+
+    private final Map<Group, List<Real>> groups = new HashMap<>();
+
+    /** The bytes of each array that is in no other. */
+    private final Map<Path, ByteBuffer> arrays = new HashMap<>();
+
+    private void walk(CborInput in, Path path, boolean isInArray) {
+      int start = in.at;
+      in.takeArrayKind();
+      boolean isMap = in.is(Cbor.MAP);
+      if (isMap || in.is(Cbor.ARRAY)) {
+        for (int left = in.length(); left > 0; left--) {
+          walk(in, isMap ? new Path(path, in.text()) : path, isInArray || !isMap);
+        }
+        if (!isMap && !isInArray) {
+          arrays.put(path, ByteBuffer.wrap(in.bytes, start, in.at - start));
+        }
+        return;
+      }
+      if (wanted.get(in.at) instanceof Real real) {
+        groups.computeIfAbsent(new Group(path, real.value), key -> new ArrayList<>(1)).add(real);
+      }
+      in.skip();
     }
   }
 
   /** The field names and map keys that lead to an item. The elements of an array share one. */
-  private record Path(@Nullable Path parent, String key) {}
+  private record Path(@Nullable Path parent, String key) {
+    private boolean isWithin(Set<Path> paths) {
+      return paths.contains(this) || (parent != null && parent.isWithin(paths));
+    }
 
-  private record Group(@Nullable Path path, Number value) {}
+    @Override
+    public String toString() {
+      return parent == null ? key : parent + "." + key;
+    }
+  }
+
+  private record Group(Path path, Number value) {}
 
   /** A number of the write, and the stored bytes that take its place. */
   private record Edit(Real write, byte[] source, Real form) {}
@@ -78,6 +142,9 @@ public final class Spellings {
 
   /** The offsets of the numbers whose form has been decided. */
   private final BitSet decided = new BitSet();
+
+  /** Those of them that are in {@link #edits}. */
+  private final BitSet respelled = new BitSet();
 
   private final List<Edit> edits = new ArrayList<>();
 
@@ -92,11 +159,23 @@ public final class Spellings {
     }
     BigDecimal number = stored.decimalValue();
     if (number.compareTo(new BigDecimal(value.toString())) == 0
-        || number.compareTo(new BigDecimal(value.doubleValue())) == 0) {
+        || number.compareTo(new BigDecimal(value.doubleValue())) == 0
+        || (value instanceof Double real && isPrintedFrom(real, number))) {
       in.respelled++;
     } else {
       in.lose(Loss.Kind.ROUNDED, stored);
     }
+  }
+
+  /** Whether printing a double with so many digits gives this decimal, as "%.17g" does. */
+  private static boolean isPrintedFrom(double value, BigDecimal decimal) {
+    return Stream.of(RoundingMode.HALF_EVEN, RoundingMode.HALF_UP)
+        .map(mode -> new BigDecimal(value, new MathContext(decimal.precision(), mode)))
+        .anyMatch(printed -> printed.compareTo(decimal) == 0);
+  }
+
+  static boolean isNegativeZero(JsonNode stored) {
+    return stored.isDouble() && Double.compare(stored.doubleValue(), -0.0) == 0;
   }
 
   /**
@@ -129,7 +208,11 @@ public final class Spellings {
     Map<Number, Real> forms = new HashMap<>();
     Set<Number> mixed = new HashSet<>();
     for (Real read : reads) {
-      if (forms.putIfAbsent(read.value, read) instanceof Real known
+      if (read.value.equals(ZERO)) {
+        if (isNegativeZero(source.form(read))) {
+          mixed.add(ZERO);
+        }
+      } else if (forms.putIfAbsent(read.value, read) instanceof Real known
           && !source.areAlike(known, read)) {
         mixed.add(read.value);
         forms.put(read.value, source.preferred(known, read));
@@ -138,66 +221,92 @@ public final class Spellings {
     Source target = new Source(source.record, written, at);
     List<Real> writes = target.reals();
     if (!mixed.isEmpty()) {
-      Map<Group, List<Real>> before = source.groups(reads, mixed);
-      target
-          .groups(writes, mixed)
-          .forEach((group, after) -> follow(source, before.getOrDefault(group, List.of()), after));
+      Places before = source.places(reads, mixed);
+      Places after = target.places(writes, mixed);
+      Map<Path, ByteBuffer> edited = new HashMap<>(after.arrays);
+      source.rewritten().places(List.of(), mixed).arrays.forEach(edited::remove);
+      after.groups.forEach(
+          (group, now) -> {
+            List<Real> was = before.groups.getOrDefault(group, List.of());
+            if (!group.path.isWithin(edited.keySet()) && areInPlace(source, was, now)) {
+              for (int i = 0; i < now.size(); i++) {
+                spell(now.get(i), source, was.get(i));
+              }
+            } else {
+              followEdited(source, group, was, now);
+            }
+          });
     }
     for (Real write : writes) {
       spell(write, source, forms.get(write.value));
     }
   }
 
-  /**
-   * Gives one value's numbers in one path their forms in turn. If their count has changed, there is
-   * no telling which stayed, and none of them gets the added digits of a float.
-   */
-  private void follow(Source source, List<Real> before, List<Real> after) {
-    Real preferred = before.stream().reduce(source::preferred).orElse(null);
-    for (int i = 0; i < after.size(); i++) {
-      spell(after.get(i), source, before.size() == after.size() ? before.get(i) : preferred);
+  /** False if a record that was passed on shows that numbers which look alike have moved. */
+  private boolean areInPlace(Source source, List<Real> before, List<Real> after) {
+    return before.size() == after.size()
+        && IntStream.range(0, after.size())
+            .filter(i -> respelled.get(after.get(i).from))
+            .noneMatch(i -> source.isPlain(before.get(i)));
+  }
+
+  /** Spells one value's numbers in one path of an edited collection. */
+  private void followEdited(Source source, Group group, List<Real> before, List<Real> after) {
+    List<Real> open = after.stream().filter(write -> !decided.get(write.from)).toList();
+    // Records that were passed on have taken their own forms along.
+    long takenRespelled = after.stream().filter(write -> respelled.get(write.from)).count();
+    long takenPlain = after.size() - open.size() - takenRespelled;
+    Map<Boolean, List<Real>> byPlainness =
+        before.stream().collect(Collectors.partitioningBy(source::isPlain));
+    List<Real> left = new ArrayList<>();
+    byPlainness.forEach(
+        (isPlain, reads) -> {
+          if (reads.size() > (isPlain ? takenPlain : takenRespelled)) {
+            left.addAll(reads);
+          }
+        });
+    if (open.isEmpty() || left.isEmpty() || !Double.isFinite(group.value.doubleValue())) {
+      return;
     }
+    Stream<JsonNode> forms = left.stream().map(source::form);
+    BigDecimal first = source.form(left.getFirst()).decimalValue();
+    if (group.value.equals(ZERO)) {
+      if (open.size() > left.size() || !forms.allMatch(Spellings::isNegativeZero)) {
+        return;
+      }
+    } else if (forms.anyMatch(form -> form.decimalValue().compareTo(first) != 0)) {
+      throw new WrongTypeException(
+          ("%.200s holds different numbers that all read as %s, and this edit does not show which"
+                  + " of them stay where. Declare a wider type. To store what you see, use forcePut")
+              .formatted(group.path, group.value));
+    }
+    open.forEach(write -> spell(write, source, left.getFirst()));
   }
 
   private void spell(Real write, Source source, @Nullable Real form) {
     if (form != null && !decided.get(write.from)) {
       decided.set(write.from);
       if (!isWrittenAs(write.value, source.form(form))) {
+        respelled.set(write.from);
         edits.add(new Edit(write, source.bytes, form));
       }
     }
   }
 
-  private static void walk(
-      CborInput in, @Nullable Path path, Map<Integer, Real> wanted, Map<Group, List<Real>> found) {
-    in.takeArrayKind();
-    boolean isMap = in.is(Cbor.MAP);
-    if (isMap || in.is(Cbor.ARRAY)) {
-      for (int left = in.length(); left > 0; left--) {
-        walk(in, isMap ? new Path(path, in.text()) : path, wanted, found);
-      }
-      return;
-    }
-    if (wanted.get(in.at) instanceof Real real) {
-      found.computeIfAbsent(new Group(path, real.value), key -> new ArrayList<>(1)).add(real);
-    }
-    in.skip();
-  }
-
-  /** The bytes of the write, with the forms that were found. */
-  byte[] result() {
+  /** Puts the forms that were found into a copy of the write, which may have other tags. */
+  byte[] applyTo(byte[] next) {
     if (edits.isEmpty()) {
-      return written;
+      return next;
     }
     edits.sort(Comparator.comparingInt(edit -> edit.write.from));
-    CborOutput out = new CborOutput(written.length);
+    CborOutput out = new CborOutput(next.length);
     int done = 0;
     for (Edit edit : edits) {
-      out.put(written, done, edit.write.from);
+      out.put(next, done, edit.write.from);
       out.node(new CborInput(edit.source, edit.form.from).node());
       done = edit.write.to;
     }
-    out.put(written, done, written.length);
+    out.put(next, done, next.length);
     return out.toArray();
   }
 }

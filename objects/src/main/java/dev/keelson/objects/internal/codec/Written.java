@@ -8,9 +8,12 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value as a program gave it for a write, which later changes to the value do not reach. It holds
@@ -33,7 +36,7 @@ public final class Written {
 
   /** The bytes of a new object. */
   byte[] asNew() {
-    return portable(checked(notes.parts, Gaps.NONE));
+    return portable(checked(notes.parts, null));
   }
 
   /** The bytes that replace an object, of which this is the program's reading. */
@@ -51,7 +54,11 @@ public final class Written {
                 .formatted(record.name(), omitted));
       }
     }
-    byte[] next = checked(notes.parts, stored.gaps);
+    if (stored.hasNestedUnknownFields) {
+      Carriers.of(record, stored.again())
+          .checkKeptIn(Carriers.of(record, Decoding.from(bytes, objectStart())));
+    }
+    byte[] next = checked(notes.parts, stored);
     if (widest(next) > Limits.OBJECT_BYTES && stored.bareArray == ArrayKind.UNSTATED) {
       // The tags of sets must not make an object of an earlier format too large to write.
       Document document = Document.decode(next);
@@ -66,7 +73,7 @@ public final class Written {
     long origin = Gaps.originOf(stored);
     List<Encoding.Part> fromElsewhere =
         notes.parts.stream().filter(part -> part.gaps().origin() != origin).toList();
-    return portable(checked(fromElsewhere, Gaps.NONE));
+    return portable(checked(fromElsewhere, null));
   }
 
   private int widest(byte[] object) {
@@ -87,7 +94,7 @@ public final class Written {
             .formatted(type, widestBytes, Limits.OBJECT_BYTES));
   }
 
-  private byte[] checked(List<Encoding.Part> parts, Gaps stored) {
+  private byte[] checked(List<Encoding.Part> parts, @Nullable Decoding stored) {
     for (Encoding.Part part : parts) {
       if (part.gaps().loss() instanceof Loss loss) {
         throw new WrongTypeException(
@@ -100,20 +107,23 @@ public final class Written {
           "this %s holds the @Fallback %s, which is never stored. Declare what it stands for"
               .formatted(record.name(), notes.fallback));
     }
-    if (!parts.isEmpty() || !stored.equals(Gaps.NONE)) {
+    if (!parts.isEmpty()
+        || (stored != null && (stored.hasNestedAbsences || !stored.gaps.equals(Gaps.NONE)))) {
       return DocumentFormat.stamp(withGaps(parts, stored));
     }
     return notes.hasArray ? bytes : DocumentFormat.stamp(bytes);
   }
 
   /** The bytes, with what the values that were read do not say left as it was stored. */
-  private byte[] withGaps(List<Encoding.Part> parts, Gaps stored) {
+  private byte[] withGaps(List<Encoding.Part> parts, @Nullable Decoding stored) {
     byte[] next = bytes.clone();
     OldSets oldSets = new OldSets(next, notes.sets);
-    Spellings spellings = new Spellings(next);
+    Spellings spellings = new Spellings(bytes);
     List<Absence> absences = new ArrayList<>();
     List<Encoding.Part> all = new ArrayList<>(parts);
-    all.add(new Encoding.Part(stored, record.documentHead().length(), 0, notes.sets.size(), true));
+    if (stored != null) {
+      all.add(new Encoding.Part(stored.gaps, objectStart(), 0, notes.sets.size(), true));
+    }
     for (Encoding.Part part : all) {
       Gaps gaps = part.gaps();
       oldSets.check(gaps.oldSets(), part.firstSet(), part.endOfSets());
@@ -124,6 +134,20 @@ public final class Written {
         absences.addAll(gaps.absences());
       }
     }
-    return absences.isEmpty() ? spellings.result() : Absence.restore(spellings.result(), absences);
+    byte[] spelled = spellings.applyTo(next);
+    Map<Integer, List<Absence>> byRecord =
+        stored != null && stored.hasNestedAbsences
+            ? NestedAbsences.find(
+                new NestedAbsences.Item(record, spelled, objectStart()),
+                new NestedAbsences.Item(record, stored.bytes, stored.objectStart))
+            : new HashMap<>();
+    if (!absences.isEmpty()) {
+      byRecord.put(objectStart(), absences);
+    }
+    return byRecord.isEmpty() ? spelled : Absence.restore(spelled, byRecord);
+  }
+
+  private int objectStart() {
+    return record.documentHead().length();
   }
 }
