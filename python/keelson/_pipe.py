@@ -11,6 +11,7 @@ import os
 import re
 import subprocess
 import threading
+import weakref
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -83,6 +84,7 @@ class Pipe:
         self._why_closed: str | None = None
         self._writer = threading.Thread(target=self._write, name="keelson-calls", daemon=True)
         self._reader = threading.Thread(target=self._read, name="keelson-answers", daemon=True)
+        _PIPES.add(self)
         self._writer.start()
         self._reader.start()
 
@@ -111,10 +113,15 @@ class Pipe:
 
     def close(self) -> None:
         if os.getpid() == self._owner:
-            # The pipe's end would not do: a forked process may hold it open.
             with contextlib.suppress(BridgeError):
                 self.send("close", {})
             self._reader.join()
+
+    def disown(self) -> None:
+        """Lets go of the bridge's input in a forked process, so that it ends with its owner."""
+        if not self._calls.closed:
+            with open(os.devnull, "wb") as nowhere:
+                os.dup2(nowhere.fileno(), self._calls.fileno(), inheritable=False)
 
     def _write(self) -> None:
         # If the bridge has ended, the reader fails all that wait.
@@ -149,6 +156,18 @@ class Pipe:
                 call.settle(InDoubtError(message, call.transaction))
             else:
                 call.settle(BridgeError(self._why_closed))
+
+
+_PIPES: weakref.WeakSet[Pipe] = weakref.WeakSet()
+
+
+def _disown_pipes() -> None:
+    for pipe in _PIPES:
+        pipe.disown()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_pipes)
 
 
 def _ending(exit_code: int) -> str:

@@ -72,6 +72,11 @@ class Scalar(Codec):
         self.plain = kinds[0] if kinds[0] in (str, bool, int, float) else None
         self.is_primitive = kinds[0] in (bool, int, float, Decimal)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Pickles by type, for an `Index` that holds the codec of its keys."""
+        hint = next((hint for hint, codec in SCALARS.items() if codec is self), self._kinds[0])
+        return _scalar_of, (hint,)
+
     def decode(self, stored: Json, reading: Reading) -> Any:
         if type(stored) is self.plain:
             return stored
@@ -118,6 +123,10 @@ def enum_codec(kind: type[enum.Enum]) -> Codec:
         kind.__members__.get,
         lambda value: value.name if value.name in kind.__members__ else None,
     )
+
+
+def _scalar_of(hint: Any) -> Codec:
+    return SCALARS.get(hint) or enum_codec(hint)
 
 
 def _number(stored: Json) -> Decimal:

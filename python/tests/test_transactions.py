@@ -1,5 +1,7 @@
 import itertools
 import re
+import subprocess
+import sys
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -262,6 +264,24 @@ class DyingBridgeTest(unittest.TestCase):
         ):
             db.write(lambda tx: add(tx, ref, 1))
         self.assertIsInstance(other.resolve(doubt.exception.transaction), keelson.Committed)
+
+    def test_a_bridge_ends_with_its_program_though_a_forked_process_lives_on(self):
+        program = f"""if True:
+            import os, keelson
+            keelson.connect(*{ADDRESSES})
+            if os.fork() == 0:
+                os.close(2)
+                os.read(0, 1)
+            os._exit(0)
+        """
+        pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with (
+            subprocess.Popen([sys.executable, "-B", "-c", program], **pipes) as process,
+            ThreadPoolExecutor(1) as thread,
+            process.stdin,
+        ):
+            self.assertEqual(process.wait(), 0)
+            thread.submit(process.stderr.read).result(60)  # Only the bridge still holds it open.
 
 
 class WithoutQuorumTest(unittest.TestCase):

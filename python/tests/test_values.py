@@ -268,6 +268,11 @@ class JavaObjectTest(unittest.TestCase):
             with self.subTest(name), self.assertRaisesRegex(TypeError, f"Everything.{name}:"):
                 self.modify(Everything, **{name: value})
 
+    def test_an_index_can_be_pickled(self):
+        sample = self.get(Everything)
+        index = pickle.loads(pickle.dumps(sample.by_name))
+        self.assertEqual(self.db.read(lambda view: index.get(view, "flange")), sample.part)
+
     def test_a_key_must_fit_the_index(self):
         sample = self.get(Everything)
         with self.assertRaisesRegex(WrongTypeError, "expected Integer"):
