@@ -64,6 +64,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
             Threading.SHARED,
             (host, recovered) -> {
               this.host = host;
+              host.useVersion(FormatVersion.NEWEST);
               this.recovered = recovered;
               recovered.log().forEach(recoveredLog::add);
               return this;
