@@ -51,7 +51,7 @@ public final class Delta {
   }
 
   /** The same, but it may change the older value's array and return that. */
-  static byte[] applyOver(byte[] from, byte[] delta) {
+  public static byte[] applyOver(byte[] from, byte[] delta) {
     return apply(from, delta, true);
   }
 

@@ -9,12 +9,14 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
+import dev.keelson.protocol.VersionList;
 import dev.keelson.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -295,8 +297,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       case Request.Fetch fetch when fetch.snapshot() < model.floor -> tooOld();
       case Request.Fetch fetch -> {
         long snapshot = fetch.orLater() ? arrivedAt : fetch.snapshot();
+        long[] sentBytes = {0};
         List<PageImage> images =
-            fetch.queries().stream().map(q -> from.session.fetch(snapshot, q)).toList();
+            fetch.queries().stream()
+                .map(q -> cutToFit(from.session.fetch(snapshot, q), sentBytes))
+                .toList();
         images.forEach(i -> i.versions().forEach(v -> from.valueBytes += v.bytes().length));
         yield new Reply.Pages(snapshot, images);
       }
@@ -342,6 +347,18 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
         .forEach(w -> values.put(w.id(), w.kind() == Write.Kind.DELETE ? null : w.value()));
     outcomes.put(commit.id(), new Reply.Committed(model.commit(values, from.session)));
     return outcomes.get(commit.id());
+  }
+
+  /** Withholds the values that a gateway's answer has no room for. */
+  private static PageImage cutToFit(PageImage image, long[] sentBytes) {
+    List<Version> sent = new ArrayList<>();
+    for (Version version : image.versions()) {
+      boolean fits = sentBytes[0] < Limits.FETCH_BYTES || version.bytes().length == 0;
+      sent.add(fits ? version : Version.withheld(version.id(), version.number()));
+      sentBytes[0] += sent.getLast().bytes().length;
+    }
+    return new PageImage(
+        image.page(), VersionList.of(sent), image.tracked(), image.later(), image.busy());
   }
 
   private static Reply tooOld() {

@@ -8,7 +8,6 @@ import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,15 +15,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedHistoryTest {
   private static final byte[] APPROVED = "approved".repeat(3000).getBytes(StandardCharsets.UTF_8);
 
-  private final Scene scene = new Scene();
-  private final List<Machine> machines = List.copyOf(scene.cluster.machines());
-  private final User user = scene.connect(scene.leader());
-  private final long[] ids = user.create(2);
+  private Scene scene;
+  private List<Machine> machines;
+  private User user;
+  private long[] ids;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theScrubReplacesEachCopyBeforeTheNextIsHit(boolean inArchives) {
-    long commit = approveAndChange();
+    long commit = approveAndChange(3);
     if (inArchives) {
       scene.cluster.limitHistory(1000, Long.MAX_VALUE);
       while (user.<Long>call(db -> db.history().oldest()) <= commit + 1) {
@@ -48,9 +47,10 @@ class DamagedHistoryTest {
         .isEqualTo(APPROVED);
   }
 
-  @Test
-  void aVersionThatIsDamagedEverywhereCostsNoOtherHistory() {
-    long commit = approveAndChange();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aVersionThatIsDamagedEverywhereCostsNoOtherHistory(int nodes) {
+    long commit = approveAndChange(nodes);
     machines.forEach(DamagedHistoryTest::damageEveryCopy);
     settle();
 
@@ -58,7 +58,11 @@ class DamagedHistoryTest {
     assertThat(user.<byte[]>call(db -> db.history().asOf(commit - 1).get(ids[0]))).hasSize(1);
   }
 
-  private long approveAndChange() {
+  private long approveAndChange(int nodes) {
+    scene = new Scene(cluster -> cluster.found(nodes, 2, nodes));
+    machines = List.copyOf(scene.cluster.machines());
+    user = scene.connect(scene.leader());
+    ids = user.create(2);
     user.call(db -> db.write(tx -> tx.put(ids[0], APPROVED)));
     long commit = user.call(db -> db.history().keep("approved").commit());
     user.call(db -> db.write(tx -> tx.put(ids[0], new byte[2])));

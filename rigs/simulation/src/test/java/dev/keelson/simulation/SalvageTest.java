@@ -202,6 +202,49 @@ class SalvageTest {
     throw new AssertionError("The shards always shared a commit");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void baselinesAreSalvagedFromArchivesTheHistoryAndTheLog(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
+    scene.cluster.limitHistory(seed % 2 == 0 ? 1000 : Long.MAX_VALUE, Long.MAX_VALUE);
+    List<Long> kept = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      work(scene, scene.leader(), random, 1 + random.nextInt(40));
+      kept.add(users.getFirst().call(db -> db.history().keep("at " + newest).commit()));
+    }
+    work(scene, scene.leader(), random, 5);
+    Machine survivor = scene.followers().getFirst();
+    survivor.crash();
+
+    Salvage salvage = new Salvage(List.of(Wreck.of(scene.cluster, survivor)), false);
+    assertThat(salvage.findStages((_, _) -> {})).isEqualTo(kept);
+    Map<Long, ByteBuffer> state = new HashMap<>();
+    for (int i = 0; i <= kept.size(); i++) {
+      long commit = i < kept.size() ? kept.get(i) : salvage.commitNumber();
+      salvage.forEachChange(
+          kept.subList(0, i),
+          commit,
+          new Salvage.Visitor() {
+            @Override
+            public void visit(long id, byte[] value) {
+              state.put(id, ByteBuffer.wrap(value));
+            }
+
+            @Override
+            public void onDeleted(long id) {
+              state.remove(id);
+            }
+
+            @Override
+            public void onLost(long firstId, long lastId) {
+              fail("Nothing is damaged");
+            }
+          });
+      assertThat(state).as("commit %d", commit).isEqualTo(byCommit.get(commit));
+    }
+  }
+
   /** Commits that create, replace and delete objects on several shards. */
   private void work(Scene scene, Machine gateway, Random random, int commits) {
     while (users.size() < 5) {

@@ -29,17 +29,34 @@ class SlowDisksTest {
     Scene scene = new Scene(cluster -> cluster.found(nodes, 2, 3));
     int slowness = (int) (fsyncMillis * 1000L / Conditions.CALM.fsyncMicros());
     Scene.User user = scene.connect(scene.followers().getFirst(), Duration.ofMinutes(2));
-    long[] ids = user.create(2);
-    long id = ids[0];
+    long id = user.create(1)[0];
     scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));
     scene.world.run(20 * SECONDS);
-    // Another object, since a commit that is resolved may cost its client the cached copy.
-    user.increment(ids[1]);
+    user.increment(id);
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
 
     user.call(db -> db.write(tx -> tx.put(id, new byte[bytes])));
 
     assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 7})
+  void anObjectIsFetchedThoughEveryDiskTakesSecondsToReadIt(int nodes) {
+    Scene scene = new Scene(cluster -> cluster.found(nodes, 2, Math.min(3, nodes)));
+    long id =
+        scene.connect(scene.leader()).call(db -> db.update(tx -> tx.createApart(new byte[20_000])));
+    scene.world.run(60 * SECONDS);
+    // After a restart nothing is in memory.
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machines().forEach(Machine::start);
+    scene.world.run(SECONDS);
+    int slowness = (int) (10 * SECONDS / Conditions.CALM.fsyncMicros());
+    scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));
+    scene.world.run(20 * SECONDS);
+
+    Scene.User reader = scene.connect(scene.cluster.machine(nodes));
+    assertThat(reader.<byte[]>call(db -> db.read(view -> view.get(id)))).hasSize(20_000);
   }
 
   @ParameterizedTest

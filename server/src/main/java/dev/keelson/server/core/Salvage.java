@@ -1,5 +1,7 @@
 package dev.keelson.server.core;
 
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.history.files.HistoryFile;
 import dev.keelson.server.history.files.Ranges;
@@ -10,6 +12,8 @@ import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.Staged;
 import dev.keelson.server.wire.Topology;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +24,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Disks may hold no snapshot at all: a shard may be on none of them, or a full one may have gone
  * on with some shards after it had lost track of others. They can still be salvaged <em>mixed</em>,
  * which gives the newest version that any has of each object.
+ *
+ * <p>A baseline is rebuilt in the same way, as a <em>stage</em>: the changes since the baseline
+ * before. One that would lack any object is left out.
  */
 public final class Salvage {
   /** The disks hold no consistent snapshot. The message says exactly why. */
@@ -61,6 +70,9 @@ public final class Salvage {
   /** Receives the snapshot's objects. */
   public interface Visitor {
     void visit(long id, byte[] value);
+
+    /** An object of an earlier stage is not in this one. It may never have been in any. */
+    default void onDeleted(long id) {}
 
     /** Any objects from one id through another are damaged wherever the snapshot shows. */
     void onLost(long firstId, long lastId);
@@ -90,6 +102,9 @@ public final class Salvage {
   }
 
   private record StageId(int shard, long key) {}
+
+  /** As the commit after which changes are wanted, it asks for all live objects. */
+  static final long NOTHING = -1;
 
   private final List<Survivor> survivors;
   private final Ledger history;
@@ -161,59 +176,133 @@ public final class Salvage {
     return history.topology().nodes();
   }
 
+  /** Oldest first. */
+  public List<Reply.Baselines.Entry> baselines() {
+    return List.copyOf(history.history().baselines());
+  }
+
+  /**
+   * The commits of the baselines that can be rebuilt whole, in ascending order. It reads them all.
+   *
+   * @param progress hears of the objects that are read
+   */
+  public List<Long> findStages(BiConsumer<Long, byte[]> progress) {
+    List<Long> stages = new ArrayList<>();
+    for (long commit : history.history().baselineCommits()) {
+      boolean[] isWhole = {commit <= commitNumber && shardsLacking(commit).isEmpty()};
+      for (int shard = 0; shard < spans.size() && isWhole[0]; shard++) {
+        rebuild(shard, commit, visitorOf(progress, _ -> {}, (_, _) -> isWhole[0] = false))
+            .run(lastOf(stages), Ids.firstOf(shard), Ids.firstOf(shard + 1));
+      }
+      if (isWhole[0]) {
+        stages.add(commit);
+      }
+    }
+    return stages;
+  }
+
   /** Visits every live object in order of id, those of the root page included. */
   public void forEach(Visitor visitor) {
-    List<Integer> lacking = shardsLacking(commitNumber);
+    forEachChange(List.of(), commitNumber, visitor);
+  }
+
+  /**
+   * Visits, in order of id, what leads from some of the first stages to the next one or to the
+   * snapshot. What is lost is also deleted, or it would show as it was in those stages.
+   */
+  public void forEachChange(List<Long> earlier, long commit, Visitor visitor) {
+    Visitor deletingLost =
+        visitorOf(
+            visitor::visit,
+            visitor::onDeleted,
+            (firstId, lastId) -> {
+              idsIn(earlier, firstId, lastId + 1).forEach((LongConsumer) visitor::onDeleted);
+              visitor.onLost(firstId, lastId);
+            });
+    List<Integer> lacking = shardsLacking(commit);
     for (int shard = 0; shard < spans.size(); shard++) {
-      if (lacking.contains(shard)) {
-        gatherNewest(shard, visitor);
-      } else {
-        rebuild(shard, visitor);
-      }
+      (lacking.contains(shard)
+              ? gatherNewest(shard, deletingLost)
+              : rebuild(shard, commit, deletingLost))
+          .run(lastOf(earlier), Ids.firstOf(shard), Ids.firstOf(shard + 1));
     }
   }
 
+  /** The objects that any of these stages has, in a range of one shard. */
+  private LongSortedSet idsIn(List<Long> stages, long fromId, long toId) {
+    LongSortedSet ids = new LongRBTreeSet();
+    Visitor noting = visitorOf((id, _) -> ids.add(id.longValue()), _ -> {}, (_, _) -> {});
+    for (int i = 0; i < stages.size(); i++) {
+      rebuild(Ids.shard(fromId), stages.get(i), noting)
+          .run(lastOf(stages.subList(0, i)), fromId, toId);
+    }
+    return ids;
+  }
+
+  private static long lastOf(List<Long> stages) {
+    return stages.isEmpty() ? NOTHING : stages.getLast();
+  }
+
+  private static Visitor visitorOf(
+      BiConsumer<Long, byte[]> values, LongConsumer deletions, BiConsumer<Long, Long> losses) {
+    return new Visitor() {
+      @Override
+      public void visit(long id, byte[] value) {
+        values.accept(id, value);
+      }
+
+      @Override
+      public void onDeleted(long id) {
+        deletions.accept(id);
+      }
+
+      @Override
+      public void onLost(long firstId, long lastId) {
+        losses.accept(firstId, lastId);
+      }
+    };
+  }
+
   /** Damage is reported where the copy that was whole for longest has it, and no other helps. */
-  private void gatherNewest(int shard, Visitor visitor) {
+  private ShardRebuild gatherNewest(int shard, Visitor visitor) {
     List<StoredObjects> stores = survivors.stream().map(one -> one.store).toList();
     ShardChanges held =
-        new ShardChanges(0, commitNumber, () -> loggedAfter(shard, 0), List.of(), stores);
+        new ShardChanges(
+            0, commitNumber, () -> loggedAfter(shard, 0, commitNumber), List.of(), stores);
     StoredObjects best =
         survivors.stream()
             .flatMap(one -> one.shards.partsOf(shard).stream().limit(1))
             .max(Comparator.comparingLong(StoppedShards.Part::through))
             .map(part -> part.objects().apply(part.through()))
             .orElse(null);
-    new ShardRebuild(
-            List.of(new ShardRebuild.Copy(best, held)), List.of(held), commitNumber, visitor)
-        .run(shard);
+    return new ShardRebuild(
+        List.of(new ShardRebuild.Copy(best, held)), List.of(held), commitNumber, visitor);
   }
 
-  private void rebuild(int shard, Visitor visitor) {
+  private ShardRebuild rebuild(int shard, long commit, Visitor visitor) {
     Ranges known = new Ranges();
     List<HistoryFile> files = new ArrayList<>();
     survivors.forEach(one -> one.shards.addVersionsOf(shard, known, files));
     for (Span span : spans.get(shard)) {
       known.add(
-          span.covers(commitNumber) ? Math.min(span.stored(), commitNumber) : span.stored(),
-          span.through);
+          span.covers(commit) ? Math.min(span.stored(), commit) : span.stored(), span.through);
     }
-    long knownAfter = Objects.requireNonNull(known.atOrBelow(commitNumber)).from();
-    ShardChanges all = changesAfter(shard, knownAfter, files);
+    long knownAfter = Objects.requireNonNull(known.atOrBelow(commit)).from();
+    ShardChanges all = changesAfter(shard, knownAfter, commit, files);
 
     List<ShardRebuild.Copy> copies = new ArrayList<>();
     List<ShardRebuild.Copy> standIns = new ArrayList<>();
     List<ShardChanges> changes = new ArrayList<>(List.of(all));
     for (Span span : spans.get(shard)) {
       long stored = span.stored();
-      if (span.covers(commitNumber)) {
-        stored = Math.min(stored, commitNumber);
-        changes.add(changesAfter(shard, stored, List.of()));
+      if (span.covers(commit)) {
+        stored = Math.min(stored, commit);
+        changes.add(changesAfter(shard, stored, commit, List.of()));
         copies.add(new ShardRebuild.Copy(span.objectsAt(stored), changes.getLast()));
-      } else if (stored >= commitNumber && span.covers(stored)) {
+      } else if (stored >= commit && span.covers(stored)) {
         // One that is whole only further on may have skipped a version that was replaced later.
         standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), null));
-      } else if (stored >= knownAfter && span.from <= commitNumber) {
+      } else if (stored >= knownAfter && span.from <= commit) {
         standIns.add(new ShardRebuild.Copy(span.objectsAt(stored), all));
       }
     }
@@ -221,19 +310,20 @@ public final class Salvage {
     if (knownAfter == 0) {
       copies.add(new ShardRebuild.Copy(null, all));
     }
-    new ShardRebuild(copies, changes, commitNumber, visitor).run(shard);
+    return new ShardRebuild(copies, changes, commit, visitor);
   }
 
-  private ShardChanges changesAfter(int shard, long after, List<HistoryFile> files) {
-    return new ShardChanges(after, commitNumber, () -> loggedAfter(shard, after), files, List.of());
+  private ShardChanges changesAfter(int shard, long after, long commit, List<HistoryFile> files) {
+    return new ShardChanges(
+        after, commit, () -> loggedAfter(shard, after, commit), files, List.of());
   }
 
   /** By id, the last write up to the snapshot that any log has. */
-  private NavigableMap<Long, ShardChanges.Change> loggedAfter(int shard, long after) {
+  private NavigableMap<Long, ShardChanges.Change> loggedAfter(int shard, long after, long commit) {
     NavigableMap<Long, ShardChanges.Change> changes = new TreeMap<>();
     stageKeys
         .get(shard)
-        .subMap(after, false, commitNumber, true)
+        .subMap(after, false, commit, true)
         .forEach(
             (number, key) -> {
               if (staged.get(new StageId(shard, key)) instanceof Staged found) {

@@ -40,6 +40,9 @@ final class ShardRebuild {
   private final long commitNumber;
   private final Salvage.Visitor visitor;
 
+  /** Only what has changed after this commit is wanted, or {@link Salvage#NOTHING}. */
+  private long since;
+
   /** Everything below it has been visited. */
   private long nextId;
 
@@ -55,10 +58,12 @@ final class ShardRebuild {
     this.visitor = visitor;
   }
 
-  void run(int shard) {
-    nextId = Ids.firstOf(shard);
+  /** Visits at least what has changed after a commit, from one id up to but without another. */
+  void run(long after, long fromId, long toId) {
+    since = after;
+    nextId = fromId;
     try {
-      readUpTo(Ids.firstOf(shard + 1));
+      readUpTo(toId);
     } catch (VisitorFailed e) {
       throw e.failure;
     }
@@ -120,8 +125,12 @@ final class ShardRebuild {
         (id, number, bytes, offset, length) -> {
           if (number <= commitNumber) {
             visitLater(copy, id + 1);
-            if (id >= nextId && length != ObjectVisitor.DELETED) {
-              visit(id, Arrays.copyOfRange(bytes, offset, offset + length));
+            if (id >= nextId && number > since) {
+              visit(
+                  id,
+                  length == ObjectVisitor.DELETED
+                      ? null
+                      : Arrays.copyOfRange(bytes, offset, offset + length));
             }
             nextId = Math.max(nextId, id + 1);
           } else if (copy.later == null) {
@@ -130,10 +139,11 @@ final class ShardRebuild {
           return !isAhead[0];
         };
     try {
-      if (copy.objects != null && copy.later != null) {
+      if (copy.objects != null && copy.later != null && since == Salvage.NOTHING) {
         copy.objects.scanLive(nextId, toId, reader);
       } else if (copy.objects != null) {
-        copy.objects.scan(nextId, toId, reader); // What it has deleted may have been live.
+        // What it has deleted may have been live.
+        copy.objects.scanNewer(nextId, toId, since, reader);
       }
       visitLater(copy, toId);
     } catch (DamagedBlockException e) {
@@ -158,15 +168,17 @@ final class ShardRebuild {
   }
 
   private void visit(Write write) {
-    if (write.kind() != Write.Kind.DELETE) {
-      visit(write.id(), write.value());
-    }
+    visit(write.id(), write.kind() == Write.Kind.DELETE ? null : write.value());
     nextId = write.id() + 1;
   }
 
-  private void visit(long id, byte[] value) {
+  private void visit(long id, byte @Nullable [] value) {
     try {
-      visitor.visit(id, value);
+      if (value != null) {
+        visitor.visit(id, value);
+      } else if (since != Salvage.NOTHING) {
+        visitor.onDeleted(id);
+      }
     } catch (RuntimeException e) {
       throw new VisitorFailed(e);
     }

@@ -65,11 +65,22 @@ final class FetchAnswer {
         fromId,
         query.fromNumber(),
         CommitLog.endOf(shard),
-        (id, number, value, offset, length) ->
-            reach(id, length)
-                && (number <= query.after()
-                    || number > query.through()
-                    || add(id, number, value, offset, length)));
+        new ObjectVisitor() {
+          @Override
+          public boolean takesWithoutValue(long id, long number, int length) {
+            return id == reachedId && !isWanted(number);
+          }
+
+          @Override
+          public boolean visit(long id, long number, byte[] value, int offset, int length) {
+            return reach(id, length)
+                && (!isWanted(number) || add(id, number, value, offset, length));
+          }
+
+          private boolean isWanted(long number) {
+            return number > query.after() && number <= query.through();
+          }
+        });
   }
 
   /**

@@ -51,24 +51,27 @@ final class HistoryReads {
   /** By shard, how far it has applied, or -1 if it cannot serve. */
   private final IntToLongFunction applied;
 
-  /** A call that is repeated while it waits or runs is not worked on twice. */
-  private final Set<Asked> inFlight = new HashSet<>();
+  private final ReadsUnderWay underWay;
 
   HistoryReads(CoreContext context, LedgerView feed, History history, IntToLongFunction applied) {
     this.context = context;
     this.feed = feed;
     this.history = history;
     this.applied = applied;
+    underWay = new ReadsUnderWay(context, feed);
   }
 
   void onRead(int from, PeerMessage.Read read, PeerMessage.Past query) {
     Asked asked = new Asked(from, read.call());
     int shard = read.shard();
+    if (underWay.takesRepeat(from, read.call())) {
+      return;
+    }
     if (read.identity() != feed.identity() || applied.applyAsLong(shard) < query.needed()) {
       decline(asked, Status.NOT_READY);
-    } else if (inFlight.size() >= MAX_IN_FLIGHT) {
+    } else if (underWay.count() >= MAX_IN_FLIGHT) {
       decline(asked, Status.BUSY);
-    } else if (!inFlight.contains(asked)) {
+    } else {
       switch (query) {
         case PeerMessage.CommitsAfter commits -> readCommits(asked, commits);
         case PeerMessage.CommitsAt commits -> readCommits(asked, commits);
@@ -318,7 +321,7 @@ final class HistoryReads {
       List<HistoryFile> files,
       List<History.ReadView> views,
       Supplier<ReadResult> work) {
-    inFlight.add(asked);
+    underWay.begin(asked.from, asked.call);
     files.forEach(file -> file.references().retain());
     context
         .host()
@@ -331,10 +334,9 @@ final class HistoryReads {
               }
             },
             result -> {
-              inFlight.remove(asked);
               files.forEach(file -> file.references().release());
               views.forEach(History.ReadView::close);
-              context.send(asked.from, result);
+              underWay.answer(asked.from, result);
             });
   }
 

@@ -12,6 +12,14 @@ public interface ObjectVisitor {
   /** Returns whether to go on. */
   boolean visit(long id, long number, byte[] bytes, int offset, int length);
 
+  /**
+   * Is offered a version without its value, which has this length. Returns whether it took that, so
+   * that the value need not be read.
+   */
+  default boolean takesWithoutValue(long id, long number, int length) {
+    return false;
+  }
+
   /** What a visitor is shown, as a version that outlasts the visit. */
   static Version copyOf(long id, long number, byte[] bytes, int offset, int length) {
     return length == DELETED

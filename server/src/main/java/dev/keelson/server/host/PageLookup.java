@@ -10,14 +10,6 @@ public interface PageLookup extends ObjectVisitor {
   /** It need not be shown the versions up to this commit number. */
   long since();
 
-  /**
-   * Is offered a version without its value, which has this length. Returns whether it took that, so
-   * that the value need not be read.
-   */
-  default boolean takesWithoutValue(long id, long number, int length) {
-    return false;
-  }
-
   /** Is told that some of its slots cannot be read now. What it was shown is still right. */
   void giveUp();
 }

@@ -23,5 +23,8 @@ public final class ShardLimits {
    */
   public static final long READ_DEADLINE_MICROS = 3_000_000;
 
+  /** That deadline starts again whenever a replica says that it is still reading, for this long. */
+  public static final long SLOW_READ_MICROS = 60_000_000;
+
   private ShardLimits() {}
 }

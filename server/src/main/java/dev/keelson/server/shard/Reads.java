@@ -11,6 +11,7 @@ import dev.keelson.server.history.ExactVersions;
 import dev.keelson.server.history.History;
 import dev.keelson.server.history.PageSource;
 import dev.keelson.server.history.RangeRead;
+import dev.keelson.server.history.ReadsUnderWay;
 import dev.keelson.server.host.ReadFailedException;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.limits.ShardLimits;
@@ -68,6 +69,7 @@ final class Reads {
   private final Feed feed;
   private final History history;
   private final IntFunction<@Nullable Replica> replicas;
+  private final ReadsUnderWay underWay;
   private final List<Waiting> waiting = new ArrayList<>();
   private final Credits credits = new Credits(SMALL_READS, BULK_READS);
   private final Map<Integer, Credits.Account> accounts = new HashMap<>();
@@ -77,9 +79,13 @@ final class Reads {
     this.feed = feed;
     this.history = history;
     this.replicas = replicas;
+    underWay = new ReadsUnderWay(context, feed);
   }
 
   void onRead(int from, Read read) {
+    if (underWay.takesRepeat(from, read.call())) {
+      return;
+    }
     Waiting request = new Waiting(from, read, context.now() + ShardLimits.FEED_WAIT_MICROS);
     if (waiting.size() + credits.waitingClaims() >= ShardLimits.MAX_WAITING_READS) {
       decline(request, Status.BUSY);
@@ -308,12 +314,13 @@ final class Reads {
   private void run(
       Waiting request, int pages, List<History.ReadView> views, Supplier<ReadResult> work) {
     long bytes = isBulk(request.read) ? request.read.creditBytes() : (long) pages * PAGE_BYTES;
+    underWay.begin(request.from, request.read.call());
     Credits.Claim[] claim = new Credits.Claim[1];
     Consumer<ReadResult> finish =
         result -> {
           claim[0].release();
           views.forEach(History.ReadView::close);
-          context.send(request.from, result);
+          underWay.answer(request.from, result);
         };
     Runnable start =
         () -> {

@@ -64,7 +64,8 @@ public final class ShardReader implements HistorySources {
   }
 
   /**
-   * Reads from any replica. The result comes later: within a few seconds, unless bytes move.
+   * Reads from any replica. The result comes later: within a few seconds, unless bytes move or a
+   * disk is slow.
    *
    * @param creditBytes the most that it may hold in values
    */
@@ -206,6 +207,9 @@ public final class ShardReader implements HistorySources {
     /** Asking a second replica for a large read too soon would only double the traffic. */
     private final long transferMicros;
 
+    /** When it began, or a replica last said that it is still reading. */
+    private long progressMicros = startMicros;
+
     private int next;
     private int awaited;
     private long askedMicros;
@@ -264,7 +268,7 @@ public final class ShardReader implements HistorySources {
           && slowestClock() > startMicros + AFTER_SILENCE_MICROS) {
         fail(Status.OUT_OF_REACH);
       } else if (slowestClock()
-          > startMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
+          > progressMicros + ShardLimits.READ_DEADLINE_MICROS + 2 * transferMicros) {
         fail(tooOld() > 0 ? Status.OUT_OF_REACH : Status.NOT_READY);
       } else if (now >= hedgeMicros && mayBeArriving()) {
         suspectedUntil.put(awaited, now + SUSPICION_MICROS); // The next read tries another.
@@ -302,7 +306,12 @@ public final class ShardReader implements HistorySources {
     }
 
     private void onResult(int from, ReadResult result) {
-      if (result.status() == Status.OK || result.status() == Status.TOO_LARGE) {
+      if (result.status() == Status.WORKING) {
+        if (context.now() - startMicros < ShardLimits.SLOW_READ_MICROS) {
+          progressMicros = context.now();
+        }
+        return;
+      } else if (result.status() == Status.OK || result.status() == Status.TOO_LARGE) {
         long micros = context.now() - startMicros;
         context.time(Latency.SHARD_READ, micros);
         // Most local reads take no time, which says nothing about the others.

@@ -8,6 +8,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
@@ -599,7 +600,10 @@ public sealed interface PeerMessage {
     BUSY,
     DISK_FULL,
     /** The read has too little credit. Its result has the bytes needed in place of an id. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** The call was repeated while its read waits for the disk. Its result is still to come. */
+    @Since(FormatVersion.V0_6)
+    WORKING
   }
 
   /** What became of each part of a {@link Stage}. Those that are OK are durable. */

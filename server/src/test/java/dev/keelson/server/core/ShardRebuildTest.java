@@ -97,7 +97,8 @@ class ShardRebuildTest {
             lostIds += lastId - firstId + 1;
           }
         };
-    new ShardRebuild(copies, List.of(all, none), 1, visitor).run(1);
+    new ShardRebuild(copies, List.of(all, none), 1, visitor)
+        .run(Salvage.NOTHING, Ids.firstOf(1), Ids.firstOf(2));
   }
 
   private final class LostPages implements StoredObjects {

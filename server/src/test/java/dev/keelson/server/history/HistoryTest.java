@@ -489,6 +489,23 @@ class HistoryTest {
   }
 
   @Test
+  void findingOneMissedVersionRebuildsNoLargeValueOfTheOthers() {
+    byte[] mesh = new byte[100_000];
+    for (int i = 0; i < 200; i++) {
+      mesh[i]++;
+      history.add(ID, ++number, false, mesh.clone());
+    }
+    checkpoint();
+    restart();
+    long[] numbers = LongStream.rangeClosed(1, number).toArray();
+    long[] ids = Arrays.stream(numbers).map(_ -> ID).toArray();
+    ExactVersions missed = new ExactVersions(history.writesBetween(0, 1, number), ids, numbers);
+
+    assertThat(missed.find(1).bytes()).startsWith(1, 1, 0).hasSize(mesh.length);
+    assertThat(disk.reads).isLessThan(10);
+  }
+
+  @Test
   void aDamagedDirectoryCostsNoVersionAndIsMadeAgain() {
     writeGenerations(6);
     tidy();

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Asks about the past of one database. The cache, which follows the present, is left alone. */
@@ -45,23 +46,44 @@ public record PastReads(
   /** These objects with their values, by id. One that was never made by then is left out. */
   public Map<Long, Copy> objects(long commit, long... ids) {
     Map<Long, Copy> found = new HashMap<>();
-    forEachObject(commit, ids, Limits.FETCH_PAGES, found::put);
+    forEachObject(commit, ids, Limits.FETCH_PAGES, found::put, () -> false);
+    return found;
+  }
+
+  /**
+   * Like {@link #objects}, but once it has the first and so many bytes, it does not ask again for
+   * what the answers had no room for.
+   */
+  Map<Long, Copy> someObjects(long commit, long[] ids, long enoughBytes) {
+    Map<Long, Copy> found = new HashMap<>();
+    forEachObject(
+        commit,
+        ids,
+        Limits.FETCH_PAGES,
+        found::put,
+        () ->
+            found.containsKey(ids[0])
+                && found.values().stream().mapToLong(Copy::weight).sum() >= enoughBytes);
     return found;
   }
 
   /** Like {@link #objects}, as they come, so that the caller can stop before the heap is full. */
   public void forEachObject(long commit, long[] ids, BiConsumer<Long, Copy> found) {
-    forEachObject(commit, ids, largeAtOnce(), found);
+    forEachObject(commit, ids, largeAtOnce(), found, () -> false);
   }
 
   private void forEachObject(
-      long commit, long[] ids, int largeAtOnce, BiConsumer<Long, Copy> found) {
+      long commit,
+      long[] ids,
+      int largeAtOnce,
+      BiConsumer<Long, Copy> found,
+      BooleanSupplier isEnough) {
     ObjectSet set = ObjectSet.of(ids);
     List<PageQuery> queries = new ArrayList<>();
     for (int i = 0; i < set.pageCount(); i++) {
       queries.add(new PageQuery(set.page(i), set.mask(i), 0, false));
     }
-    for (int from = 0, to = 0; from < queries.size(); from = to) {
+    for (int from = 0, to = 0; from < queries.size() && !isEnough.getAsBoolean(); from = to) {
       for (int alone = 0;
           to < queries.size() && to - from < Limits.FETCH_PAGES && alone < largeAtOnce;
           to++) {

@@ -77,7 +77,7 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     }
     Copy copy = Objects.requireNonNull(pages.get(Ids.page(id)))[Ids.slot(id)];
     if (copy.isWithheld() && need == Need.VALUE) {
-      copy = Objects.requireNonNull(loadLarge(withFollowing(id)).get(id));
+      copy = Objects.requireNonNull(loadLarge(withFollowing(id), BATCH_BYTES).get(id));
     }
     at.pointAt(copy);
   }
@@ -127,7 +127,8 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
       for (int from = 0, to; from < large.length && room > 0; from = to) {
         to = from + Math.clamp(batchSize(), 1, large.length - from);
         room -=
-            weight(loadLarge(Arrays.copyOfRange(large, from, to)).values().toArray(Copy[]::new));
+            weight(
+                loadLarge(Arrays.copyOfRange(large, from, to), room).values().toArray(Copy[]::new));
       }
     } finally {
       viewLock.holder = outer;
@@ -221,9 +222,10 @@ public final class PastView extends BaseView implements Snapshot, Cache.Reader {
     return pages.get(Ids.page(id)) instanceof Copy[] slots && slots[Ids.slot(id)].isWithheld();
   }
 
-  private Map<Long, Copy> loadLarge(long[] ids) {
-    Map<Long, Copy> found = reads.objects(commit, ids);
-    lastLarge = ids[ids.length - 1];
+  private Map<Long, Copy> loadLarge(long[] ids, long enoughBytes) {
+    Map<Long, Copy> found = reads.someObjects(commit, ids, enoughBytes);
+    lastLarge =
+        Arrays.stream(ids).takeWhile(found::containsKey).reduce(ids[0], (first, next) -> next);
     long largest = found.values().stream().mapToLong(Copy::weight).max().orElse(largeBytes);
     alike = largest > 2 * largeBytes ? 0 : alike + found.size();
     largeBytes = largest;

@@ -6,6 +6,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.ScriptedTest;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -15,6 +16,26 @@ import org.junit.jupiter.api.Test;
 class LargePastTest extends ScriptedTest {
   private static final long HEADER = Ids.of(20, 0);
   private static final int MESH_BYTES = 1 << 20;
+
+  @Test
+  void manySmallValuesDoNotBringAPageOfLargeOnesEither() {
+    long firstMesh = HEADER + Ids.SLOTS;
+    Map<Long, byte[]> values = new HashMap<>();
+    byte[] mesh = new byte[MESH_BYTES];
+    for (int slot = 0; slot < 60; slot++) {
+      values.put(HEADER + slot, new byte[10_000]);
+      values.put(firstMesh + slot, mesh);
+    }
+    long commit = cluster.commit(values);
+    Database db = cluster.connect();
+
+    try (Snapshot past = db.history().asOf(commit)) {
+      LongStream.range(HEADER, HEADER + 60).forEach(past::get);
+      assertThat(past.get(firstMesh)).isEqualTo(mesh);
+    }
+
+    assertThat(db.stats().bytesReceived()).isLessThan(Limits.FETCH_BYTES + 4L * MESH_BYTES);
+  }
 
   @Test
   void aSmallValueDoesNotBringAPageOfLargeOnesAfterIt() {

@@ -6,7 +6,6 @@ import static dev.keelson.server.history.files.HistoryFile.NUMBER;
 import dev.keelson.protocol.Delta;
 import dev.keelson.server.history.files.HistoryFile.Form;
 import dev.keelson.server.host.ObjectVisitor;
-import dev.keelson.server.host.PageLookup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -95,17 +94,13 @@ final class HistoryCursor {
       return visitor.visit(id, number, NOTHING.array(), 0, ObjectVisitor.DELETED);
     } else if (differences.isEmpty() && form == Form.WHOLE) {
       return visitor.visit(id, number, block.array(), (int) offset, length);
-    } else if (differences.isEmpty()
-        && visitor instanceof PageLookup lookup
-        && lookup.takesWithoutValue(id, number, length)) {
+    } else if (visitor.takesWithoutValue(id, number, valueLength())) {
       return true;
     }
     byte[] bytes = value == null ? readValue() : value;
     for (int i = value == null ? 0 : applied; i < differences.size(); i += 2) {
-      bytes =
-          Delta.apply(
-              bytes,
-              Arrays.copyOfRange(block.array(), differences.getInt(i), differences.getInt(i + 1)));
+      boolean isLent = value != null && i == applied; // The last visitor may still hold it.
+      bytes = isLent ? Delta.apply(bytes, difference(i)) : Delta.applyOver(bytes, difference(i));
     }
     value = bytes;
     applied = differences.size();
@@ -123,6 +118,15 @@ final class HistoryCursor {
   /** Lets go of the last value visited. */
   void forgetValue() {
     value = null;
+  }
+
+  private int valueLength() {
+    return differences.isEmpty() ? length : Delta.lengthOf(difference(differences.size() - 2));
+  }
+
+  private byte[] difference(int bound) {
+    return Arrays.copyOfRange(
+        block.array(), differences.getInt(bound), differences.getInt(bound + 1));
   }
 
   private byte[] readValue() {

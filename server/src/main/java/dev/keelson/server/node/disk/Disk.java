@@ -89,7 +89,8 @@ public final class Disk implements Closeable {
   private final BlockingQueue<Submitted> jobs = new LinkedBlockingQueue<>(1);
   private final AtomicLong checkpoints = new AtomicLong();
   private final AtomicLong checkpointNanos = new AtomicLong();
-  private final LostCapacity lostCapacity = new LostCapacity();
+  private final CapacityFile capacityFile;
+  private final LostCapacity lostCapacity;
   private @Nullable Job unsubmitted;
   private volatile Space space;
   private volatile DiskSpace verdict = DiskSpace.ENOUGH;
@@ -121,6 +122,8 @@ public final class Disk implements Closeable {
     recoveredLog = new RecoveredLog(folder.log(), store.cut());
     log = new WriteAheadLog(folder.log(), recoveredLog, settings.layout(), onDurable, halt);
     useVersion(folder.version());
+    capacityFile = new CapacityFile(folder.path(), totalBytes());
+    lostCapacity = new LostCapacity(capacityFile.saved());
     space = review();
     checkpointing = new Worker("keelson-checkpoint", this::storeCheckpoints, halt);
     merging = new Worker("keelson-merge", this::merge, halt);
@@ -336,7 +339,7 @@ public final class Disk implements Closeable {
     // The store and the history have thousands of files, so they are asked for their size.
     long used =
         Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history()))
-            + store.bytes()
+            + store.finishedBytes()
             + historyBytes;
     return Space.of(
         used,
@@ -370,9 +373,10 @@ public final class Disk implements Closeable {
     return now;
   }
 
-  /** What the node's finished files take of the device. */
+  /** What the node's files take of the device. */
   private long ownBytes() throws IOException {
-    return store.bytes()
+    return store.finishedBytes()
+        + store.unfinishedBytes()
         + history.unsharedBytes()
         + Space.sizeOf(folder.log(), Set.of())
         + reserve.bytes();
@@ -392,6 +396,10 @@ public final class Disk implements Closeable {
     if (capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
       lostCapacity.onMeasured(capacityBytes, store.liveBytes());
     }
+  }
+
+  private synchronized LostCapacity.Peaks peaks() {
+    return lostCapacity.peaks();
   }
 
   private long totalBytes() throws IOException {
@@ -426,6 +434,7 @@ public final class Disk implements Closeable {
       Space now = review();
       space = now;
       adjustReserveFile(now);
+      capacityFile.save(peaks(), totalBytes());
       boolean full = space().isFull();
       if (full && !wasFull) {
         LOG.warn(

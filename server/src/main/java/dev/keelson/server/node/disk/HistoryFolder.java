@@ -61,6 +61,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
   private final ClockCache handles;
   private final Map<Long, Table> files = new ConcurrentHashMap<>();
   private final Queue<Long> unwanted = new ConcurrentLinkedQueue<>();
+  private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
   private final Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong writtenBytes = new AtomicLong();
 
@@ -152,12 +153,14 @@ final class HistoryFolder implements HistoryStore, Closeable {
     }
     try {
       try {
+        unfinished.add(file);
         fill(pathOf(file), contents);
         writtenBytes.addAndGet(open(file).bytes());
         return true;
       } catch (UncheckedIOException e) {
         throw e.getCause();
       } finally {
+        unfinished.remove(file);
         if (!files.containsKey(file)) {
           Files.deleteIfExists(pathOf(file));
         }
@@ -222,7 +225,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
     return files.values().stream().mapToLong(Table::bytes).sum();
   }
 
-  /** What the files take of the device beside the store's. */
+  /** What the files take of the device beside the store's, with those being written. */
   synchronized long unsharedBytes() throws IOException {
     long storeBytes = store.bytes();
     if (storeBytes != checkedStoreBytes) {
@@ -234,9 +237,13 @@ final class HistoryFolder implements HistoryStore, Closeable {
       checkedStoreBytes = storeBytes;
     }
     return files.entrySet().stream()
-        .filter(file -> !shared.contains(file.getKey()))
-        .mapToLong(file -> file.getValue().bytes())
-        .sum();
+            .filter(file -> !shared.contains(file.getKey()))
+            .mapToLong(file -> file.getValue().bytes())
+            .sum()
+        + unfinished.stream()
+            .filter(file -> !files.containsKey(file))
+            .mapToLong(file -> pathOf(file).toFile().length())
+            .sum();
   }
 
   Space.Clearable clearable() {
@@ -245,11 +252,14 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   /** Deletes what the logic has let go of. */
   void sweep() throws IOException {
-    while (unwanted.poll() instanceof Long file) {
-      if (files.remove(file) instanceof Table table) {
+    while (unwanted.peek() instanceof Long file) {
+      if (files.get(file) instanceof Table table) {
         table.close();
-        Files.deleteIfExists(pathOf(file));
+        if (!FullDisk.tryToDelete(pathOf(file))) {
+          return;
+        }
       }
+      files.remove(unwanted.remove());
     }
   }
 

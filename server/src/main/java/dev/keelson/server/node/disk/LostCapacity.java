@@ -8,21 +8,32 @@ import dev.keelson.server.node.disk.io.Space;
  * one node's fault, and must not stop its shards from growing.
  *
  * <p>A folder's <em>capacity</em> is what the node's own files really take, plus what they could.
- * Only others lessen that by much. They are to blame if, since any moment of this run, the capacity
- * has fallen by several margins more than the data has grown.
+ * Only others lessen that by much. They are to blame if, since any earlier moment, the capacity has
+ * fallen by several margins more than the data has grown.
  */
 final class LostCapacity {
-  private long peakCapacityBytes = Long.MIN_VALUE;
+  /** The greatest capacity so far, and the greatest sum of capacity and data. */
+  record Peaks(long capacityBytes, long sumBytes) {
+    static final Peaks NONE = new Peaks(Long.MIN_VALUE, Long.MIN_VALUE);
+  }
 
-  /** The greatest sum of capacity and data so far. */
-  private long peakSumBytes = Long.MIN_VALUE;
+  private Peaks peaks;
 
   /** How far both are below their peaks. */
   private long lostBytes;
 
+  LostCapacity(Peaks peaks) {
+    this.peaks = peaks;
+  }
+
+  Peaks peaks() {
+    return peaks;
+  }
+
   void onMeasured(long capacityBytes, long dataBytes) {
-    peakCapacityBytes = Math.max(peakCapacityBytes, capacityBytes);
-    peakSumBytes = Math.max(peakSumBytes, capacityBytes + dataBytes);
+    long peakCapacityBytes = Math.max(peaks.capacityBytes, capacityBytes);
+    long peakSumBytes = Math.max(peaks.sumBytes, capacityBytes + dataBytes);
+    peaks = new Peaks(peakCapacityBytes, peakSumBytes);
     lostBytes = Math.min(peakCapacityBytes, peakSumBytes - dataBytes) - capacityBytes;
   }
 

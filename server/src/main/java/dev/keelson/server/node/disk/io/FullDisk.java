@@ -1,6 +1,8 @@
 package dev.keelson.server.node.disk.io;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +43,19 @@ public final class FullDisk {
   public static boolean tryOnce(Attempt attempt) throws IOException, InterruptedException {
     try {
       attempt.run();
+      return true;
+    } catch (IOException e) {
+      if (!isCauseOf(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns false if the file system needs room to delete the file, and has none. */
+  public static boolean tryToDelete(Path file) throws IOException {
+    try {
+      Files.deleteIfExists(file);
       return true;
     } catch (IOException e) {
       if (!isCauseOf(e)) {

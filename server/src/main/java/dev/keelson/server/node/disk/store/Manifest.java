@@ -49,7 +49,7 @@ final class Manifest {
     return changes.get();
   }
 
-  /** Those that have had runs since the start. */
+  /** Those that have runs, if only retired ones. */
   Set<Integer> shards() {
     return shardBytes.keySet();
   }
@@ -165,7 +165,10 @@ final class Manifest {
     } else if (map.put(any.extent(), List.copyOf(stack)) == null && !any.isArchive()) {
       extents.add(any.extent());
     }
-    shardBytes.merge(any.shard(), growth, Long::sum);
+    if (shardBytes.merge(any.shard(), growth, Long::sum) == 0
+        && runsOf(any.shard()).findAny().isEmpty()) {
+      shardBytes.remove(any.shard());
+    }
     size.addAndGet((long) swap.made().size() - swap.old().size());
   }
 

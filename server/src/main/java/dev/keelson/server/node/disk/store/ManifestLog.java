@@ -123,6 +123,11 @@ final class ManifestLog {
     return state;
   }
 
+  /** About what the manifest and the image take. */
+  long bytes() {
+    return record.manifestBytes() + (state instanceof byte[] image ? image.length : 0);
+  }
+
   /** What has been written to manifests and records since the start. */
   long writtenBytes() {
     return writtenBytes.get();
@@ -257,7 +262,10 @@ final class ManifestLog {
     DurableFiles.sync(draft);
     Files.move(draft, recordIn(folder), ATOMIC_MOVE);
     // The record may be in force from here on, so no other commit may take this one's place.
-    FullDisk.outlast("a checkpoint", () -> DurableFiles.sync(folder));
+    if (!FullDisk.tryOnce(() -> DurableFiles.sync(folder))) {
+      // A second sync may succeed without storing what the first could not.
+      FullDisk.outlast("a checkpoint", () -> DurableFiles.replace(recordIn(folder), bytes));
+    }
     record = next;
     loggedEntries = written.entries;
     boolean isNewFile = old.manifest() != next.manifest();
@@ -271,8 +279,8 @@ final class ManifestLog {
   }
 
   /** Some file systems need room to delete a file. It then goes at the next start. */
-  private static void discard(Path file) throws IOException, InterruptedException {
-    var _ = FullDisk.tryOnce(() -> Files.deleteIfExists(file));
+  private static void discard(Path file) throws IOException {
+    var _ = FullDisk.tryToDelete(file);
   }
 
   private Contents read(CheckpointRecord found) throws IOException {

@@ -77,15 +77,16 @@ final class MergePlanner {
   private final double waste;
   private final Set<Use> stuckTables;
 
-  MergePlanner(Tiers tiers, TableUsage usage, Space space, boolean isCrowded) {
+  MergePlanner(
+      Tiers tiers, Collection<Run> stuckRetired, TableUsage usage, Space space, boolean isCrowded) {
     this.tiers = tiers;
     this.usage = usage;
     this.space = space;
     tierRuns = isCrowded ? CROWDED_TIER_RUNS : TIER_RUNS;
     waste = Math.clamp(space.roomBytes() / (2.0 * tiers.bytes() + 1), MIN_WASTE, MAX_WASTE);
     stuckTables =
-        tiers.stuck().stream()
-            .flatMap(tier -> tier.runs.stream())
+        Stream.concat(
+                stuckRetired.stream(), tiers.stuck().stream().flatMap(tier -> tier.runs.stream()))
             .map(run -> Objects.requireNonNull(usage.of(run.table())))
             .collect(toSet());
   }

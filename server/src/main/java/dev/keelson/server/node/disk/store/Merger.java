@@ -11,9 +11,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,15 @@ final class Merger {
   private volatile long awaitedBytes;
 
   private final Deque<Reason> turns = new ArrayDeque<>(List.of(Reason.values()));
+
+  /**
+   * The retired runs in which a merge has met damage. Their tables are left alone until they go.
+   */
+  private final Set<Run> stuckRetired = new HashSet<>();
+
+  /** The version at which archiving last met damage. Only a checkpoint can hide that. */
+  private long stuckArchivingVersion = -1;
+
   private long tallyBudget;
   private long budgetVersion = -1;
   private long budgetNanos;
@@ -174,7 +185,7 @@ final class Merger {
     try {
       rollOverIfDue(space);
       boolean owesTallies = tallyChanges(seen);
-      worked = archive() || merge(gauge.measure(), owesTallies);
+      worked = archive(seen) || merge(gauge.measure(), owesTallies);
       return worked;
     } catch (DamagedBlockException e) {
       lag = 0; // The checkpoint with the repair must not wait for this merge.
@@ -282,8 +293,10 @@ final class Merger {
     StoreSnapshot charged = snapshots.oldestFrom(chargedFrom);
     synchronized (catalog) {
       updateCosts(oldest, charged);
+      stuckRetired.removeIf(run -> !catalog.retired.contains(run));
       MergePlanner planner =
-          new MergePlanner(tiers, catalog.usage, space, manifest.size() > limits.runs());
+          new MergePlanner(
+              tiers, stuckRetired, catalog.usage, space, manifest.size() > limits.runs());
       List<Merge> merges = List.of();
       for (int i = 0; i < turns.size() && merges.isEmpty(); i++) {
         turns.addLast(turns.removeFirst());
@@ -321,18 +334,34 @@ final class Merger {
     synchronized (catalog) {
       merges.stream()
           .map(merge -> manifest.current(merge.runs().getFirst()))
-          .filter(run -> run.extent() == damagedExtent && !run.isRetired())
-          .forEach(run -> tiers.markStuck(tiers.of(run)));
+          .filter(run -> run.extent() == damagedExtent)
+          .forEach(
+              run -> {
+                if (run.isRetired()) {
+                  stuckRetired.add(run);
+                } else {
+                  tiers.markStuck(tiers.of(run));
+                }
+              });
     }
   }
 
-  private boolean archive() throws IOException, InterruptedException {
+  private boolean archive(long seen) throws IOException, InterruptedException {
+    if (seen == stuckArchivingVersion) {
+      return false;
+    }
     Optional<Archiving> due;
     synchronized (catalog) {
       due = Archiving.dueIn(tiers, manifest, catalog.present());
     }
     if (due.isPresent()) {
-      Place place = writer.writeArchive(tables.newNumber(), due.get(), new IoRateLimiter(0));
+      Place place;
+      try {
+        place = writer.writeArchive(tables.newNumber(), due.get(), new IoRateLimiter(0));
+      } catch (DamagedBlockException e) {
+        stuckArchivingVersion = seen;
+        throw e;
+      }
       FullDisk.outlast("a merge", () -> catalog.commitArchive(due.get(), place));
       mergedBytes.addAndGet(place.bytes());
     }

@@ -291,6 +291,16 @@ public final class ObjectStore implements Closeable {
     return tables.bytes();
   }
 
+  /** With the manifest and the image. */
+  public long finishedBytes() {
+    return tables.bytes() + log.bytes();
+  }
+
+  /** What the tables take that are being written. It asks the file system. */
+  public long unfinishedBytes() {
+    return tables.unfinishedBytes();
+  }
+
   /** What the newest versions take, as last tallied. */
   public long liveBytes() {
     return merger.liveBytes();

@@ -42,6 +42,10 @@ final class RetiredRuns {
     }
   }
 
+  boolean contains(Run run) {
+    return groups.get(retirementOf(run)) instanceof Group group && group.runs.contains(run);
+  }
+
   long bytesOf(IntPredicate shards) {
     return groups.entrySet().stream()
         .filter(group -> shards.test(group.getKey().shard))

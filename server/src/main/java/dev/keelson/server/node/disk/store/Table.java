@@ -174,6 +174,7 @@ public final class Table implements Closeable {
           throw e;
         }
       } catch (IOException e) {
+        handle.clear(); // A stale descriptor would go on failing after the device is back.
         throw errors.onFailure(offset)
             ? UnusableFolderException.damaged(
                 path, "byte %d cannot be read (%s)".formatted(offset, e.getMessage()))

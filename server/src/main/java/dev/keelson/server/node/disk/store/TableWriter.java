@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +69,7 @@ final class TableWriter {
       throw e.getCause();
     } finally {
       if (!keep) {
-        Files.deleteIfExists(path);
+        tables.abandon(number);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import dev.keelson.server.node.disk.io.ClockCache;
 import dev.keelson.server.node.disk.io.DurableFiles;
+import dev.keelson.server.node.disk.io.FullDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -26,12 +28,20 @@ public final class Tables implements Closeable {
   private static final String PREFIX = "table-";
   private static final int MAX_SPARES = 256;
 
+  /** A file that is no longer a table. */
   private record Spare(Path path, long bytes) {}
 
   private final Path folder;
   private final boolean stopped;
   private final Map<Long, Table> known = new ConcurrentHashMap<>();
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
+
+  /** The files to delete. Some file systems need room for that. */
+  private final Deque<Spare> unwanted = new ConcurrentLinkedDeque<>();
+
+  /** The numbers of the tables that are being written. */
+  private final Set<Long> unfinished = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong lastNumber = new AtomicLong();
   private final ClockCache handles;
   private final NavigableSet<Table> bySize =
@@ -60,7 +70,19 @@ public final class Tables implements Closeable {
       bytes.addAndGet(-spare.bytes());
       Files.move(spare.path(), pathOf(number));
     }
+    unfinished.add(number);
     return pathOf(number);
+  }
+
+  /** Deletes a table that was prepared, and is not to be kept. */
+  void abandon(long number) throws IOException {
+    Files.deleteIfExists(pathOf(number));
+    unfinished.remove(number);
+  }
+
+  /** What the tables take that are being written. */
+  long unfinishedBytes() {
+    return unfinished.stream().mapToLong(number -> pathOf(number).toFile().length()).sum();
   }
 
   /** A table that has been written. */
@@ -71,6 +93,7 @@ public final class Tables implements Closeable {
       known.put(number, table);
       bySize.add(table);
       bytes.addAndGet(table.bytes());
+      unfinished.remove(number);
       lastNumber.accumulateAndGet(number, Math::max);
     }
     return table;
@@ -96,18 +119,21 @@ public final class Tables implements Closeable {
     known.remove(table.number());
     bySize.remove(table);
     table.close();
-    if (spares.size() < MAX_SPARES && !isShared(pathOf(table.number()))) {
-      spares.add(new Spare(pathOf(table.number()), table.bytes()));
-    } else {
-      Files.delete(pathOf(table.number()));
-      bytes.addAndGet(-table.bytes());
-    }
+    Spare file = new Spare(pathOf(table.number()), table.bytes());
+    (spares.size() < MAX_SPARES && !isShared(file.path()) ? spares : unwanted).add(file);
+    deleteUnwanted();
   }
 
   void trimSpares(long mostBytes) throws IOException {
     while (spareBytes() > mostBytes && spares.pollFirst() instanceof Spare spare) {
-      Files.delete(spare.path());
-      bytes.addAndGet(-spare.bytes());
+      unwanted.add(spare);
+    }
+    deleteUnwanted();
+  }
+
+  private synchronized void deleteUnwanted() throws IOException {
+    while (unwanted.peekFirst() instanceof Spare file && FullDisk.tryToDelete(file.path())) {
+      bytes.addAndGet(-unwanted.removeFirst().bytes());
     }
   }
 

@@ -85,8 +85,8 @@ final class SegmentSupply {
           channel.truncate(segmentBytes);
         }
         spares.add(file);
-      } else {
-        Files.delete(file);
+      } else if (!FullDisk.tryToDelete(file)) {
+        spares.add(file);
       }
     }
   }

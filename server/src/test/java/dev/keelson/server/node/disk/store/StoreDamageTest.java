@@ -7,6 +7,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.DamagedBlockException;
 import dev.keelson.server.host.ReadFailedException;
+import dev.keelson.server.node.disk.io.Space;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,6 +70,31 @@ class StoreDamageTest {
     assertThat(repaired.damagedShards()).isEmpty();
   }
 
+  @Test
+  void damageInARetiredRunFailsOneMergeAndNoMore() throws Exception {
+    write(ID, OTHER_SHARDS_ID).release();
+    StoreSnapshot old = write(OTHER_SHARDS_ID);
+    checkpoint(List.of(0));
+    damageFirstBlock();
+
+    assertThatThrownBy(this::mergeAll).isInstanceOf(DamagedBlockException.class);
+    mergeAll();
+    old.release();
+    mergeAll();
+    assertThat(store.pathOf(1)).doesNotExist();
+  }
+
+  @Test
+  void aShardThatHasLeftCausesNoFurtherCombining() throws Exception {
+    StoreSnapshot old = write(ID, OTHER_SHARDS_ID);
+    StoreSnapshot dropped = checkpoint(List.of(0));
+    var combined = (StoreSnapshot) store.combine(old, shard -> shard == 1, dropped).orElseThrow();
+    old.release();
+    mergeAll();
+
+    assertThat(store.combine(combined, shard -> shard == 1, write(OTHER_SHARDS_ID))).isEmpty();
+  }
+
   /** A link to itself cannot be opened. A folder can, but not be read. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -103,6 +129,12 @@ class StoreDamageTest {
     now[0] = 60;
     assertThat(errors.onFailure(100)).isTrue();
     assertThat(errors.onFailure(900)).as("it was read in between").isFalse();
+  }
+
+  private void mergeAll() throws Exception {
+    for (boolean worked = true; worked; ) {
+      worked = store.merge(() -> new Space(0, 1L << 30, -1));
+    }
   }
 
   private void open() throws IOException {

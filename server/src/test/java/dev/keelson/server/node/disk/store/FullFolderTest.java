@@ -1,0 +1,64 @@
+package dev.keelson.server.node.disk.store;
+
+import static dev.keelson.server.node.disk.store.ShortOfRoom.Change.DELETE;
+import static dev.keelson.server.node.disk.store.ShortOfRoom.Change.RENAME;
+import static dev.keelson.server.node.disk.store.ShortOfRoom.Change.SYNC_FOLDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.server.host.Checkpoint;
+import dev.keelson.server.node.disk.io.Space;
+import dev.keelson.server.node.disk.wal.LogPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Some file systems need room to change a folder. */
+class FullFolderTest {
+  @TempDir Path folder;
+  private final ShortOfRoom disk = new ShortOfRoom();
+  private ObjectStore store;
+
+  @BeforeEach
+  void open() throws IOException {
+    ObjectStore.create(folder);
+    store = ObjectStore.open(disk.wrap(folder), StoreLimits.ofThisProcess());
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void aTableThatCannotBeDeletedGoesOnceThereIsRoom() throws Exception {
+    checkpoint(List.of(), table -> table.visit(64, 1, new byte[9], 0, 9));
+    checkpoint(List.of(0), _ -> {});
+
+    disk.refuses = changes -> changes.getLast() == DELETE;
+    store.merge(() -> new Space(0, 1 << 20, -1));
+    assertThat(disk.changes).contains(DELETE);
+    assertThat(store.bytes()).isPositive();
+
+    disk.refuses = _ -> false;
+    store.merge(() -> new Space(0, 1 << 20, -1));
+    assertThat(store.bytes()).isZero();
+    assertThat(folder.resolve("table-1")).doesNotExist();
+  }
+
+  @Test
+  void aRecordIsPublishedAnewIfItsFolderCouldNotBeSynced() throws Exception {
+    disk.refuses =
+        changes -> changes.contains(RENAME) && changes.indexOf(RENAME) == changes.size() - 2;
+    checkpoint(List.of(), _ -> {});
+
+    assertThat(disk.changes).containsSequence(RENAME, SYNC_FOLDER, RENAME, SYNC_FOLDER);
+  }
+
+  private void checkpoint(List<Integer> dropped, Checkpoint.Contents contents) throws Exception {
+    store.store(new Checkpoint(() -> new byte[0], dropped, contents), new LogPosition(3, 8192, 17));
+  }
+}
