@@ -111,18 +111,20 @@ public interface Database extends AutoCloseable {
    * the disk when it returns, and is saved at most once.
    *
    * <p>Each discard, redo and resolution is also synced before it returns. If the file cannot be
-   * written, the call throws and the session is unchanged. The file also records what was
-   * displayed, so a save still overwrites nothing unseen. One session has the file, and {@code
-   * NAME.lock} beside it, until the session or its client is closed.
+   * written, the call throws and the session is unchanged. Its message says whether the file may
+   * have the change until it is next written. The file also records what was displayed, so a save
+   * still overwrites nothing unseen. One session has the file, and {@code NAME.lock} beside it,
+   * until the session or its client is closed.
    *
    * <ul>
    *   <li>If the program died during a save, opening asks the database. The session is then empty
    *       or has all its edits, and {@link EditingSession#resolve()} tells which. Offline, it
    *       accepts no edits until it can ask.
-   *   <li>If the file was copied and one copy has been saved, the other's edits from each run of
-   *       the program that the two share clash, with {@link EditingSession.Clash#isSavedCopy}.
-   *       {@code read} and {@code save} throw {@link ConflictException} until those edits are
-   *       discarded. The rest can be saved.
+   *   <li>If the file was copied and one copy has been saved, the edits that the two share clash in
+   *       the other, with {@link EditingSession.Clash#isSavedCopy}. {@code read} and {@code save}
+   *       throw {@link ConflictException} until those edits are discarded. Later ones that do not
+   *       rest on them can be saved. To tell them apart, a save has one more write for each of the
+   *       first 4,096 edits. Past those, the edits of one run of the program clash together.
    *   <li>A file that is empty or truncated counts as damaged. Only a last write that never
    *       returned is left out.
    *   <li>If the file is deleted while it is open, the next change or {@code close} writes it
@@ -152,10 +154,10 @@ public interface Database extends AutoCloseable {
    * client of this name has on it can no longer write.
    *
    * <p>The writer holds a claim until it closes the session while online, an operator breaks the
-   * claim, or 30 days pass. An edit that threw {@link UnavailableException} may be found in the
-   * alternative until the session's next change. An edit must fit in one commit together with the
-   * values that it replaces. A merge also deletes about one object for every 100 edits, and undoing
-   * it need not bring the alternative back.
+   * claim, or 30 days pass. An edit or discard that the cluster does not confirm throws {@link
+   * InDoubtException}. The session goes on without it, and may repeat it. Until the session's next
+   * change, whoever opens the alternative may find it. An edit must fit in one commit together with
+   * the values that it replaces. A merge also deletes about one object for every 100 edits.
    *
    * <p>Alternatives are plain objects under the root {@code keelson.alternatives}, so backups
    * include them. After a restore, an edit clashes if an object that it read has another value.
@@ -238,6 +240,8 @@ public interface Database extends AutoCloseable {
   /**
    * Checks objects out, all or none, so that no other client can change them.
    *
+   * <p>Here, as in a claim or a watch, the id of a sum, an index or a set stands for all of it.
+   *
    * <p>The lock belongs to the connection, and any thread may close it. If it expires, commits that
    * read or wrote one of its objects fail until it is closed: with {@link ConflictException} if the
    * object has changed, and otherwise with {@link LockedException}.
@@ -287,7 +291,7 @@ public interface Database extends AutoCloseable {
   /** Everyone's claims, broken ones included, oldest first. */
   List<Claim> claims();
 
-  /** Those {@link #claims} that belong to this client's name. */
+  /** Those {@link #claims} that belong to this client's name, except those of its alternatives. */
   List<Claim> ownClaims();
 
   /** The claim that stands on an object, if any. */
@@ -303,6 +307,9 @@ public interface Database extends AutoCloseable {
    * <p>The listener's calls come one at a time, and may run transactions or close the watch.
    * Whatever it throws is logged, and the watch continues. A slow listener delays its own watch,
    * which then reports the newest values. A change costs only the watches of that object.
+   *
+   * <p>A change anywhere in a sum, an index or a set is told under its id. The objects that it
+   * consists of are fetched, and count as watched.
    *
    * <p>Values held by listeners that have not returned may take a sixteenth of the heap. Past that,
    * all watches wait. One call gets at most a quarter of that, and a commit's changes are split

@@ -6,9 +6,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +18,22 @@ import org.jspecify.annotations.Nullable;
  * been decided before it set out, and it is turned away if one on the same subject came after
  * those. Nothing is stored, since the next sequencer honours none of this one's tickets.
  *
- * <p>A client whose change to a claim is turned away has the next turn on that subject. Otherwise
- * nearer clients could overtake it for ever.
+ * <p>A client whose change to a claim is turned away, and again with a newer ticket, has the next
+ * turn on that subject. Otherwise nearer clients could overtake it for ever. The newer ticket shows
+ * that it is alive: late copies from a dead process take no turn.
  */
 final class Tickets {
   /** Bounds the memory. Subjects that share a number only make each other ask again. */
-  private static final int CLAIM_SUBJECTS = 1 << 16;
+  private static final int NAMED_SUBJECTS = 1 << 16;
 
-  private static final int CLUSTER = CLAIM_SUBJECTS;
+  private static final int CLUSTER = NAMED_SUBJECTS;
 
-  /** Time to fetch a ticket and send the change again. A dead client's turn costs this much. */
+  /** Time to fetch a ticket and send the change again. A turn that is not used costs this much. */
   private static final long TURN_MICROS = 5_000_000;
+
+  private static final int MOST_TURNED_AWAY = 1 << 16;
+
+  private record Attempt(long client, int subject) {}
 
   private record Turn(long client, long untilMicros) {}
 
@@ -37,6 +44,9 @@ final class Tickets {
 
   /** By subject, the only client whose change is let through for now. It may have lapsed. */
   private final Map<Integer, Turn> turns = new HashMap<>();
+
+  /** Oldest first, the value of {@link #changes} when each was last turned away. */
+  private final SequencedMap<Attempt, Long> turnedAway = new LinkedHashMap<>();
 
   /** How many ticketed changes this sequencer has decided. */
   private long changes;
@@ -54,12 +64,12 @@ final class Tickets {
    *
    * @param sender the client that will send it again if it is turned away, or 0
    */
-  @Nullable Reply objection(Request.Ticketed request, String caller, long sender, long now) {
-    Reply.Ticket ticket = request.ticket();
+  @Nullable Reply objection(
+      Reply.Ticket ticket, Request.Sequenced change, String caller, long sender, long now) {
     if (ticket.sequencer() != sequencer) {
       return new Reply.Fenced();
     }
-    OptionalInt subject = subjectOf(caller, request.change());
+    OptionalInt subject = subjectOf(caller, change);
     if (subject.isEmpty()) {
       return null;
     }
@@ -69,7 +79,17 @@ final class Tickets {
       if (turns.get(key) instanceof Turn turn && turn.client != sender && now < turn.untilMicros) {
         return new Reply.Refused(Reply.Reason.OVERLOADED, "Another client is changing that claim");
       }
-      turns.compute(key, (_, _) -> isOvertaken ? new Turn(sender, now + TURN_MICROS) : null);
+      Attempt attempt = new Attempt(sender, key);
+      boolean triedAgain =
+          turnedAway.remove(attempt) instanceof Long then && ticket.changes() >= then;
+      turns.compute(
+          key, (_, _) -> isOvertaken && triedAgain ? new Turn(sender, now + TURN_MICROS) : null);
+      if (isOvertaken) {
+        turnedAway.put(attempt, changes);
+      }
+      if (turnedAway.size() > MOST_TURNED_AWAY) {
+        turnedAway.pollFirstEntry();
+      }
     }
     return isOvertaken ? new Reply.Fenced() : null;
   }
@@ -88,9 +108,14 @@ final class Tickets {
     return switch (request) {
       case Admin.Allocate _, Admin.Provision _ -> OptionalInt.empty(); // They only use up pages.
       case Admin.Change _ -> OptionalInt.of(CLUSTER);
-      case Request.Claims(ClaimCall.Change change) ->
-          OptionalInt.of(Math.floorMod(Objects.hash(caller, change.name()), CLAIM_SUBJECTS));
+      case Request.Claims(ClaimCall.Change change) -> named(caller, change.name());
+      case Request.KeepBaseline keep -> named("", keep.name());
+      case Request.DropBaseline drop -> named("", drop.name());
       default -> OptionalInt.empty();
     };
+  }
+
+  private static OptionalInt named(String owner, String name) {
+    return OptionalInt.of(Math.floorMod(Objects.hash(owner, name), NAMED_SUBJECTS));
   }
 }
