@@ -325,6 +325,7 @@ class HistoryTest {
     disk.budget =
         new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000, ROOMY); // Taken by another program.
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    collect(); // It gives notice.
     collect();
     assertThat(history.at(0, 1)).isNull();
     assertReadsAsItWas(60);

@@ -85,6 +85,15 @@ class HealthTest {
   }
 
   @Test
+  void aNodeThatIsBeingRebuiltIsNotSaidToSlowWriters() {
+    var throttled = new NodeStatus.Measure("writes_throttled_percent", 60);
+    PollAnswer last =
+        given(4, DATABASE, List.of(throttled), List.of(), List.of("shard 2 is copied"));
+    assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
+        .containsExactly("On node 4, shard 2 is copied.");
+  }
+
+  @Test
   void shardsThatWaitAlikeShareALine() {
     PollAnswer last = given(4, DATABASE, "shard 1 waits", "shard 2 is copied", "shard 30 waits");
     assertThat(Health.of(List.of(up(1), up(2), up(3), last)).problems())
