@@ -4,6 +4,7 @@ import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.View;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectView;
@@ -12,10 +13,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The baselines, the alternative and the session file that 0.5.0 stored open whole. */
 class OutfitSamplesTest extends SamplesFixture {
@@ -47,6 +50,33 @@ class OutfitSamplesTest extends SamplesFixture {
           try (Keelson db = Keelson.connect(options.withName("ann"));
               var session = name.equals("ann") ? db.edit(file) : db.alternative(name)) {
             assertShownAndSaved(db, session, name, frame);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ann", "trial"})
+  void unsavedEditsClashWithNewcomersAndKeepTheColleaguesRoots(String name) throws IOException {
+    unpackCluster(Release.FIFTH);
+    Path file = copyOf(Release.FIFTH, "ann.work");
+    List<String> ships = IntStream.range(0, 500).mapToObj(n -> "ship-" + n).toList();
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options.withName("ann"));
+              var session = name.equals("ann") ? db.edit(file) : db.alternative(name)) {
+            db.write(
+                tx -> {
+                  // One in each piece of the stored query.
+                  IntStream.of(-50, 9000).forEach(frame -> SampleOutfit.fit(tx, frame, frame + 1));
+                  ships.forEach(ship -> tx.raw().setRoot(ship, tx.root(SampleOutfit.GRAMS).id()));
+                });
+            var clashes = session.clashes();
+            assertThat(clashes).filteredOn(clash -> clash.entry().isPresent()).hasSize(2);
+            clashes.forEach(session::keepMine);
+            session.save();
+            assertThat(db.raw().<Map<String, Long>>read(View::roots).keySet())
+                .containsAll(ships)
+                .contains(SampleOutfit.countOf(name).name());
           }
         });
   }

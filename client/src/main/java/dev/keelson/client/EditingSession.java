@@ -167,7 +167,7 @@ public interface EditingSession extends AutoCloseable {
    *   <li>changed an index key that it looked up, put or removed;
    *   <li>changed the entries of a range, a set or a table query, as far as the edit consumed the
    *       stream, or dropped the query's index;
-   *   <li>added to a sum that it read, or deleted a sum or set that it changed;
+   *   <li>added to a sum that it read, or deleted a sum, set or table that it changed;
    *   <li>changed a root that it read, set or removed, or any root if it listed them.
    * </ul>
    *
@@ -190,22 +190,20 @@ public interface EditingSession extends AutoCloseable {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. A typed object that a body creates keeps its id if the body creates as
-   * many of its type as before, in the same order and from the same objects and entries, or else if
-   * its value is unchanged and no other had it. A body may run more than once. After any exception
-   * the session is as it was.
+   * edits that this affects. A typed object that a body creates keeps its id where it is certain to
+   * stand for the same thing. A body may run more than once. After any exception the session is as
+   * it was. The constraints of tables are checked by the save.
    *
    * <p>The rules for ids, in detail:
    *
    * <ul>
-   *   <li>If the body creates one object of a type, as it did before, that object keeps its id.
-   *   <li>If it creates as many as before, and reads the same objects and entries before each, the
-   *       n-th keeps the n-th id. It may read more than before, or find another last key with
-   *       {@code findFirst}. This does not apply if one now has the value that another had, or if
-   *       an element has moved in a list that the body read.
-   *   <li>Otherwise, or if it creates its types in another order, an object keeps its id only if
-   *       its value is unchanged and no other had it. If the body goes on to give such an object
-   *       another value than before, none of its type keeps its id.
+   *   <li>If the body reads the same as before, and creates the same types in the same order, the
+   *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
+   *       findFirst} on a descending range before it creates anything, and number its objects from
+   *       that. This does not apply if one now has the value that another had.
+   *   <li>Otherwise an object keeps its id if it is unchanged in every field in which the body's
+   *       objects of its type differ, and no other is alike in those. So the only object of a type
+   *       keeps its id, and a field that all of them share may change.
    *   <li>Plain bytes always get new ids.
    * </ul>
    *

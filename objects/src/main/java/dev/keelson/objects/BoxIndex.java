@@ -1,6 +1,5 @@
 package dev.keelson.objects;
 
-import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.objects.internal.codec.RecordBinding;
 import java.util.ArrayList;
@@ -48,11 +47,11 @@ public final class BoxIndex<T, B extends Record> extends TableIndex<T> {
         boxes);
   }
 
-  double[] encode(B box) {
+  List<Number> encode(B box) {
     List<Number> corners = new ArrayList<>();
     for (Object coordinate : coordinates.apply(box)) {
       corners.add((Number) Objects.requireNonNull(coordinate, "a coordinate"));
     }
-    return Grid.box(corners);
+    return corners;
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.Dropper;
-import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
@@ -192,7 +191,7 @@ public final class DocumentTable {
     if (box.size() != fields.size() || !box.stream().allMatch(JsonNode::isNumber)) {
       throw new IllegalArgumentException("%.200s is no box for the %s".formatted(box, index));
     }
-    double[] corners = Grid.box(box.stream().map(JsonNode::numberValue).toList());
+    List<Number> corners = box.stream().map(JsonNode::numberValue).toList();
     return table.stream(view, tables -> tables.meeting(id, index, corners));
   }
 

@@ -161,9 +161,7 @@ public final class Table<T> implements Handle {
   /** Whether the table has this index, and it is complete. */
   public boolean has(ObjectView view, TableIndex<T> index) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(TableReader.of(view.view()).internals(), id)
-          .ready()
-          .contains(index.spec);
+      return TableDefinition.read(view.view(), id).ready().contains(index.spec);
     }
   }
 

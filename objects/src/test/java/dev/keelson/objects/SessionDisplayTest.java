@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.LockedException;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,11 +262,31 @@ class SessionDisplayTest {
     List<String> names = IntStream.range(0, 500).mapToObj(i -> "other-" + i).sorted().toList();
     bob.raw().write(tx -> names.forEach(name -> tx.setRoot(name, pipe.id())));
     Function<ObjectView, List<String>> list =
-        view -> view.raw().roots().keySet().stream().filter(name -> !name.equals("own")).toList();
+        view ->
+            view.raw().roots().keySet().stream().filter(name -> name.startsWith("other-")).toList();
 
     assertThat(session.<List<String>>update("list", list::apply)).isEqualTo(names);
     assertThat(session.clashes()).isEmpty();
     assertThat(session.read(list)).isEqualTo(names);
+  }
+
+  @Test
+  void anEditThatCannotBeStoredIsNeverShown() {
+    ObjectEditingSession ousted = ann.alternative("trial");
+    ann.alternative("trial");
+    ousted.read(view -> view.get(pipe));
+    var editing =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 200; i++) {
+                assertThatThrownBy(() -> ousted.write("put", tx -> tx.put(pipe, new Pipe(7))))
+                    .isInstanceOf(LockedException.class);
+              }
+            });
+    while (!editing.isDone()) {
+      assertThat(ousted.offline().get(pipe).bore()).isEqualTo(2);
+    }
+    editing.join();
   }
 
   /** What an edit's body is handed. The body then gives up, so no later check can hide it. */

@@ -9,6 +9,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.History;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
@@ -333,6 +334,10 @@ class SessionFileTest {
           assertThatThrownBy(() -> session.write("far", tx -> tx.raw().get(1 << 30)))
               .isInstanceOf(UnavailableException.class);
           assertThat(tank.bores(session.offline())).hasSize(day);
+          Ref<Pipe> scrap = session.update("try", tx -> tx.create(new Pipe(0)));
+          session.write("scrap", tx -> tx.delete(scrap));
+          assertThatThrownBy(() -> session.offline().get(scrap))
+              .isInstanceOf(NoSuchObjectException.class);
         }
       }
       yard.startNode(1);

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +69,122 @@ class SessionQueryTest {
     assertThat(session.clashes()).isEmpty();
     bob.write(tx -> fittings.create(tx, at(4, 0, 0)));
     assertThat(session.clashes()).hasSize(1);
+  }
+
+  @Test
+  void aViewFindsNoMembersOfLaterEdits() {
+    Ref<Fitting> old = bob.update(tx -> fittings.create(tx, at(1, 0, 0)));
+    Function<ObjectView, List<Ref<Fitting>>> sevens =
+        view -> fittings.where(view, BY_NUMBER, 7).toList();
+    assertThat(session.read(sevens)).isEmpty();
+    ObjectView earlier = session.offline();
+    session.write("add", tx -> fittings.create(tx, at(7, 0, 0)));
+    session.write("renumber", tx -> tx.put(old, at(7, 0, 0)));
+    assertThat(sevens.apply(earlier)).isEmpty();
+    assertThat(session.read(sevens)).hasSize(2);
+  }
+
+  @Test
+  void aDroppedIndexClashesWithWhoeverAskedForIt() {
+    session.write("query", tx -> fittings.where(tx, BY_NUMBER, 7).forEach(tx::delete));
+    session.write("has", tx -> fittings.has(tx, BY_NUMBER));
+    bob.dropIndex(fittings, BY_NUMBER);
+    assertThat(session.clashes())
+        .map(clash -> clash.edit().label())
+        .containsExactly("query", "has");
+  }
+
+  @Test
+  void keepMineEndsTheClashOfADroppedIndex() {
+    session.write("query", tx -> fittings.where(tx, BY_NUMBER, 7).forEach(tx::delete));
+    bob.dropIndex(fittings, BY_NUMBER);
+    assertThat(session.clashes()).isNotEmpty().allSatisfy(session::keepMine);
+    assertThat(session.clashes()).isEmpty();
+    session.save();
+  }
+
+  @Test
+  void aDroppedTableClashesWithItsNewMembers() {
+    var edit = session.write("add", tx -> fittings.create(tx, at(7, 0, 0)));
+    bob.dropTable(fittings);
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(session.clashes()).map(clash -> clash.id()).containsExactly(fittings.id());
+    assertThatThrownBy(() -> session.keepMine(session.clashes().getFirst()))
+        .hasMessageContaining("Discard");
+    session.discard(edit);
+    session.save();
+  }
+
+  @Test
+  void aMemberThatAMergeBringsBackIsInItsTable() {
+    Ref<Fitting> valve = bob.update(tx -> fittings.create(tx, at(7, 0, 0)));
+    Fitting read = session.update("use", tx -> tx.get(valve));
+    bob.write(tx -> tx.delete(valve));
+    session.resolve(session.clashes().getFirst(), Fitting.class, (_, _, _) -> read);
+    session.save();
+    assertThat(bob.<List<Ref<Fitting>>>read(view -> fittings.where(view, BY_NUMBER, 7).toList()))
+        .containsExactly(valve);
+  }
+
+  @Test
+  void aRedoPassesADuplicateKeyThatALaterEditChanges() {
+    Table<Fitting> unique = bob.update(tx -> tx.createTable(Fitting.class, BY_NUMBER.unique()));
+    Ref<Fitting> guide = bob.update(tx -> tx.create(at(0, 0, 0)));
+    Ref<Fitting> own =
+        session.update("add", tx -> unique.create(tx, new Fitting(7, tx.get(guide).box)));
+    bob.write(tx -> unique.create(tx, at(7, 0, 0)));
+    session.write("renumber", tx -> tx.modify(own, old -> new Fitting(8, old.box)));
+    bob.write(tx -> tx.put(guide, at(0, 5, 5)));
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<Fitting>read(view -> view.get(own))).isEqualTo(at(8, 5, 5));
+  }
+
+  @Test
+  void wholeNumbersThatADoubleRoundsMeetOnlyIfTheyDo() {
+    record Nanos(long from, long to) {}
+    record Shift(Nanos time) {}
+    var byTime = BoxIndex.of(Shift.class, "time", Nanos.class);
+    long now = 1_800_000_000_000_000_000L;
+    Table<Shift> shifts = bob.update(tx -> tx.createTable(Shift.class, byTime));
+    bob.write(tx -> shifts.create(tx, new Shift(new Nanos(now, now + 10))));
+    assertThat(
+            Stream.of(-1, 0, 10, 11)
+                .map(
+                    at ->
+                        bob.read(
+                            view ->
+                                shifts
+                                    .intersecting(view, byTime, new Nanos(now + at, now + at))
+                                    .count())))
+        .containsExactly(0L, 1L, 1L, 0L);
+  }
+
+  @Test
+  void aQueryReadsAWrittenMemberOnceHoweverManyKeysItHas() {
+    record Drawing(List<Integer> parts) {}
+    var byPart = KeyIndex.of(Drawing.class, "parts", Integer.class);
+    bob.write(
+        tx -> {
+          Table<Drawing> drawings = tx.createTable(Drawing.class, byPart);
+          drawings.create(tx, new Drawing(IntStream.range(0, 100).boxed().toList()));
+          TableReader real = TableReader.of(tx.raw());
+          List<Long> reads = new ArrayList<>();
+          TableReader.Values counting =
+              id -> {
+                reads.add(id);
+                return real.members().get(id);
+              };
+          var scan =
+              new TableReader(
+                      counting, real.internals(), real.trees(), real.isWritten(), real.writes())
+                  .range(drawings.id(), byPart.spec, KeyRange.ALL, true);
+          assertThat(
+                  Stream.generate(() -> Optional.ofNullable(scan.next()))
+                      .takeWhile(Optional::isPresent))
+              .hasSize(100);
+          assertThat(reads).hasSize(1);
+        });
   }
 
   private static Fitting at(int number, double x, double y) {

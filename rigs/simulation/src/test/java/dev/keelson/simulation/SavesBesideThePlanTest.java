@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Edits read a plan that changes 50 times a second, and add to one sum. So many saves clash. */
 class SavesBesideThePlanTest {
@@ -67,6 +68,39 @@ class SavesBesideThePlanTest {
     assertThat(clashes).isPositive();
     assertThat(p99(changes)).isLessThan(100 * MILLIS);
     assertThat(p99(saves)).isLessThan(200 * MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edit reserves only the hot objects that it reads",
+      withExceptions = AssertionError.class)
+  void anEditThatWritesThePlanIsRedoneAndSavedWithinFourTries() {
+    List<Long> changes = startChanges();
+    List<Integer> tries = new ArrayList<>();
+    List<Long> saves =
+        start(
+            1,
+            20 * MILLIS,
+            (db, workstation) ->
+                () -> {
+                  ObjectEditingSession session = db.edit();
+                  session.write(
+                      "edit",
+                      tx -> {
+                        tx.modify(plan, old -> new Plan(old.revision + 1));
+                        workstation.sleep(40 * MILLIS);
+                      });
+                  int tried = 1;
+                  for (; !tryToSave(session); tried++) {
+                    var _ =
+                        catchThrowableOfType(
+                            ConflictException.class, () -> session.redo(session.clashes()));
+                  }
+                  tries.add(tried);
+                });
+    scene.await("all calls", () -> changes.size() + saves.size() == 6 * CALLS_EACH);
+
+    assertThat(Collections.max(tries)).isBetween(2, 4);
   }
 
   /** Left to chance, one try in ten would get through. */

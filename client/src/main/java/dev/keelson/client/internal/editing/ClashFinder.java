@@ -12,6 +12,7 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
+import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -19,6 +20,7 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Grid;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Reads again, through one attempt, all that a log's edits read, and lists what has changed.
@@ -59,7 +62,9 @@ final class ClashFinder {
     long outer = now.viewLock.acquire();
     try {
       finder.prefetch(edits);
-      edits.forEach(finder::check);
+      for (int i = 0; i < edits.size(); i++) {
+        finder.check(edits.get(i), new EditLog.Prefix(log, i));
+      }
     } finally {
       now.viewLock.holder = outer;
     }
@@ -104,7 +109,7 @@ final class ClashFinder {
         });
   }
 
-  private void check(RecordedEdit edit) {
+  private void check(RecordedEdit edit, EditLog.Prefix earlier) {
     long seal = edit.evidence.seal();
     long saved = seal == 0 ? 0 : now.committedVersion(seal);
     if (saved != 0) {
@@ -116,7 +121,8 @@ final class ClashFinder {
     long[] versions = edit.objects.versions();
     // A sum clashes as one object, whose version is the newest of its root and its parts.
     Map<Long, Long> sumsOfParts = new HashMap<>();
-    edit.sumsRead.stream()
+    edit.sumsRead.forEach((sum, parts) -> parts.forEach(part -> sumsOfParts.put(part, sum)));
+    edit.sumsRead.keySet().stream()
         .filter(edit.reads::contains)
         .sorted()
         .forEach(sum -> partsOf(now, sum).forEach(part -> sumsOfParts.put(part, sum)));
@@ -125,7 +131,7 @@ final class ClashFinder {
         long id = sumsOfParts.getOrDefault(versions[i], versions[i]);
         if (!stale.contains(id) && (!log.isResolved(edit, id) || isOutdatedBucket(id))) {
           stale.add(id);
-          List<Long> parts = edit.sumsRead.contains(id) ? partsOf(now, id) : List.of();
+          List<Long> parts = edit.sumsRead.containsKey(id) ? partsOf(now, id) : List.of();
           long current =
               parts.stream()
                   .mapToLong(now::committedVersion)
@@ -153,9 +159,22 @@ final class ClashFinder {
         (index, use) -> {
           if (use.canClash()
               && (index.equals(RootIndex.ID) || checkStands(edit, index.root(), stale))) {
-            checkEntries(edit, index, use);
+            checkEntries(edit, earlier, index, use);
           }
         });
+    tablesJoinedBy(edit).forEach(table -> checkStands(edit, table, stale));
+  }
+
+  /** The tables of the members that an edit wrote, unless a later edit has taken those out. */
+  private LongStream tablesJoinedBy(RecordedEdit edit) {
+    return edit.objects.writes().stream()
+        .mapToLong(
+            write ->
+                Membership.tableOf(write.value()) == log.objects.tableOf(write.id())
+                    ? log.objects.tableOf(write.id())
+                    : 0)
+        .filter(table -> table != 0)
+        .distinct();
   }
 
   /** A bucket that {@code WholeBuckets} could not convert is never saved over a later one. */
@@ -171,13 +190,14 @@ final class ClashFinder {
       return false;
     } else if (exists(id)) {
       return true;
-    } else if (!stale.contains(id)) {
+    } else if (!stale.contains(id) && !log.isResolved(edit, id)) {
       onDeleted(edit, id);
     }
     return false;
   }
 
-  private void checkEntries(RecordedEdit edit, IndexId index, IndexUse use) {
+  private void checkEntries(
+      RecordedEdit edit, EditLog.Prefix earlier, IndexId index, IndexUse use) {
     CommittedIndex tree = tree(index);
     // What each key that has changed is taken to have held.
     NavigableMap<Object, Long> changed = new TreeMap<>();
@@ -193,7 +213,11 @@ final class ClashFinder {
           read,
           tree.scan(read.range(), true).entries(),
           (key, id) -> {
-            if (Grid.matters(read.range(), key)) {
+            boolean wasLeftOut =
+                id == Entry.NONE
+                    && earlier.find(index, key) instanceof UnsavedStructures.KeyState unsaved
+                    && unsaved.isCheckedRemoval();
+            if (!wasLeftOut && Grid.matters(read.range(), key)) {
               changed.put(key, id);
             }
           });

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.MergedEntries;
@@ -70,6 +71,11 @@ final class Display extends OverlayView
 
   @Override
   public void locate(long id, Need need) {
+    if (need == Need.VERSION && overlay.find(id) != null && edits.log().objects.isCreated(id)) {
+      checkOpen();
+      at.pointAt(Copy.NEVER_USED); // No cache knows the page of an object that was made offline.
+      return;
+    }
     super.locate(id, need);
     if (need != Need.VALUE) {
       return;

@@ -136,15 +136,17 @@ final class Displays {
         SaveAttempt save = state.lastSave;
         boolean undecided = save.mayHaveWritten();
         EditLog shown = state.log;
-        EditLog.Prefix edits = shown.soFar();
+        EditLog.Prefix edits = shown.confirmed();
         if (!cacheOf(shown).equals(attempt.cache)) {
           throw new DatabaseReplacedException();
         }
+        // Before any read, since a free attempt may go back to a page that it has cached.
+        attempt.moveOnlyWhile(() -> shown.isEmpty() || save.equals(state.lastSave));
         attempt.startAfresh();
         if (undecided && !shown.isEmpty() && !save.isKeptOutOf(attempt)) {
           awaitOutcome(save);
         } else if (save.equals(state.lastSave)) {
-          attempt.moveOnlyWhile(() -> shown.isEmpty() || save.equals(state.lastSave));
+
           return new Unsaved(edits, save);
         }
       }
@@ -176,7 +178,7 @@ final class Displays {
       SaveAttempt save = state.lastSave;
       boolean undecided = save.mayHaveWritten();
       EditLog shown = state.log;
-      EditLog.Prefix edits = shown.soFar();
+      EditLog.Prefix edits = shown.confirmed();
       OfflineView cached =
           new OfflineView(
               shared.session, cacheOf(shown), shown.newestRead(), shared.bodies::checkOfflineRead);

@@ -1,26 +1,34 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.Transaction;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class DraftHost implements Draft.Host, Structures {
   final Draft draft;
   final Map<Long, Long> added = new LinkedHashMap<>();
-  final Set<Long> sumsRead = new HashSet<>();
+
+  /** See {@code RecordedEdit.sumsRead}. */
+  final Map<Long, List<Long>> sumsRead = new HashMap<>();
+
+  Step.Growth growth = Step.Growth.NONE;
 
   /** For each part of a sum that the body has deleted, that sum. */
   final Map<Long, Long> deletedParts = new HashMap<>();
@@ -52,6 +64,22 @@ final class DraftHost implements Draft.Host, Structures {
     this.unseen = unseen;
     draft = new Draft(state.shared, earlier.cache, present, this);
     roots = entries(RootIndex.ID);
+  }
+
+  /**
+   * Runs the body in the draft.
+   *
+   * @param checksConstraints false in a redo, where a later edit may mend what this one breaks
+   */
+  Creations run(Consumer<Transaction> body, boolean checksConstraints) {
+    List<Creations> made = new ArrayList<>(1);
+    draft.run(
+        tx -> {
+          body.accept(tx);
+          made.add(ids.recorder.finish());
+          prepareUpkeep(checksConstraints);
+        });
+    return made.getFirst();
   }
 
   /** What the body, which has ended, did with each index. */
@@ -116,19 +144,34 @@ final class DraftHost implements Draft.Host, Structures {
   }
 
   /**
-   * Refuses an edit that breaks a constraint already. The save checks again, so the edit does not
-   * rest on the committed entries that this reads.
+   * Sizes the save's upkeep of tables, and refuses an edit that breaks a constraint already. The
+   * save checks again, so the edit does not rest on the committed entries that this reads.
    */
-  void checkTables() {
-    draft
-        .upkeep()
-        .ifPresent(
-            upkeep -> {
-              View nodes = draft.nodeView();
-              upkeep
-                  .tryOut(tables(nodes, TableReader.Scanner.of(index -> new Tree(nodes, index))))
-                  .forEach((index, keys) -> keys.forEach(entries(index)::expectChange));
-            });
+  private void prepareUpkeep(boolean checksConstraints) {
+    try {
+      if (draft.upkeep().orElse(null) instanceof Upkeep upkeep) {
+        View nodes = draft.nodeView();
+        Map<IndexId, Set<Object>> changed = upkeep.changedKeys();
+        if (!draft.isOffline()) {
+          if (checksConstraints) {
+            upkeep.tryOut(tables(nodes, TableReader.Scanner.of(index -> new Tree(nodes, index))));
+          } else {
+            Tree.prefetchLeaves(nodes, changed);
+          }
+        }
+        changed.forEach((index, keys) -> keys.forEach(key -> expectChange(index, (TableKey) key)));
+      }
+    } catch (UnavailableException notCached) {
+      if (!draft.isOffline()) {
+        throw notCached;
+      }
+    }
+  }
+
+  private void expectChange(IndexId index, TableKey key) {
+    if (draft.isOffline() || !entries(index).expectChange(key)) {
+      growth = new Step.Growth(growth.entries() + 1, growth.keyBytes() + key.bytes().length);
+    }
   }
 
   @Override
@@ -143,12 +186,25 @@ final class DraftHost implements Draft.Host, Structures {
 
   @Override
   public void onRead(long id) {
-    ids.recorder.onRead(id);
+    ids.recorder.onRead(id, draft.at);
+  }
+
+  @Override
+  public void onReadApart(long number) {
+    ids.recorder.onTold(number);
   }
 
   @Override
   public Entries.Scan forBody(Entries.Scan scan) {
     return ids.recorder.following(scan);
+  }
+
+  /** A nested read has given the body these entries. */
+  void onToldOf(EntryRead read) {
+    for (int i = 0; i < read.found().size(); i++) {
+      ids.recorder.onEntry(new Entry(read.found().key(i), read.found().id(i)));
+    }
+    ids.recorder.onEntry(null);
   }
 
   @Override
@@ -169,7 +225,7 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public DraftEntries entries(IndexId index) {
     return indexes.computeIfAbsent(
-        index, unused -> new DraftEntries(draft, index, earlier, unseen));
+        index, unused -> new DraftEntries(draft, index, earlier, unseen, ids.recorder));
   }
 
   @Override
@@ -179,10 +235,16 @@ final class DraftHost implements Draft.Host, Structures {
 
   @Override
   public long sum(long id) {
-    long value = new StoredSums(draft).total(id);
+    long value =
+        draft.readingUnseen(
+            () -> {
+              StoredSums sums = new StoredSums(draft);
+              sumsRead.put(id, sums.load(id).parts());
+              return sums.total(id);
+            });
     UnsavedStructures.SumState unsaved = earlier.sum(id);
-    sumsRead.add(id);
     value = Changes.plus(id, value, unsaved == null ? 0 : unsaved.total());
+    ids.recorder.onTold(value);
     return Changes.plus(id, value, added.getOrDefault(id, 0L));
   }
 
@@ -197,8 +259,9 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public void deleteSum(long id) {
     StoredSums sums = new StoredSums(draft);
-    sums.load(id).parts().forEach(part -> deletedParts.put(part, id));
+    List<Long> parts = sums.load(id).parts();
+    parts.forEach(part -> deletedParts.put(part, id));
     sums.delete(id);
-    sumsRead.add(id);
+    sumsRead.put(id, parts);
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.Entry;
@@ -18,8 +19,6 @@ import dev.keelson.client.internal.work.Step;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return Objects.requireNonNull(run.append(new NewIds()));
+    return run.append(new NewIds());
   }
 
   /**
@@ -64,13 +63,7 @@ final class Drafter {
    *
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
-  RecordedEdit redo(
-      RecordedEdit old,
-      EditLog to,
-      long present,
-      PageMasks gone,
-      Accepted accepted,
-      Creations former) {
+  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
     if (old.body == null) {
       throw new KeelsonException(
           ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
@@ -79,11 +72,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    for (NewIds ids = new NewIds(former, old::value); ; ids = ids.narrowed()) {
-      if (run.append(ids) instanceof RecordedEdit edit) {
-        return edit;
-      }
-    }
+    return run.append(new NewIds(old));
   }
 
   private final class Run {
@@ -112,37 +101,44 @@ final class Drafter {
       this.accepted = accepted;
     }
 
-    /** Returns null if the body's objects must not have the ids that it was given. */
-    @Nullable RecordedEdit append(NewIds ids) {
-      try (Past past = new Past(state.history)) {
-        var unseen = new UnseenEntries(state.shownEntries, accepted, past);
-        DraftHost host = new DraftHost(state, log, present, ids, unseen);
-        try (Draft draft = host.draft) {
-          draft.run(body.andThen(ids::onEnded).andThen(unused -> host.checkTables()));
-          Creations creations = ids.recorder.finish();
-          if (!ids.isFaithful(creations)) {
-            return null;
+    /** Runs the body, again if its objects must not have the ids that it was given. */
+    RecordedEdit append(NewIds ids) {
+      for (NewIds next = ids; ; ) {
+        try (Past past = new Past(state.history)) {
+          var unseen = new UnseenEntries(state.shownEntries, accepted, past);
+          DraftHost host = new DraftHost(state, log, present, next, unseen);
+          try (Draft draft = host.draft) {
+            Creations creations =
+                state.shared.fetcher.outsideCall(() -> host.run(body, redone == null));
+            NewIds corrected =
+                redone == null ? null : next.corrected(creations, draft.writesInOrder());
+            if (corrected == null) {
+              RecordedEdit edit =
+                  state.shared.fetcher.outsideCall(() -> record(host, creations, past));
+              add(edit);
+              draft.keep();
+              return edit;
+            }
+            next = corrected;
           }
-          RecordedEdit edit = record(host, creations);
-          // A redo is not refused, since it takes the place of others and may be the only way to
-          // save.
-          if (redone == null) {
-            checkRoom(log.cache, edit.heapBytes());
-          }
-          state.shared.session.runInOrder(
-              () -> log.cache.picture.onOwnWork(edit.objects.newestRead()));
-          if (redone == null) {
-            state.add(edit);
-          } else {
-            log.add(edit);
-          }
-          draft.keep();
-          return edit;
         }
       }
     }
 
-    private RecordedEdit record(DraftHost host, Creations creations) {
+    private void add(RecordedEdit edit) {
+      // A redo is not refused, since it takes the place of others and may be the only way to save.
+      if (redone == null) {
+        checkRoom(log.cache, edit.heapBytes());
+      }
+      state.shared.session.runInOrder(() -> log.cache.picture.onOwnWork(edit.objects.newestRead()));
+      if (redone == null) {
+        state.add(edit);
+      } else {
+        log.add(edit);
+      }
+    }
+
+    private RecordedEdit record(DraftHost host, Creations creations, Past past) {
       Draft draft = host.draft;
       Map<IndexId, IndexUse> uses = host.uses();
       if (redone != null) {
@@ -161,6 +157,8 @@ final class Drafter {
       long[] madeFrom = new long[replaced.length];
       restOnDisplay(host, objects, replaced, madeFrom);
       long seal = redone == null ? state.keeper.seal() : redone.evidence.seal();
+      Step.Evidence evidence = state.keeper.evidence(objects, log, seal);
+      Evidences.complete(evidence.digests(), objects, past::asOf);
       return new RecordedEdit(
           redone == null ? ++state.lastSerial : redone.serial,
           label,
@@ -170,10 +168,11 @@ final class Drafter {
           madeFrom,
           uses,
           host.added,
-          Set.copyOf(host.sumsRead),
+          Map.copyOf(host.sumsRead),
+          host.growth,
           creations,
           redone == null ? Step.Origin.MADE : Step.Origin.REDONE,
-          state.keeper.evidence(objects, log, seal));
+          evidence);
     }
 
     private void onReference(Draft draft, long id) {

@@ -105,7 +105,7 @@ final class EditReserver {
   }
 
   private void reserve(ObjectSet reads, long nanos) {
-    Deadline deadline = new Deadline(state.shared.session.platform, LONGEST_WAIT_NANOS);
+    Deadline deadline = state.shared.fetcher.newDeadline().atMost(LONGEST_WAIT_NANOS);
     try {
       reservation = EarlyReservation.await(state.shared, state.log.cache, reads, nanos, deadline);
     } catch (UnavailableException | OverloadedException e) {

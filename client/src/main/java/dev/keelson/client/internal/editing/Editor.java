@@ -77,7 +77,7 @@ public final class Editor implements EditingSession {
           boolean isOnline = present != Draft.OFFLINE;
           state.keeper.prepareEdit(isOnline);
           try {
-            Edit edit = deadline.excluding(() -> drafter.make(label, body, present));
+            Edit edit = drafter.make(label, body, present);
             shared.refiller.awaitPicture(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
@@ -90,7 +90,7 @@ public final class Editor implements EditingSession {
   @Override
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     shared.bodies.checkOutside("An editing session");
-    T result = displays.<T>read(body);
+    T result = shared.fetcher.<T>inCall(shared.fetcher.newDeadline(), () -> displays.<T>read(body));
     storeSights();
     return result;
   }

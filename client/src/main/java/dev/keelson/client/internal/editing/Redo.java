@@ -3,26 +3,19 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
-import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
-import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.Membership;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.Write;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** One redo: it builds a new log, and changes the session only if all of that succeeds. */
 final class Redo {
@@ -36,9 +29,6 @@ final class Redo {
   private final Changes changed = new Changes();
   private boolean changesMembers;
 
-  /** The objects in which an element of a list has moved. A loop over one goes another way. */
-  private final Set<Long> shifted = new HashSet<>();
-
   Redo(SessionState state, Drafter drafter, List<Clash> listed) {
     this.state = state;
     this.drafter = drafter;
@@ -49,33 +39,26 @@ final class Redo {
 
   List<Edit> run() {
     Set<Edit> clashing = new HashSet<>();
-    List<Clash> clashes = acceptedClashes();
-    clashes.forEach(clash -> clashing.add(clash.edit()));
+    acceptedClashes().forEach(clash -> clashing.add(clash.edit()));
     if (clashing.isEmpty()) {
       return List.of();
     }
     long present = state.readIndex();
-    noteShifts(clashes, present);
+
     Accepted accepted = new Accepted(listed);
     EditLog next = new EditLog(state.log.cache);
     PageMasks gone = new PageMasks();
     gone.addAll(state.abandoned);
     Withdrawn withdrawn = new Withdrawn();
     List<Edit> redone = new ArrayList<>();
-    boolean hasSources =
-        state.log.edits().stream().anyMatch(edit -> !edit.creations.sources().isEmpty());
+
     for (RecordedEdit edit : state.log.edits()) {
       if (clashing.contains(edit) || withdrawn.support(edit) || isAffected(edit)) {
         withdrawn.add(edit);
         accepted.add(edit);
-        RecordedEdit again =
-            drafter.redo(edit, next, present, gone, accepted, edit.creations.losing(shifted));
+        RecordedEdit again = drafter.redo(edit, next, present, gone, accepted);
         onRedone(again);
-        if (hasSources) {
-          for (long id : again.written()) {
-            noteShift(id, edit.value(id), again.value(id));
-          }
-        }
+
         redone.add(again);
       } else {
         next.add(edit);
@@ -84,34 +67,6 @@ final class Redo {
     acceptedClashes(); // A colleague may have committed while the bodies ran.
     state.replace(next, gone);
     return List.copyOf(redone);
-  }
-
-  private void noteShifts(List<Clash> clashes, long present) {
-    Map<Edit, Set<Long>> sources = new HashMap<>();
-    try (Past past = new Past(state.history)) {
-      for (Clash clash : clashes) {
-        long id = clash.id();
-        if (clash.edit() instanceof RecordedEdit edit
-            && clash.entry().isEmpty()
-            && BaseView.isObject(id)
-            && sources.computeIfAbsent(edit, unused -> edit.creations.sourceIds()).contains(id)) {
-          try {
-            noteShift(id, past.asOf(edit.objects.snapshot()).get(id), past.asOf(present).get(id));
-          } catch (SnapshotTooOldException expired) {
-            shifted.add(id);
-          }
-        }
-      }
-    }
-  }
-
-  private void noteShift(long id, byte @Nullable [] before, byte @Nullable [] after) {
-    if (before != null
-        && after != null
-        && !Arrays.equals(before, after)
-        && StoredForms.installed().hasMovedElement(before, after)) {
-      shifted.add(id);
-    }
   }
 
   private void onRedone(RecordedEdit edit) {
@@ -129,7 +84,7 @@ final class Redo {
   private boolean isAffected(RecordedEdit edit) {
     return rewritten.intersects(edit.reads)
         || rewritten.intersects(edit.objects.readUnsaved())
-        || edit.sumsRead.stream().anyMatch(addedTo::contains)
+        || edit.sumsRead.keySet().stream().anyMatch(addedTo::contains)
         || edit.objects.writes().stream().anyMatch(write -> rewritten.contains(write.id()))
         || edit.added.keySet().stream().anyMatch(rewritten::contains)
         || edit.indexes.entrySet().stream()
@@ -171,7 +126,7 @@ final class Redo {
         object -> clash.currentVersion() <= state.shownVersions.of(object).orElse(0);
     return clash.currentVersion() <= accepted.versionOf(id)
         || wasShown.test(id)
-        || (((RecordedEdit) clash.edit()).sumsRead.contains(id)
+        || (((RecordedEdit) clash.edit()).sumsRead.containsKey(id)
             && state
                 .shared
                 .runner

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ final class Resolver {
   private final Set<Long> restsOn = new HashSet<>();
   private final PageMasks readUnsaved = new PageMasks();
   private long snapshot;
+
+  /** Those of the sum that clashes, present and former. */
+  private List<Long> parts = List.of();
 
   Resolver(SessionState state, Clash clash) {
     this.state = state;
@@ -110,7 +114,11 @@ final class Resolver {
             view -> {
               versions.clear();
               if (isSum()) {
-                ClashFinder.partsOf(view, id)
+                Stream.concat(
+                        ClashFinder.partsOf(view, id).stream(),
+                        log.edits().stream()
+                            .flatMap(edit -> edit.sumsRead.getOrDefault(id, List.of()).stream()))
+                    .distinct()
                     .forEach(part -> versions.put(part, view.version(part)));
               }
               view.locate(id, BaseView.Need.VALUE);
@@ -119,18 +127,17 @@ final class Resolver {
                   view.at.exists(),
                   view.at.exists() ? view.at.copyOfValue() : null);
             });
+    parts = List.copyOf(versions.keySet());
     versions.put(id, present.number());
     long newest = Collections.max(versions.values());
     checkAsListed(newest == clash.currentVersion(), newest);
     byte[] theirs = present.value();
-    if (isSum() && theirs == null) {
-      DeletedSums.formerParts(state.history, clash).forEach(part -> versions.put(part, newest));
-    }
+
     if (IndexNodes.isNode(theirs)
         || (theirs == null && changesStructure())
         || (isSum() && theirs != null && log.objects.isDeleted(id))) {
       throw new KeelsonException(
-          "A clash over deleting an index, a set or a sum has no value to merge. Discard \""
+          "A clash over deleting an index, a set, a sum or a table has no value to merge. Discard \""
               + clashing.label()
               + "\".");
     }
@@ -225,8 +232,11 @@ final class Resolver {
 
   /** The value of a version that an edit rests on. Null if the history no longer has it. */
   private byte @Nullable [] valueOf(RecordedEdit first, long version) {
-    for (long commit : new long[] {clash.currentVersion() - 1, first.objects.snapshot(), version}) {
-      if (version > 0 && commit >= version) {
+    long newest = state.position().number();
+    long last = version < clash.currentVersion() ? clash.currentVersion() - 1 : newest;
+    // After a restore, the edit's snapshot is a number of another database.
+    for (long commit : new long[] {last, first.objects.snapshot(), version}) {
+      if (version > 0 && commit >= version && commit <= newest) {
         try (Snapshot then = state.history.asOf(commit)) {
           if (then.version(id) <= version) {
             return then.get(id);
@@ -264,11 +274,12 @@ final class Resolver {
   }
 
   private boolean isSum() {
-    return clashing.sumsRead.contains(id);
+    return clashing.sumsRead.containsKey(id);
   }
 
   private boolean changesStructure() {
     return log.soFar().sum(id) != null
+        || log.objects.ids().anyMatch(member -> log.objects.tableOf(member) == id)
         || log.structures.keys().keySet().stream().anyMatch(index -> index.root() == id);
   }
 
@@ -276,7 +287,7 @@ final class Resolver {
   private <T> @Nullable T apply(
       Merge<T> merge, @Nullable T base, @Nullable T mine, @Nullable T theirs) {
     EditLog.Prefix before = log.soFar();
-    T merged = merge.apply(base, mine, theirs);
+    T merged = state.shared.fetcher.<@Nullable T>outsideCall(() -> merge.apply(base, mine, theirs));
     if (!before.equals(state.log.soFar())) {
       throw new IllegalStateException("The function that merges must not change the session");
     }
@@ -359,7 +370,8 @@ final class Resolver {
         new long[replaced.length],
         indexes,
         Map.of(),
-        isSum() ? Set.of(id) : Set.of(),
+        isSum() ? Map.of(id, parts) : Map.of(),
+        Step.Growth.NONE,
         Creations.NONE,
         Step.Origin.RESOLVED,
         new Step.Evidence(kept.seal(), bases, kept.digests()));

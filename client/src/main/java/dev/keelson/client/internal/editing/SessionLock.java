@@ -73,20 +73,30 @@ final class SessionLock {
       if (timeouts.get() != timeoutsBefore && (isOnline || state.lastSave.isUndecided())) {
         new Caller(shared.session, deadline).checkTime();
         shared.fetcher.readIndex(shared.session.cache(), deadline);
+      } else {
+        deadline = shared.fetcher.newDeadline();
       }
-      try {
-        outcomes.settle();
-      } catch (InDoubtException forgotten) {
-        if (isOnline) {
-          throw forgotten;
-        }
-      }
-      return work.get();
+      return shared.fetcher.inCall(
+          deadline,
+          () -> {
+            settle(isOnline);
+            return work.get();
+          });
     } catch (UnavailableException | OverloadedException | InDoubtException e) {
       timeouts.incrementAndGet();
       throw e;
     } finally {
       unlock();
+    }
+  }
+
+  private void settle(boolean isOnline) {
+    try {
+      outcomes.settle();
+    } catch (InDoubtException forgotten) {
+      if (isOnline) {
+        throw forgotten;
+      }
     }
   }
 

@@ -63,9 +63,10 @@ final class SessionState {
 
   /** Adds an edit and stores it, or else throws and changes nothing. */
   void add(RecordedEdit edit) {
-    log.add(edit);
+    log.addPending(edit);
     try {
       keeper.onAdded(edit);
+      log.confirm();
     } catch (RuntimeException | Error e) {
       EditLog without = new EditLog(log.cache);
       log.edits().stream().filter(each -> !each.equals(edit)).forEach(without::add);
@@ -89,8 +90,7 @@ final class SessionState {
   List<Clash> findClashes() {
     keeper.verify(true);
     EditLog edits = log;
-    return DeletedSums.withoutParts(
-        history, shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view)));
+    return shared.runner.read(edits.cache, view -> ClashFinder.find(edits, (Attempt) view));
   }
 
   /** Tells of one clash, and of what to do. */

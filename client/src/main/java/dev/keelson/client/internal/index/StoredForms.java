@@ -2,6 +2,8 @@ package dev.keelson.client.internal.index;
 
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -35,8 +37,11 @@ public interface StoredForms {
   /** The stored name of a value's type, or empty for plain bytes. */
   String typeOf(byte[] value);
 
-  /** Whether an element of a collection in one value has another position in a later one. */
-  boolean hasMovedElement(byte[] before, byte[] after);
+  /**
+   * A value's fields and those of its nested records, by path. A reference is a {@link Long}, and
+   * anything else can only be compared. Plain bytes have none.
+   */
+  Map<List<String>, Object> fieldsByPath(byte[] value);
 
   /** For the stored type of an index's nodes. */
   Nodes nodes(String type);

@@ -9,6 +9,7 @@ public final class Deadline {
   private final Platform platform;
   private final long timeoutNanos;
   private long endNanos;
+  private boolean isPaused;
 
   public Deadline(Platform platform, long timeoutNanos) {
     this.platform = platform;
@@ -28,6 +29,16 @@ public final class Deadline {
     return endNanos - platform.nanoTime();
   }
 
+  /** Whether {@link #excluding} is under way. */
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** A deadline for one step, which ends after this time at the latest. */
+  public Deadline atMost(long nanos) {
+    return remainingNanos() <= nanos ? this : new Deadline(platform, nanos);
+  }
+
   /** Counts a wait that took place inside the application's code. */
   public void shorten(long nanos) {
     endNanos -= nanos;
@@ -36,9 +47,12 @@ public final class Deadline {
   /** Runs the application's own code, whose time does not count. */
   public <T extends @Nullable Object> T excluding(Supplier<T> body) {
     long remaining = remainingNanos();
+    boolean wasPaused = isPaused;
+    isPaused = true;
     try {
       return body.get();
     } finally {
+      isPaused = wasPaused;
       endNanos = platform.nanoTime() + remaining;
     }
   }

@@ -4,10 +4,13 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Tree;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On each axis a box has a <i>level</i>, at which cells are 8<sup>level</sup> long and longer
  * than the box. Its key is its three levels, the cell of its low corner, and the box itself. So no
- * unit or size is configured, and a search reads no member. A search skips from one occupied run of
- * cells to the next.
+ * unit or size is configured, and a search as a rule reads no member. A search skips from one
+ * occupied run of cells to the next.
  */
 public final class Grid {
   static final int AXES = 3;
@@ -24,6 +27,9 @@ public final class Grid {
   private static final int BITS_A_LEVEL = 3;
   private static final int LOWEST_LEVEL = -40;
   private static final double LARGEST = 1e30;
+
+  /** From here on, a double stands for several whole numbers. */
+  private static final double ROUNDED = 0x1p53;
 
   /**
    * How many levels a cell may be below the box's distance from 0, so that its number is an int.
@@ -91,8 +97,13 @@ public final class Grid {
     return key(place, Arrays.stream(box).allMatch(at -> at == (float) at) ? FLOATS : DOUBLES, box);
   }
 
-  /** The members whose boxes meet or touch this one. */
-  static Entries.Scan search(double[] box, Function<KeyRange, Entries.Scan> scans) {
+  /**
+   * The members whose boxes meet or touch this one.
+   *
+   * @param meetsExactly decides for a member that may touch the box only by rounding
+   */
+  static Entries.Scan search(
+      double[] box, Function<KeyRange, Entries.Scan> scans, LongPredicate meetsExactly) {
     return new Entries.Scan() {
       private Entries.Scan scan = from(firstPlace());
 
@@ -103,7 +114,8 @@ public final class Grid {
           int[] place = placeIn(key);
           if (skip(place, box)) {
             scan = from(place);
-          } else if (meet(box, boxIn(key))) {
+          } else if (meet(box, boxIn(key))
+              && (!touchWhereRounded(box, boxIn(key)) || meetsExactly.test(entry.id()))) {
             return entry;
           }
         }
@@ -183,6 +195,34 @@ public final class Grid {
       }
     }
     return true;
+  }
+
+  /** Rounding keeps the order of two numbers, unless it makes them equal. */
+  private static boolean touchWhereRounded(double[] one, double[] other) {
+    return IntStream.range(0, 2 * AXES)
+        .anyMatch(i -> Math.abs(one[i]) >= ROUNDED && one[i] == other[(i + AXES) % (2 * AXES)]);
+  }
+
+  /** Like {@link #meet}, for corners as {@link #box} takes them. */
+  static boolean meetExactly(List<? extends Number> one, List<? extends Number> other) {
+    int axes = one.size() / 2;
+    return IntStream.range(0, axes)
+        .noneMatch(
+            axis ->
+                isAbove(one.get(axis), other.get(axes + axis))
+                    || isAbove(other.get(axis), one.get(axes + axis)));
+  }
+
+  private static boolean isAbove(Number low, Number high) {
+    return low.doubleValue() == high.doubleValue()
+        ? exact(low).compareTo(exact(high)) > 0
+        : low.doubleValue() > high.doubleValue();
+  }
+
+  private static BigDecimal exact(Number number) {
+    return number instanceof Double || number instanceof Float
+        ? new BigDecimal(number.doubleValue())
+        : new BigDecimal(number.toString());
   }
 
   private static boolean isSearch(TableKey key) {

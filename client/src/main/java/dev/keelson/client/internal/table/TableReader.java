@@ -11,11 +11,13 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -30,13 +32,27 @@ import org.jspecify.annotations.Nullable;
  * @param internals gives definitions and nodes. What an edit reads through it cannot clash
  * @param trees gives the committed entries
  * @param isWritten whether an object may differ from what those say
+ * @param knownKeys the keys of the written members that have been met
  */
 public record TableReader(
     Values members,
     View internals,
     Scanner trees,
     LongPredicate isWritten,
-    List<MemberWrites> writes) {
+    List<MemberWrites> writes,
+    Map<MemberIn, Set<TableKey>> knownKeys) {
+  /** A member in one index. */
+  record MemberIn(long index, long member) {}
+
+  public TableReader(
+      Values members,
+      View internals,
+      Scanner trees,
+      LongPredicate isWritten,
+      List<MemberWrites> writes) {
+    this(members, internals, trees, isWritten, writes, new HashMap<>());
+  }
+
   /** Gives an object's value, or null if it does not exist. */
   public interface Values {
     byte @Nullable [] get(long id);
@@ -110,12 +126,24 @@ public record TableReader(
     return scan(table, index, stripes, range, ascending);
   }
 
-  /** The entries whose boxes meet this {@linkplain Grid#box one}. */
-  public Entries.Scan meeting(long table, IndexSpec spec, double[] box) {
+  /** The entries whose boxes meet the one with these {@linkplain Grid#box corners}. */
+  public Entries.Scan meeting(long table, IndexSpec spec, List<? extends Number> corners) {
+    double[] box = Grid.box(corners);
     StoredIndex index = ready(table, spec);
     List<IndexId> stripes = index.trees();
     stripes.forEach(stripe -> Grid.prefetch(box, new Tree(internals, stripe)));
-    return Grid.search(box, range -> scan(table, index, stripes, range, true));
+    return Grid.search(
+        box,
+        range -> scan(table, index, stripes, range, true),
+        member -> Grid.meetExactly(corners, cornersOf(member, spec)));
+  }
+
+  private List<Number> cornersOf(long member, IndexSpec spec) {
+    TableForms.Fields stored =
+        TableForms.installed().fieldsOf(Objects.requireNonNull(members.get(member)));
+    return spec.fields().stream()
+        .map(field -> (Number) stored.at(field.path()).getFirst())
+        .toList();
   }
 
   private StoredIndex ready(long table, IndexSpec spec) {
@@ -125,6 +153,7 @@ public record TableReader(
         return index;
       }
     }
+    members.get(table); // An edit rests on the definition that tells it so.
     throw new NoSuchObjectException(
         "Table#%d has no %s%s. Call addIndex."
             .formatted(table, spec, definition.index(spec).isPresent() ? " that is complete" : ""));
@@ -137,7 +166,7 @@ public record TableReader(
     for (MemberWrites written : writes) {
       NavigableMap<Object, Long> candidates = written.candidates(table, index);
       if (!candidates.isEmpty()) {
-        sources.add(UnionScan.of(candidates, range, ascending));
+        sources.add(onlyWritten(UnionScan.of(candidates, range, ascending)));
       }
     }
     Entries.Scan all = trees.scan(stripes, sources, range, ascending);
@@ -147,8 +176,19 @@ public record TableReader(
           && (entry.id() == table // A tombstone.
               || (isWritten.test(entry.id())
                   && Grid.matters(range, entry.key())
-                  && !stands(table, index, entry)))) {
+                  && !keysOfWritten(table, index, entry.id()).contains((TableKey) entry.key())))) {
         entry = all.next();
+      }
+      return entry;
+    };
+  }
+
+  /** A session's candidates include those of edits that are later than the view. */
+  private Entries.Scan onlyWritten(Entries.Scan candidates) {
+    return () -> {
+      Entry entry = candidates.next();
+      while (entry != null && !isWritten.test(entry.id())) {
+        entry = candidates.next();
       }
       return entry;
     };
@@ -156,11 +196,17 @@ public record TableReader(
 
   /** Whether the member's value gives this entry. */
   boolean stands(long table, StoredIndex index, Entry entry) {
-    return members.get(entry.id()) instanceof byte[] value
-        && Membership.tableOf(value) == table
-        && index
-            .spec()
-            .enteredKeysOf(entry.id(), TableForms.installed().fieldsOf(value))
-            .contains((TableKey) entry.key());
+    return keysOf(table, index, entry.id()).contains((TableKey) entry.key());
+  }
+
+  private Set<TableKey> keysOfWritten(long table, StoredIndex index, long member) {
+    return knownKeys.computeIfAbsent(
+        new MemberIn(index.id(), member), unused -> keysOf(table, index, member));
+  }
+
+  private Set<TableKey> keysOf(long table, StoredIndex index, long member) {
+    return members.get(member) instanceof byte[] value && Membership.tableOf(value) == table
+        ? index.spec().enteredKeysOf(member, TableForms.installed().fieldsOf(value))
+        : Set.of();
   }
 }

@@ -160,10 +160,17 @@ public final class Upkeep {
     }
   }
 
-  /** Throws what a commit would throw now, and returns the keys that it would change. */
-  public Map<IndexId, Set<Object>> tryOut(TableReader reader) {
-    Map<IndexId, Set<Object>> keys = prefetch();
+  /** Throws what a commit would throw now. */
+  public void tryOut(TableReader reader) {
+    prefetch();
     check(new Constraints(reader));
+  }
+
+  /** The keys that it would add or remove, by tree. */
+  public Map<IndexId, Set<Object>> changedKeys() {
+    changes.entries().values().removeIf(Map::isEmpty);
+    Map<IndexId, Set<Object>> keys = new LinkedHashMap<>();
+    changes.entries().forEach((tree, entries) -> keys.put(tree, entries.keySet()));
     return keys;
   }
 
@@ -173,15 +180,11 @@ public final class Upkeep {
     }
   }
 
-  private Map<IndexId, Set<Object>> prefetch() {
-    changes.entries().values().removeIf(Map::isEmpty);
-    Map<IndexId, Set<Object>> keys = new LinkedHashMap<>();
-    changes.entries().forEach((tree, entries) -> keys.put(tree, entries.keySet()));
-    Tree.prefetchLeaves(view, keys);
+  private void prefetch() {
+    Tree.prefetchLeaves(view, changedKeys());
     if (references.size() > 1) {
       view.prefetch(references.stream().mapToLong(Added::target).distinct().toArray());
     }
-    return keys;
   }
 
   private Set<Use> check(Constraints constraints) {

@@ -19,6 +19,7 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +73,11 @@ public final class Draft extends Tx {
 
     void onCreated(long id, byte[] value);
 
-    /** Is told whenever the body reads an object's value. */
+    /** Is told whenever the body reads an object's value, which is at the cursor. */
     void onRead(long id);
+
+    /** Is told that a nested read has shown the body a later commit than the draft's. */
+    void onReadApart(long number);
 
     /** Precedes the first read of a hot object, and tells whether the cache has moved. */
     boolean reserveForHotRead(long id);
@@ -107,7 +112,7 @@ public final class Draft extends Tx {
   /** The objects whose values the body was given before it wrote them. */
   private final PageMasks readByBody = new PageMasks();
 
-  private boolean readsToReplace;
+  private boolean readsUnseen;
 
   private long newestRead;
 
@@ -127,16 +132,20 @@ public final class Draft extends Tx {
    * count as made from this one.
    */
   public static byte @Nullable [] readToReplace(Transaction tx, long id) {
-    if (!(tx instanceof Draft edit)) {
-      return tx.get(id);
-    }
-    long outer = edit.viewLock.acquire();
+    return tx instanceof Draft edit
+        ? edit.<byte @Nullable []>readingUnseen(() -> tx.get(id))
+        : tx.get(id);
+  }
+
+  /** Makes reads on which the edit rests, but whose values its body is not given. */
+  public <T extends @Nullable Object> T readingUnseen(Supplier<T> reads) {
+    long outer = viewLock.acquire();
     try {
-      edit.readsToReplace = true;
-      return edit.get(id);
+      readsUnseen = true;
+      return reads.get();
     } finally {
-      edit.readsToReplace = false;
-      edit.viewLock.holder = outer;
+      readsUnseen = false;
+      viewLock.holder = outer;
     }
   }
 
@@ -228,10 +237,10 @@ public final class Draft extends Tx {
         });
   }
 
-  /** The upkeep that the body's writes would need now. Empty if none does, or it is offline. */
+  /** The upkeep that the body's writes would need now. Empty if none does. */
   public Optional<Upkeep> upkeep() {
     TableWrites written = tableWrites;
-    if (written == null || cached != null) {
+    if (written == null) {
       return Optional.empty();
     }
     // Looking beneath a blind write would make it a read.
@@ -288,9 +297,9 @@ public final class Draft extends Tx {
     if (!readsNode && need != Need.EXISTENCE) {
       restOnNode(id);
     }
-    if (!readsNode && need == Need.VALUE) {
+    if (!readsNode && !readsUnseen && need == Need.VALUE) {
       host.onRead(id);
-      if (!readsToReplace && !writes.ids().contains(id)) {
+      if (!writes.ids().contains(id)) {
         readByBody.add(id);
       }
     }
@@ -303,7 +312,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  protected boolean isOffline() {
+  public boolean isOffline() {
     return cached != null;
   }
 
@@ -392,6 +401,7 @@ public final class Draft extends Tx {
 
   /** What the draft has read already is checked from an earlier number. */
   void dependOn(ReadApart read) {
+    host.onReadApart(read.number);
     change(
         () ->
             read.objects.forEach(
@@ -419,6 +429,11 @@ public final class Draft extends Tx {
     } finally {
       viewLock.holder = outer;
     }
+  }
+
+  /** The writes so far, in ascending order of id. */
+  public List<Write> writesInOrder() {
+    return writes.inOrder();
   }
 
   /** Is called once, after {@link #run}. */

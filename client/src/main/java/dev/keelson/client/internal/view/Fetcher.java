@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,9 @@ public final class Fetcher {
   private final Session session;
   private final long timeoutNanos;
 
+  /** By thread, the deadline of its {@link #inCall}. */
+  private final Map<Object, Deadline> calls = new ConcurrentHashMap<>();
+
   /** The session in which a batch of pages is being refreshed, if any. */
   private long refreshingIn;
 
@@ -60,8 +64,39 @@ public final class Fetcher {
     session.addParticipant(readAhead);
   }
 
+  /** The deadline of an operation that begins now. Within {@link #inCall}, it is that call's. */
   public Deadline newDeadline() {
-    return new Deadline(session.platform, timeoutNanos);
+    return callUnderWay() instanceof Deadline shared
+        ? shared
+        : new Deadline(session.platform, timeoutNanos);
+  }
+
+  /** Runs a call of the application that takes several operations, which share its deadline. */
+  public <T extends @Nullable Object> T inCall(Deadline deadline, Supplier<T> operations) {
+    Object thread = session.platform.currentThread();
+    Deadline outer = calls.put(thread, deadline);
+    try {
+      return operations.get();
+    } finally {
+      if (outer == null) {
+        calls.remove(thread);
+      } else {
+        calls.put(thread, outer);
+      }
+    }
+  }
+
+  /** Runs a part of such a call whose time does not count, like the application's own code. */
+  public <T extends @Nullable Object> T outsideCall(Supplier<T> body) {
+    return callUnderWay() instanceof Deadline shared ? shared.<T>excluding(body) : body.get();
+  }
+
+  private @Nullable Deadline callUnderWay() {
+    return !calls.isEmpty()
+            && calls.get(session.platform.currentThread()) instanceof Deadline shared
+            && !shared.isPaused()
+        ? shared
+        : null;
   }
 
   /** Returns a number that covers every commit acknowledged before this call (I3). */

@@ -73,6 +73,8 @@ public record Step(
       long[] sums,
       long[] amounts,
       long[] sumsRead,
+      @Since(FormatVersion.V0_6) List<long[]> partsOfSums,
+      @Since(FormatVersion.V0_6) Growth growth,
       Evidence evidence) {
     /** Whether its n-th write replaces a later version than the display had shown. */
     public boolean replacesUnseen(int n) {
@@ -104,8 +106,15 @@ public record Step(
           sums,
           amounts,
           sumsRead,
+          partsOfSums,
+          growth,
           evidence);
     }
+  }
+
+  /** The entries that an edit will add to the indexes of tables. */
+  public record Growth(int entries, long keyBytes) {
+    public static final Growth NONE = new Growth(0, 0);
   }
 
   /**

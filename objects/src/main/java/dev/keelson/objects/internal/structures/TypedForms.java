@@ -13,15 +13,15 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Tells the client library how indexes and sums are stored. */
 public final class TypedForms implements TableForms {
@@ -57,33 +57,33 @@ public final class TypedForms implements TableForms {
 
   /** Plain bytes may hold anything. */
   @Override
-  public boolean hasMovedElement(byte[] before, byte[] after) {
+  public Map<List<String>, Object> fieldsByPath(byte[] value) {
+    Map<List<String>, Object> fields = new HashMap<>();
     try {
-      return hasMovedElement(Document.decode(before).fields(), Document.decode(after).fields());
-    } catch (WrongTypeException e) {
-      return true;
-    }
-  }
-
-  private static boolean hasMovedElement(JsonNode before, JsonNode after) {
-    List<Object> earlier = elementsOrKeys(before);
-    List<Object> later = elementsOrKeys(after);
-    Set<Object> known = new HashSet<>(earlier);
-    Iterator<JsonNode> earlierValues = before.iterator();
-    Iterator<JsonNode> laterValues = after.iterator();
-    for (int i = 0; i < Math.min(earlier.size(), later.size()); i++) {
-      if ((!later.get(i).equals(earlier.get(i)) && known.contains(later.get(i)))
-          || hasMovedElement(earlierValues.next(), laterValues.next())) {
-        return true;
+      if (Document.isDocument(value)) {
+        addFields(List.of(), Document.decode(value).fields(), fields);
       }
+    } catch (WrongTypeException e) {
+      fields.put(List.of(), ByteBuffer.wrap(value));
     }
-    return false;
+    return fields;
   }
 
-  private static List<Object> elementsOrKeys(JsonNode node) {
-    List<Object> all = new ArrayList<>();
-    (node.isObject() ? node.fieldNames() : node.iterator()).forEachRemaining(all::add);
-    return all;
+  private static void addFields(
+      List<String> path, JsonNode node, Map<List<String>, Object> fields) {
+    if (Document.isReference(node)) {
+      fields.put(path, Document.target(node));
+    } else if (node.isObject() && !node.isEmpty()) {
+      node.properties()
+          .forEach(
+              field ->
+                  addFields(
+                      Stream.concat(path.stream(), Stream.of(field.getKey())).toList(),
+                      field.getValue(),
+                      fields));
+    } else {
+      fields.put(path, node);
+    }
   }
 
   @Override

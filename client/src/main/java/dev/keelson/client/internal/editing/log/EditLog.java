@@ -62,6 +62,7 @@ public final class EditLog {
 
   private long heapBytes;
   private volatile long newestRead;
+  private volatile int pendingAt = Integer.MAX_VALUE;
 
   public EditLog(Cache cache) {
     this.cache = cache;
@@ -101,6 +102,21 @@ public final class EditLog {
   /** See {@link Footprint#newestRead}. It covers any prefix that was taken before. */
   public long newestRead() {
     return newestRead;
+  }
+
+  /** The edits so far, without one that is still being stored, which may yet fail. */
+  public synchronized Prefix confirmed() {
+    return new Prefix(this, Math.min(edits.size(), pendingAt));
+  }
+
+  /** Like {@link #add}, for an edit that displays leave out until {@link #confirm}. */
+  public void addPending(RecordedEdit edit) {
+    pendingAt = soFar().size;
+    add(edit);
+  }
+
+  public void confirm() {
+    pendingAt = Integer.MAX_VALUE;
   }
 
   /** Adds an edit, or else throws and changes nothing. */

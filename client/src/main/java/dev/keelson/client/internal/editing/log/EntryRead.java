@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 /**
  * A range of an index, and all the committed entries that were in it.
  *
- * @param found in ascending order. A key that an unsaved change hid may have {@link #UNKNOWN}.
+ * @param found in ascending order. A key that an unsaved change hid may have {@link #UNKNOWN}, or
+ *     be {@linkplain UnsavedStructures.KeyState#isCheckedRemoval left out}.
  */
 public record EntryRead(KeyRange range, Node found) {
   /** In place of an id: nothing was learnt about the key's committed entry. */

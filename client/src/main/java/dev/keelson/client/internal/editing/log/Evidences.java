@@ -1,5 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
+import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Notes the committed values that a stored edit rests on, which the history will not keep. */
@@ -50,6 +53,22 @@ public final class Evidences {
                 ? digest(copy.value())
                 : UNKNOWN);
     return digests;
+  }
+
+  /** Fills in, from the history, the digests of the values that the cache no longer had. */
+  public static void complete(long[] digests, Footprint objects, LongFunction<View> asOf) {
+    try {
+      for (int i = 0; i < digests.length; i++) {
+        long id = objects.versions()[2 * i];
+        long version = objects.versions()[2 * i + 1];
+        if (digests[i] == UNKNOWN && BaseView.isObject(id)) {
+          View then = asOf.apply(Math.max(version, objects.snapshot()));
+          digests[i] = then.version(id) <= version ? digest(then.get(id)) : UNKNOWN;
+        }
+      }
+    } catch (SnapshotTooOldException expired) {
+      // The rest will clash after a restore.
+    }
   }
 
   /**
@@ -96,10 +115,12 @@ public final class Evidences {
   }
 
   public static long digest(byte @Nullable [] value) {
+    return value == null ? ABSENT : ByteBuffer.wrap(newDigest().digest(value)).getLong() | 2;
+  }
+
+  static MessageDigest newDigest() {
     try {
-      return value == null
-          ? ABSENT
-          : ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(value)).getLong() | 2;
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every JDK has SHA-256", e);
     }

@@ -56,6 +56,11 @@ public abstract class MergedEntries implements Entries {
   /** Is told that a key's unsaved change has been read, and gives the id to report for it. */
   protected abstract long onUnsavedRead(Object key);
 
+  /** Whether a scan passes this unsaved removal without reporting it. */
+  protected boolean isLeftOut(Object key) {
+    return false;
+  }
+
   /**
    * A key has been looked up among the committed entries.
    *
@@ -71,7 +76,7 @@ public abstract class MergedEntries implements Entries {
   protected abstract void onScanned(EntryRead read, long leaf);
 
   @Override
-  public final long get(Object key) {
+  public long get(Object key) {
     Tree.Stored leaf = committed.leafFor(key);
     Entry unsaved = firstUnsaved(KeyRange.only(key), true);
     long id = unsaved == null ? leaf.node().idOf(key) : unsaved.id();
@@ -80,8 +85,13 @@ public abstract class MergedEntries implements Entries {
   }
 
   @Override
-  public final Scan scan(KeyRange range, boolean ascending) {
+  public Scan scan(KeyRange range, boolean ascending) {
     return new MergedScan(range, ascending);
+  }
+
+  /** Null unless this is a descending scan of an index or a set. */
+  static @Nullable IndexId indexScannedBackwardsBy(Scan scan) {
+    return scan instanceof MergedScan merged && !merged.ascending ? merged.index() : null;
   }
 
   /** Must be told of each key that gets an unsaved entry. */
@@ -149,7 +159,11 @@ public abstract class MergedEntries implements Entries {
             hasLookedAhead = false;
             key = ahead.key(); // Of two spellings of one key, a save keeps the stored one.
           }
-          pass(key, onUnsavedRead(key));
+          if (unsaved.id() == Entry.NONE && isLeftOut(key)) {
+            moveTo(key);
+          } else {
+            pass(key, onUnsavedRead(key));
+          }
           if (unsaved.id() != Entry.NONE) {
             return new Entry(key, unsaved.id());
           } else if (start != null) {
@@ -158,6 +172,10 @@ public abstract class MergedEntries implements Entries {
         }
       }
       return null;
+    }
+
+    private IndexId index() {
+      return index;
     }
 
     private Start skipRemoved() {
@@ -179,11 +197,16 @@ public abstract class MergedEntries implements Entries {
 
     private void pass(Object key, long reportedId) {
       found.add(key, reportedId);
-      lastKey = key;
-      rest = rest.beyond(key, ascending);
+      moveTo(key);
       if (found.size() >= entriesAReport) {
         reportSoFar();
-      } else if (found.size() == 1) {
+      }
+    }
+
+    private void moveTo(Object key) {
+      lastKey = key;
+      rest = rest.beyond(key, ascending);
+      if (found.size() <= 1) {
         unreported.add(this);
       }
     }

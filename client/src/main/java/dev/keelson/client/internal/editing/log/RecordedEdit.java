@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ public final class RecordedEdit implements Edit {
   private static final int WRITE_BYTES = 256;
 
   private static final int PAGE_BYTES = 64;
+  private static final int PART_BYTES = 24;
 
   /** Tells it from the session's other edits. A redo keeps it. */
   public final long serial;
@@ -46,8 +46,13 @@ public final class RecordedEdit implements Edit {
   /** By the id of a sum, the amount that it adds. */
   public final Map<Long, Long> added;
 
-  /** The sums whose values it read. It rests on all earlier additions to them. */
-  public final Set<Long> sumsRead;
+  /**
+   * The sums whose values it read, each with the parts that it had. It rests on all earlier
+   * additions to them.
+   */
+  public final Map<Long, List<Long>> sumsRead;
+
+  final Step.Growth growth;
 
   public final Creations creations;
 
@@ -79,7 +84,8 @@ public final class RecordedEdit implements Edit {
       long[] madeFrom,
       Map<IndexId, IndexUse> indexes,
       Map<Long, Long> added,
-      Set<Long> sumsRead,
+      Map<Long, List<Long>> sumsRead,
+      Step.Growth growth,
       Creations creations,
       Step.Origin origin,
       Step.Evidence evidence) {
@@ -92,6 +98,7 @@ public final class RecordedEdit implements Edit {
     this.indexes = indexes;
     this.added = added;
     this.sumsRead = sumsRead;
+    this.growth = growth;
     this.creations = creations;
     this.origin = origin;
     this.evidence = evidence;
@@ -121,6 +128,7 @@ public final class RecordedEdit implements Edit {
             * (objects.versions().length
                 + evidence.digests().length
                 + 4L * objects.restsOn().size())
+        + sumsRead.values().stream().mapToLong(parts -> (long) PART_BYTES * parts.size()).sum()
         + creations.heapBytes()
         + (long) PAGE_BYTES
             * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());

@@ -4,6 +4,7 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.TreeWriter;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
@@ -28,7 +29,8 @@ public final class SaveSize {
 
   private static final int SUM_BYTES = 40;
 
-  // What a member is taken to add to its table's indexes, beside the leaves that it changes.
+  // The least that a member is taken to add to its table's indexes, beside the leaves that it
+  // changes.
   private static final int KEYS_A_MEMBER = 4;
   private static final int INDEX_BYTES_A_MEMBER = 512;
 
@@ -62,15 +64,21 @@ public final class SaveSize {
     int totalWrites = writes;
     int totalKeys = keys;
     long totalBytes = bytes;
+    int members = 0;
     for (Write write : edit.objects.writes()) {
       UnsavedObjects.State replaced = objects.latest(write.id());
       totalWrites += replaced == null ? 1 : 0;
       if (replaced == null && Membership.tableOf(write.value()) != 0) {
-        totalKeys += KEYS_A_MEMBER;
-        totalBytes += INDEX_BYTES_A_MEMBER;
+        members++;
       }
       totalBytes += write.value().length - (replaced == null ? 0 : replaced.value().length);
     }
+    Step.Growth growth = edit.growth;
+    totalKeys += Math.max(KEYS_A_MEMBER * members, growth.entries());
+    totalBytes +=
+        Math.max(
+            (long) INDEX_BYTES_A_MEMBER * members,
+            ((long) ENTRY_BYTES * growth.entries() + growth.keyBytes()) * 5 / 4);
     PageMasks newParts = new PageMasks();
     for (var index : edit.indexes.entrySet()) {
       for (var leaf : index.getValue().leaves().entrySet()) {

@@ -6,6 +6,7 @@ import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class StoredEdits {
     long[] pairs = objects.versions();
     List<Step.IndexUse> indexes = new ArrayList<>();
     edit.indexes.forEach((index, use) -> indexes.add(store(index, use)));
+    Map<Long, List<Long>> sums = new TreeMap<>(edit.sumsRead);
     return new Step.Edit(
         edit.serial,
         edit.label(),
@@ -44,7 +46,9 @@ public final class StoredEdits {
         indexes,
         array(edit.added.keySet()),
         array(edit.added.values()),
-        array(new TreeSet<>(edit.sumsRead)),
+        array(sums.keySet()),
+        sums.values().stream().map(StoredEdits::array).toList(),
+        edit.growth,
         edit.evidence);
   }
 
@@ -57,6 +61,11 @@ public final class StoredEdits {
     Map<Long, Long> added = new LinkedHashMap<>();
     for (int i = 0; i < edit.sums().length; i++) {
       added.put(edit.sums()[i], edit.amounts()[i]);
+    }
+    Map<Long, List<Long>> sums = new HashMap<>();
+    for (int i = 0; i < edit.sumsRead().length; i++) {
+      long[] parts = edit.partsOfSums().isEmpty() ? new long[0] : edit.partsOfSums().get(i);
+      sums.put(edit.sumsRead()[i], Arrays.stream(parts).boxed().toList());
     }
     Footprint objects =
         new Footprint(
@@ -78,7 +87,8 @@ public final class StoredEdits {
         madeFrom(edit),
         indexes,
         added,
-        set(edit.sumsRead()),
+        sums,
+        edit.growth(),
         Creations.NONE,
         edit.origin(),
         edit.evidence());

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.internal.table.MemberWrites;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.OverlayView;
@@ -52,6 +53,11 @@ public final class UnsavedObjects {
 
   public boolean isDeleted(long id) {
     return latest.get(id) instanceof State state && state.kind == Write.Kind.DELETE;
+  }
+
+  /** The table in which the edits leave an object that they wrote, or 0. */
+  public long tableOf(long id) {
+    return latest.get(id) instanceof State state ? Membership.tableOf(state.value) : 0;
   }
 
   public LongStream ids() {

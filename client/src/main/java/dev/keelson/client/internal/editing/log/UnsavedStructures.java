@@ -31,7 +31,16 @@ public final class UnsavedStructures {
       int position,
       long replaced,
       boolean restsOnDisplay,
-      @Nullable KeyState previous) {}
+      @Nullable KeyState previous) {
+    /**
+     * Whether the key is removed, and an edit so far clashes if its committed entry changes. Later
+     * edits leave such keys out of the ranges that they record, so draining an index takes no more
+     * heap than any other edits.
+     */
+    public boolean isCheckedRemoval() {
+      return id == Entry.NONE && replaced != EntryRead.UNKNOWN;
+    }
+  }
 
   /** All that has been added to a sum, up to an edit. */
   public record SumState(long total, int position, @Nullable SumState previous) {}

@@ -1,0 +1,109 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** After a redo, a reference to a new object leads to the same thing, or to nothing. */
+class RedoIdsTest {
+  record Route(String tag, List<Integer> frames) {}
+
+  record Hanger(int number, int frame) {}
+
+  /** How a body comes by two frames, the second of which a colleague changes from 20 to 30. */
+  enum Way {
+    BY_TAG,
+    REPLACED_IN_PLACE,
+    LOOKED_UP,
+    ONE_MORE_OBSTACLE,
+    FILTERED_BY_VALUE,
+    BY_SUM,
+    BY_ROOT,
+    NESTED
+  }
+
+  private static final KeyIndex<Route, String> BY_TAG =
+      KeyIndex.of(Route.class, "tag", String.class).unique();
+
+  @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
+  @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
+  @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+  final Table<Route> routes = bob.update(tx -> tx.createTable(Route.class, BY_TAG));
+  final Ref<Route> route = bob.update(tx -> routes.create(tx, new Route("R", List.of(10, 20))));
+  final Index<Integer, Route> taken = bob.update(tx -> tx.createIndex(Integer.class, Route.class));
+  final Sum offset = bob.update(ObjectTransaction::createSum);
+  final ObjectEditingSession session = ann.edit();
+
+  @ParameterizedTest
+  @EnumSource
+  void noHangerGetsTheIdOfOneAtAnotherFrame(Way way) {
+    Ref<Hanger> at20 =
+        session.update(
+            "hang",
+            tx -> {
+              List<Integer> frames = frames(tx, way);
+              tx.create(new Hanger(1, frames.getFirst()));
+              return tx.create(new Hanger(2, frames.getLast()));
+            });
+    session.write("remove", tx -> tx.delete(at20));
+    bob.write(
+        tx -> {
+          tx.put(route, new Route("R", List.of(way == Way.REPLACED_IN_PLACE ? 10 : 20, 30)));
+          taken.put(tx, 10, route);
+          offset.add(tx, 10);
+          tx.raw().setRoot("moved " + route.id(), route.id());
+        });
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void objectsKeepTheirIdsIfOnlyWhatAllOfThemShareChanges() {
+    record Leg(int position, long obstacles, Sum grams, Optional<Ref<Leg>> previous) {}
+    bob.write(tx -> taken.putAll(tx, Map.of(1, route, 2, route)));
+    Ref<Leg> second =
+        session.update(
+            "route",
+            tx -> {
+              long obstacles = taken.entries(tx).count();
+              Ref<Leg> first = tx.create(new Leg(1, obstacles, tx.createSum(), Optional.empty()));
+              return tx.create(new Leg(2, obstacles, tx.createSum(), Optional.of(first)));
+            });
+    Leg before = session.read(view -> view.get(second));
+    session.write("weigh", tx -> before.grams.add(tx, 7));
+    bob.write(tx -> taken.remove(tx, 1));
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<Leg>read(view -> view.get(second)))
+        .isEqualTo(new Leg(2, 1, before.grams, before.previous));
+    assertThat(bob.read(before.grams::get)).isEqualTo(7);
+  }
+
+  private List<Integer> frames(ObjectTransaction tx, Way way) {
+    return switch (way) {
+      case BY_TAG -> tx.get(routes.find(tx, BY_TAG, "R").orElseThrow()).frames;
+      case REPLACED_IN_PLACE -> tx.get(route).frames;
+      case LOOKED_UP -> shifted(taken.get(tx, 10).isPresent());
+      case ONE_MORE_OBSTACLE -> shifted(!taken.entries(tx).toList().isEmpty());
+      case FILTERED_BY_VALUE -> shifted(!tx.get(route).frames.contains(10));
+      case BY_SUM -> shifted(offset.get(tx) > 0);
+      case BY_ROOT -> shifted(tx.raw().root("moved " + route.id()).isPresent());
+      case NESTED -> shifted(ann.read(view -> taken.get(view, 10).isPresent()));
+    };
+  }
+
+  private static List<Integer> shifted(boolean isShifted) {
+    return isShifted ? List.of(20, 30) : List.of(10, 20);
+  }
+}
