@@ -82,7 +82,7 @@ class ArchitectureTest {
     "index, index",
     "table, cache index",
     "txn, platform cache session view index table",
-    "work, platform cache cachefile session view txn",
+    "work, platform cache cachefile session view table txn",
     "editing, platform cache session view index table txn work",
   })
   void clientPackagesAreLayered(String part, String below) {
@@ -124,7 +124,7 @@ class ArchitectureTest {
     String entryPoints =
         "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
-            + "|core.(Genesis|Salvage)|host.(Tuning|DamagedBlockException)|wire.(Command|Topology)";
+            + "|core.(Genesis|Salvage)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";
     noClasses()
         .that()
         .resideOutsideOfPackage("dev.keelson.server..")

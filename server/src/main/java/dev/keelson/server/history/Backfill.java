@@ -4,10 +4,12 @@ import dev.keelson.server.history.Want.Hole;
 import dev.keelson.server.history.Want.Pinned;
 import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
+import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.support.CoreContext;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,16 +18,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Compares what this node has with what the ledger wants kept, and fetches the difference: all of
- * it after a rebuild or a move, and a gap after an absence. It goes backwards from what the node
- * has to the horizon, and then makes an {@link Archive} for the pins before that. What has a
- * damaged file counts as lacking.
+ * it after a rebuild or a move, and a gap after an absence. It first makes an {@link Archive} for
+ * the baselines, then goes backwards from what the node has to the horizon, and then makes one for
+ * the snapshots before that. What has a damaged file counts as lacking.
  *
  * <p>The replica serves and counts meanwhile. But the cluster is not called healthy, and a move
  * does not end, until each want is filled and saved, all peers have said that they lack it too, or
@@ -46,6 +50,9 @@ final class Backfill {
    */
   private static final int MAX_PINNED_PARTS = 4;
 
+  /** An archive is written anew once later bases have added this many files to it. */
+  private static final int MAX_ADDED_FILES = 16;
+
   /**
    * Where one shard's history stands.
    *
@@ -53,6 +60,8 @@ final class Backfill {
    * @param mayLack the same, or it has yet to hear that from a peer
    * @param awaitsRoom whether it ran out of room for something only a moment ago
    * @param lacksRoomForPin whether a baseline or a live client's snapshot does not fit
+   * @param lacksBaseline whether it lacks one, for whatever reason
+   * @param unasked absent peers that may have something which all others lack
    * @param lostBefore it will not get the commits before this one: no peer has them, or they have
    *     not fitted for as long as a dead node is waited for. Otherwise 0
    */
@@ -61,8 +70,10 @@ final class Backfill {
       boolean mayLack,
       boolean awaitsRoom,
       boolean lacksRoomForPin,
+      boolean lacksBaseline,
+      List<Integer> unasked,
       long lostBefore) {
-    static final Standing COMPLETE = new Standing(false, false, false, false, 0);
+    static final Standing COMPLETE = new Standing(false, false, false, false, false, List.of(), 0);
   }
 
   /** What is known of a want. */
@@ -111,6 +122,7 @@ final class Backfill {
   private final Map<Want, Attempt> attempts = new HashMap<>();
   private final Map<ShardHistory, Fetch> fetches = new LinkedHashMap<>();
   private final SuspectShards suspects;
+  private final LastingPins lasting = new LastingPins();
   private long fetchedVersions;
 
   /** What was fetched, oldest first. It is safe once a checkpoint that began after it is stored. */
@@ -128,7 +140,10 @@ final class Backfill {
   void tick() {
     List.copyOf(fetches.values()).forEach(Fetch::tick);
     Pins pins = setting.pins().get();
-    List<Want> wants = suspects().stream().flatMap(shard -> wants(shard, pins).stream()).toList();
+    lasting.update(context.now(), pins.all());
+    Collection<ShardHistory> shards =
+        context.host().diskSpace().isFull() ? history.shards() : suspects();
+    List<Want> wants = shards.stream().flatMap(shard -> wants(shard, pins).stream()).toList();
     attempts.keySet().retainAll(new HashSet<>(wants));
     start(wants);
   }
@@ -151,15 +166,22 @@ final class Backfill {
     boolean mayLack = false;
     boolean awaitsRoom = false;
     boolean lacksRoomForPin = false;
+    boolean lacksBaseline = false;
+    Set<Integer> unasked = new TreeSet<>();
     long lostBefore = 0;
     for (Want want : lacking(history.shard(shard), pins)) {
       State state = stateOf(want);
       lacks |= state == State.NEEDED;
       mayLack |= state.isOpen();
+      lacksBaseline |=
+          want instanceof Pinned pinned && pinned.numbers().longStream().anyMatch(pins::isBaseline);
+      if (state == State.GONE) {
+        unasked.addAll(attempt(want).unasked);
+      }
       awaitsRoom |=
           state == State.NO_ROOM && context.now() - attempt(want).sinceMicros < MOMENT_MICROS;
       if (want instanceof Hole hole && isLost(hole)) {
-        lostBefore = Math.max(lostBefore, hole.number());
+        lostBefore = Math.max(lostBefore, hole.shard().heldFrom(history.spans, hole.number()));
       } else if (want instanceof Pinned pinned && state == State.NO_ROOM) {
         long[] heard = pins.heard().get();
         mayLack |= pinned.numbers().longStream().anyMatch(pins::isBaseline);
@@ -167,7 +189,31 @@ final class Backfill {
             pinned.numbers().longStream().anyMatch(pin -> Arrays.binarySearch(heard, pin) >= 0);
       }
     }
-    return new Standing(lacks, mayLack, awaitsRoom, lacksRoomForPin, lostBefore);
+    return new Standing(
+        lacks,
+        mayLack,
+        awaitsRoom,
+        lacksRoomForPin,
+        lacksBaseline,
+        List.copyOf(unasked),
+        lostBefore);
+  }
+
+  /** The pinned commits of which no peer that answers has some shard that this node lacks. */
+  LongStream unobtainablePins() {
+    return attempts.keySet().stream()
+        .filter(
+            want ->
+                stateOf(want) == State.GONE
+                    || (stateOf(want) == State.UNCONFIRMED
+                        && context.now() - attempt(want).sinceMicros > MOMENT_MICROS))
+        .flatMapToLong(
+            want ->
+                want instanceof Pinned(_, LongList numbers, boolean isCompaction)
+                        && numbers.size() == 1
+                        && !isCompaction
+                    ? numbers.longStream()
+                    : LongStream.empty());
   }
 
   /** The shards of which a fetch has failed, in order. Only these can have lost something. */
@@ -184,7 +230,7 @@ final class Backfill {
   boolean mayLackBetween(int shard, long after, long through) {
     ShardHistory past = history.shard(shard);
     List<Want> holes = holes(past, past.ranges(history.spans), through, setting.pins().get());
-    return Stream.concat(holes.stream().filter(hole -> stateOf(hole).isOpen()), unsaved.stream())
+    return Stream.concat(holes.stream().filter(this::mayExist), unsaved.stream())
         .anyMatch(
             want -> want instanceof Hole hole && hole.shard() == past && hole.number() > after);
   }
@@ -213,11 +259,18 @@ final class Backfill {
 
   private boolean isLost(Hole hole) {
     return switch (stateOf(hole)) {
-      case GONE -> !attempt(hole).withdrawn;
+      case GONE -> !attempt(hole).withdrawn && !mayExist(hole);
       case NO_ROOM -> context.now() - attempt(hole).sinceMicros > context.tuning().deadNodeMicros();
       case UNCONFIRMED -> hole.number() <= hole.shard().forgotten;
       case NEEDED -> false;
     };
+  }
+
+  /** Whether it could still be fetched, if only from a node that is absent and may return. */
+  private boolean mayExist(Want want) {
+    return stateOf(want).isOpen()
+        || (stateOf(want) == State.GONE
+            && !attempt(want).unasked.stream().allMatch(setting.peers()::isGoneForGood));
   }
 
   private State stateOf(Want want) {
@@ -234,7 +287,7 @@ final class Backfill {
   }
 
   private boolean hasFreeSpaceAgain(Want want) {
-    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(neededBytes(want));
+    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(want, neededBytes(want));
   }
 
   /** More than did not fit the last time, or a disk that is too small would fetch for ever. */
@@ -244,54 +297,98 @@ final class Backfill {
   }
 
   private Attempt attempt(Want want) {
-    Attempt last = attempts.getOrDefault(want, UNTRIED);
-    return last.unasked.isEmpty()
-            || setting.peers().unawaited(want.shard().shard).containsAll(last.unasked)
-        ? last
+    if (attempts.get(want) instanceof Attempt last
+        && (last.unasked.isEmpty()
+            || setting.peers().unawaited(want.shard().shard).containsAll(last.unasked))) {
+      return last;
+    }
+    // What has just gone for lack of room is known not to fit.
+    return want instanceof Hole && !want.displacesOlder()
+        ? new Attempt(State.NO_ROOM, context.now(), Long.MIN_VALUE, 0, false, List.of())
         : UNTRIED;
   }
 
   private List<Want> wants(ShardHistory shard, Pins pins) {
     List<Want> wants = lacking(shard, pins);
-    if (hasPins(shard, pins) && pins.all()[0] < pins.horizon()) {
-      long[] old =
-          Arrays.stream(pins.all())
-              .filter(pin -> pin < pins.horizon() || shard.archiveOf(pin) != null)
-              .filter(readable(shard))
-              .toArray();
-      if (old.length > 0 && isWorthCompacting(shard, old, pins)) {
-        wants.add(new Pinned(shard, LongList.of(old), true));
+    if (!hasPins(shard, pins) || shard.archives.stream().anyMatch(archive -> !archive.saved)) {
+      return wants;
+    }
+    long[] old =
+        Arrays.stream(pins.all())
+            .filter(
+                pin ->
+                    pin < pins.horizon()
+                        || shard.archiveOf(pin) != null
+                        || isInTheWay(shard, pin, pins))
+            .filter(readable(shard))
+            .toArray();
+    if (old.length > 0 && isWorthCompacting(shard, old, pins)) {
+      wants.add(new Pinned(shard, LongList.of(old), true));
+    }
+    for (Archive archive : shard.archives) {
+      if (!archive.isRebased
+          && !archive.files.isDamaged()
+          && isInOverdueSpan(shard, archive.base, pins)) {
+        wants.add(new Want.NewerBase(shard, archive));
       }
     }
     return wants;
   }
 
-  /** The holes, newest first, and then the pins that filling them would not reach. */
+  /** Whether a baseline holds a whole span, and so data that it does not show, on a full disk. */
+  private boolean isInTheWay(ShardHistory shard, long pin, Pins pins) {
+    return context.host().diskSpace().state() == DiskSpace.State.FULL
+        && pins.isBaseline(pin)
+        && shard.archiveOf(pin) == null
+        && (isInOverdueSpan(shard, pin, pins) || !shard.patchesFrom(pin).isEmpty());
+  }
+
+  private boolean isInOverdueSpan(ShardHistory shard, long number, Pins pins) {
+    List<ShardHistory.Patch> chain = history.patchesToDisk(shard.shard, number);
+    int index =
+        history.indexOf(
+            shard.shard, chain.isEmpty() ? number : chain.getLast().stretch().through());
+    return index >= 0 && retention.isOverdue(history.spans.get(index), pins.horizon());
+  }
+
+  /**
+   * The baselines, then the holes, newest first, and then the snapshots that filling those would
+   * not reach.
+   */
   private List<Want> lacking(ShardHistory shard, Pins pins) {
     long newest = applied.applyAsLong(shard.shard);
-    List<Want> wants = holes(shard, shard.soundRanges(history.spans), newest, pins);
+    List<Want> holes = holes(shard, shard.soundRanges(history.spans), newest, pins);
     if (!hasPins(shard, pins)) {
-      return wants;
+      return holes;
     }
-    long reach = Math.max(fetchesBackTo(pins), newestHole(wants, State.GONE));
-    long cramped = newestHole(wants, State.NO_ROOM);
+    long reach = Math.max(fetchesBackTo(pins), newestHole(holes, State.GONE));
+    long blocked = Math.max(newestHole(holes, State.NO_ROOM), newestHole(holes, State.UNCONFIRMED));
     long[] missing =
         Arrays.stream(pins.all())
+            .filter(pin -> pin <= newest)
             .filter(
-                pin -> pin <= newest && (pin < reach || (pin < cramped && pins.isBaseline(pin))))
+                pin -> pin < reach || pins.isBaseline(pin) || (pin < blocked && lasting.has(pin)))
             .filter(readable(shard).negate())
             .toArray();
-    if (missing.length > 0) {
-      addPinned(shard, LongList.of(missing), wants);
-    }
+    List<Want> wants = new ArrayList<>();
+    addPinned(shard, LongList.of(Arrays.stream(missing).filter(pins::isBaseline).toArray()), wants);
+    wants.addAll(holes);
+    addPinned(
+        shard,
+        LongList.of(Arrays.stream(missing).filter(pin -> !pins.isBaseline(pin)).toArray()),
+        wants);
     return wants;
   }
 
-  /** If no peer has all of these pins, each half is asked for by itself. */
+  /** If no peer that answers has all of these pins, each half is asked for by itself. */
   private void addPinned(ShardHistory shard, LongList numbers, List<Want> wants) {
+    if (numbers.isEmpty()) {
+      return;
+    }
     Pinned all = new Pinned(shard, numbers, false);
     wants.add(all);
-    if (numbers.size() > 1 && attempt(all).state == State.GONE) {
+    State state = attempt(all).state;
+    if (numbers.size() > 1 && (state == State.GONE || state == State.UNCONFIRMED)) {
       addPinned(shard, numbers.subList(0, numbers.size() / 2), wants);
       addPinned(shard, numbers.subList(numbers.size() / 2, numbers.size()), wants);
     }
@@ -328,9 +425,6 @@ final class Backfill {
   }
 
   private boolean isWorthCompacting(ShardHistory shard, long[] old, Pins pins) {
-    if (shard.archives.stream().anyMatch(archive -> !archive.saved)) {
-      return false;
-    }
     PinnedParts held = new PinnedParts(history, List.of(shard), old);
     Stream<FileSet> beforeHorizon =
         Stream.concat(
@@ -343,7 +437,9 @@ final class Backfill {
     return held.archives.size()
                 + beforeHorizon.mapToInt(set -> Math.max(1, set.files().size())).sum()
             > MAX_PINNED_PARTS
-        || held.archives.stream().anyMatch(archive -> archive.isOutdatedBy(pins));
+        || held.archives.stream()
+            .anyMatch(archive -> archive.isOutdatedBy(pins) || archive.addedFiles > MAX_ADDED_FILES)
+        || Arrays.stream(old).anyMatch(pin -> isInTheWay(shard, pin, pins));
   }
 
   private List<Want> holes(ShardHistory shard, Ranges ranges, long newest, Pins pins) {
@@ -372,7 +468,7 @@ final class Backfill {
             .sorted(Comparator.comparing(Want::isCompaction).thenComparingLong(this::retryMicros))
             .toList()) {
       if (fetches.size() < (want.isCompaction() ? 1 : MAX_FETCHES)
-          && retryMicros(want) < context.now()
+          && retryMicros(want) <= context.now()
           && !fetches.containsKey(want.shard())
           && hasBase(want)) {
         Fetch fetch = Fetch.of(setting, want, neededBytes(want), end -> onEnd(want, end));
@@ -394,6 +490,8 @@ final class Backfill {
         }
         yield isThere;
       }
+      case Want.NewerBase(ShardHistory shard, Archive archive) ->
+          history.checkpointed(shard.shard) > archive.base;
     };
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.server.history.files.FileSet;
 import dev.keelson.server.history.files.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +130,7 @@ final class ShardHistory {
             piece ->
                 Collections.addAll(
                     changes, piece.from(), piece.from() + 1, piece.through(), piece.through() + 1));
+    Arrays.stream(gaps()).forEach(changes::add);
     long[] next = {0};
     return number -> {
       boolean isNew = number >= next[0];
@@ -152,21 +155,39 @@ final class ShardHistory {
 
   /** The stretches in which these spans and the patches have every version. */
   Ranges ranges(List<Span> spans) {
-    return ranges(spans, patches);
+    return ranges(spans, _ -> false, patches);
   }
 
-  /** The same, without what has a damaged file. */
+  /** The same, without what is read from a damaged file or store snapshot. */
   Ranges soundRanges(List<Span> spans) {
-    return ranges(spans.stream().filter(span -> !span.isDamaged()).toList(), soundPatches());
+    return ranges(spans, span -> span.isDamaged(shard), soundPatches());
+  }
+
+  /**
+   * Where the commits begin that lead up to this one without a break. Damaged ones count, since
+   * most of their versions can still be read.
+   */
+  long heldFrom(List<Span> spans, long number) {
+    return ranges(spans).atOrBelow(number) instanceof Ranges.Range range
+            && range.through() >= number
+        ? range.from()
+        : number;
   }
 
   List<Patch> soundPatches() {
     return patches.stream().filter(patch -> !patch.isDamaged()).toList();
   }
 
-  private Ranges ranges(List<Span> spans, List<Patch> patches) {
+  private Ranges ranges(List<Span> spans, Predicate<Span> isLeftOut, List<Patch> patches) {
     Ranges ranges = new Ranges();
-    spans.forEach(span -> ranges.add(span.from.get(shard), span.through.get(shard)));
+    for (Span span : spans) {
+      long from = span.from.get(shard);
+      if (!isLeftOut.test(span)) {
+        ranges.add(from, span.through.get(shard));
+      } else if (span.covers(shard)) {
+        ranges.remove(from, from + 1); // A commit on the edge is read from the newer span.
+      }
+    }
     long[] ends = gaps();
     for (int i = 0; i < ends.length; i += 2) {
       ranges.remove(ends[i], ends[i + 1]);
@@ -188,7 +209,7 @@ final class ShardHistory {
             .map(
                 patch -> new PatchImage(patch.stretch, patch.files.images(), patch.files.listing()))
             .toList(),
-        archives.stream().map(Archive::image).toList());
+        archives.stream().filter(archive -> !archive.isRebased).map(Archive::image).toList());
   }
 
   /** The start and the end of each. */

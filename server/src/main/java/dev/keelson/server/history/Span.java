@@ -85,16 +85,35 @@ final class Span {
     return span;
   }
 
+  /** What a checkpoint records once the files hold all its versions. */
   SpanImage image() {
+    return imageThrough(through);
+  }
+
+  /** What is on disk now. Without its file, the store snapshot still shows the first commit. */
+  SpanImage storedImage() {
+    return imageThrough(saved ? through : from);
+  }
+
+  private SpanImage imageThrough(Int2LongOpenHashMap ends) {
     List<Coverage> coverage =
         from.keySet()
             .intStream()
             .sorted()
             .filter(this::covers)
-            .mapToObj(shard -> new Coverage(shard, from.get(shard), through.get(shard)))
+            .mapToObj(shard -> new Coverage(shard, from.get(shard), ends.get(shard)))
             .toList();
     return new SpanImage(
         first, last, openedMillis, closedMillis, coverage, files.images(), files.listing());
+  }
+
+  /** Frees its generation. From now on it covers only what is on disk. */
+  void leaveMemory() {
+    generation = null;
+    if (!saved) {
+      from.keySet().forEach(shard -> endBy(shard, from.get(shard)));
+      saved = true;
+    }
   }
 
   void close(long millis, long micros) {
@@ -180,8 +199,14 @@ final class Span {
         List.of(new VersionFinder.Base(storeSnapshot(), from.get(shard))));
   }
 
+  /** Whether a file is damaged, which may harm any shard. */
   boolean isDamaged() {
     return files.isDamaged();
+  }
+
+  /** Whether a file is damaged, or the store snapshot's part of this shard. */
+  boolean isDamaged(int shard) {
+    return isDamaged() || (hasStoreSnapshot() && storeSnapshot().damagedShards().contains(shard));
   }
 
   /** Not across a copy of a shard that both cover, since no file has the copied versions. */

@@ -8,6 +8,7 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Tag;
 import dev.keelson.protocol.TxId;
 import dev.keelson.protocol.Version;
@@ -240,6 +241,7 @@ public sealed interface PeerMessage {
    * @param placements the sum of the placement versions of the shards written, as staged
    * @param unstaged the writes, if they are to go in the log instead of having been staged
    * @param deferral null unless the commit defers
+   * @param wholes see {@link Request.Commit}
    */
   @Tag(10)
   record Decide(
@@ -256,7 +258,8 @@ public sealed interface PeerMessage {
       long[] locks,
       String message,
       List<Write> unstaged,
-      @Nullable Deferral deferral)
+      @Nullable Deferral deferral,
+      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes)
       implements ToSequencer {
     @Override
     public boolean bulk() {
@@ -307,11 +310,13 @@ public sealed interface PeerMessage {
   /**
    * A node's periodic word on its history.
    *
-   * @param horizon where the history should begin, for this node's time and share of the disk
+   * @param horizon where the history should begin, for this node's time, share of the disk and room
    * @param ageMillis that commit had been made this long ago
    * @param knowsItsStart false after an upgrade from 0.4.0, until it has compared its history with
    *     its peers'
    * @param inherited the pins that such a release stored there
+   * @param noRoomBefore it has dropped the history before this commit for room, or is about to,
+   *     though perhaps only for a while
    */
   @Tag(24)
   record HistoryReport(
@@ -321,7 +326,8 @@ public sealed interface PeerMessage {
       List<Loss> losses,
       List<Saved> baselines,
       boolean knowsItsStart,
-      List<PinHold> inherited)
+      List<PinHold> inherited,
+      @Since(value = FormatVersion.V0_6, droppable = true) long noRoomBefore)
       implements ToSequencer {
     /** The node cannot get the history of a shard, or of the commit log, before this commit. */
     public record Loss(int shard, long before) {}
@@ -414,6 +420,8 @@ public sealed interface PeerMessage {
    * @param highestFloor the highest floor of the shard that this replica allows
    * @param mayWantMore whether it ran out of room for history only a moment ago, or has yet to hear
    *     whether a node has more of the commit log
+   * @param lacksBaseline whether it lacks one, even if it has given up fetching that
+   * @param unasked absent nodes that may have history which it could get from no other
    */
   record ReplicaReport(
       int shard,
@@ -423,7 +431,9 @@ public sealed interface PeerMessage {
       long highestFloor,
       long bytes,
       boolean fetchingHistory,
-      boolean mayWantMore) {}
+      boolean mayWantMore,
+      @Since(value = FormatVersion.V0_6, droppable = true) boolean lacksBaseline,
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked) {}
 
   /**
    * Asks for a decision while the writes are still being staged. It is made once a majority of each

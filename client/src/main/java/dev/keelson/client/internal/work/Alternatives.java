@@ -1,10 +1,14 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.client.Alternative;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.Roots;
@@ -16,6 +20,7 @@ import dev.keelson.protocol.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * the last slot of a page, and holds its own id. A restore keeps that, and no import does.
  */
 public final class Alternatives {
-  public static final String ROOT = "keelson.alternatives";
+  private static final String ROOT = ReservedRoots.ALTERNATIVES;
   private static final long IMPORTED = 0;
   private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -58,10 +63,12 @@ public final class Alternatives {
 
   final Transactions shared;
   final Cache cache;
+  final WriterClaims claims;
 
   public Alternatives(Transactions shared, Cache cache) {
     this.shared = shared;
     this.cache = cache;
+    claims = new WriterClaims(shared.claims, cache);
   }
 
   public List<Alternative> list() {
@@ -84,11 +91,33 @@ public final class Alternatives {
   /** Makes the alternative if there is none, becomes its writer, and reads its steps. */
   public StoredAlternative take(String name, Consumer<Step> steps) {
     Roots.checkName("An alternative's", name);
-    long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
-    StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
-    taken.becomeWriter();
-    decode(name, shared.runner.read(cache, taken::content), steps);
-    return taken;
+    releaseLeftOverClaims();
+    while (true) {
+      long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
+      StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
+      try {
+        if (taken.becomeWriter() instanceof byte[] content) {
+          decode(name, content, steps);
+          return taken;
+        }
+      } catch (UnavailableException | OverloadedException | InDoubtException e) {
+        throw e; // A release would only wait as long again.
+      } catch (RuntimeException e) {
+        taken.release();
+        throw e;
+      }
+      taken.release(); // It was merged or dropped meanwhile, so the name is free for a new one.
+    }
+  }
+
+  void releaseLeftOverClaims() {
+    claims.releaseLeftOvers(head -> presentHead(head) == null);
+  }
+
+  /** Unlike a plain read, this sees every commit that has been confirmed to anybody. */
+  @Nullable Head presentHead(long id) {
+    shared.fetcher.readIndex(cache, shared.fetcher.newDeadline());
+    return shared.runner.read(cache, view -> Optional.ofNullable(head(view, id))).orElse(null);
   }
 
   /** Reads an alternative's steps. */
@@ -104,6 +133,7 @@ public final class Alternatives {
 
   /** Tells whether there was one. */
   public boolean drop(String name) {
+    releaseLeftOverClaims();
     Long head = shared.runner.read(cache, Alternatives::heads).get(name);
     if (head == null) {
       return false;
@@ -125,7 +155,33 @@ public final class Alternatives {
   }
 
   static @Nullable Head head(View view, long id) {
-    return view.get(id) instanceof byte[] stored ? decode(HEAD, stored) : null;
+    return view.get(id) instanceof byte[] stored ? head(stored) : null;
+  }
+
+  static Head head(byte[] stored) {
+    return decode(HEAD, stored);
+  }
+
+  /** What a stored directory lists. The ids in an imported one mean nothing. */
+  static Map<Long, String> namesByHead(long id, byte[] stored) {
+    Directory directory = decode(DIRECTORY, stored);
+    Map<Long, String> names = new TreeMap<>();
+    if (directory.ownId == id) {
+      directory.entries.forEach(entry -> names.put(entry.head, entry.name));
+      names.remove(IMPORTED);
+    }
+    return names;
+  }
+
+  /** Gives its name back to one that an undo has restored, unless another has that name. */
+  boolean listAgain(Tx tx, String name, long head) {
+    Map<String, Long> heads = heads(tx);
+    if (heads.putIfAbsent(name, head) instanceof Long listed && listed != head) {
+      return false;
+    }
+    store(tx, heads);
+    new StoredAlternative(this, name, head).forgetVersions(tx);
+    return true;
   }
 
   private long findOrCreate(Tx tx, String name) {
@@ -141,6 +197,7 @@ public final class Alternatives {
   }
 
   private void store(Tx tx, Map<String, Long> heads) {
+    tx.allowReserved();
     long id = tx.root(ROOT).orElse(0);
     if (!(tx.get(id) instanceof byte[] stored) || !isOriginal(tx, id, decode(DIRECTORY, stored))) {
       id = Ids.of(shared.takeEmptyPage(cache), Ids.SLOTS - 1);
@@ -186,7 +243,7 @@ public final class Alternatives {
     return head;
   }
 
-  private static void decode(String name, byte[] content, Consumer<Step> steps) {
+  static void decode(String name, byte[] content, Consumer<Step> steps) {
     try {
       for (Input in = Input.ofOwn(content, 0, content.length); in.remaining() > 0; ) {
         steps.accept(Step.CODEC.read(in));
