@@ -14,9 +14,11 @@ or wrote a page that a load was filling then: a killed import would otherwise re
 | Give the objects a reserved type | What 0.5.0 stored has none |
 | Go by their first bytes alone | An application may store a session's file as a value, or have a class `UnfinishedImport`. The bytes only decide whether a write looks at the roots |
 
+A journal that 0.5.0 has already put back counts as complete, so its objects are exported and never discarded. That goes by the message of the commit that last wrote it, and so holds only while the history has that commit.
+
 **Cost.** An undo reads the roots as of its commit, and each journal that was there. Every write compares a few first bytes.
 
 **Left.** A write is checked only if its client has the value that it replaces. Deleting a large piece of an alternative by its id, unread, still succeeds, and opening the alternative then fails with a message that says so.
 Fetching every replaced value would turn blind writes into reads. Clients of 0.5.0 check nothing.
 
-**Tests.** `BookkeepingTest`, `CopyTest.ofACopysCommitsOnlyTheNamingIsUndoneAndItsObjectsStay`, and `TransferTest.noCommitOfAKilledImportCanBeUndoneSoItResumesWhole`.
+**Tests.** `BookkeepingTest`, `UndoneLoadsTest`, `CopyTest.ofACopysCommitsOnlyTheNamingIsUndoneAndItsObjectsStay`, and `TransferTest.noCommitOfAKilledImportCanBeUndoneSoItResumesWhole`.

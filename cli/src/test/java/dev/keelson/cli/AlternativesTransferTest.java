@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
@@ -52,6 +54,22 @@ class AlternativesTransferTest extends RestoreFixture {
                         .toList()))
         .extracting(Pipe::bore)
         .containsExactly(50, 20, 60);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = DatabaseReplacedException.class)
+  void aSessionInAFileCanBeSavedAfterARestoreToo() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Ref<Pipe> pipe = db.update(tx -> tx.create(new Pipe(1)));
+    Path file = scratch.resolve("ann.work");
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("widen", tx -> tx.put(pipe, new Pipe(50)));
+    }
+
+    Keelson restored = Keelson.of(connect(restored(original, backup(original)).options()));
+    restored.edit(file).save();
+    assertThat(restored.<Pipe>read(view -> view.get(pipe))).isEqualTo(new Pipe(50));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.SessionFileTest.Zone;
 import dev.keelson.testkit.TestDatabase;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -83,6 +84,22 @@ class BookkeepingTest {
     trial.write("route more", tx -> zone.route(tx, 2));
     db.alternative("trial").save();
     assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1, 2);
+  }
+
+  @Test
+  void anEditThatAnEarlierReleaseStoredOnTopOfAnUndoneOneIsNotSaved() {
+    trial.write("widen", tx -> tx.put(zone.main(), new SessionFileTest.Pipe(2)));
+    History.Change chunk =
+        db.raw().history().changes(db.history().newest(), each -> each.before() == null).getFirst();
+    trial.write("copy", tx -> tx.create(tx.get(zone.main())));
+    byte[] noSteps =
+        Arrays.copyOf(Objects.requireNonNull(chunk.after()), "KEELSON WORK".length() + 1);
+    db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), noSteps));
+
+    ObjectEditingSession reopened = db.alternative("trial");
+    assertThatThrownBy(reopened::save).hasMessageContaining("\"copy\" rests on");
+    reopened.discard(reopened.edits().getLast());
+    assertThat(reopened.save()).isPositive();
   }
 
   @Test

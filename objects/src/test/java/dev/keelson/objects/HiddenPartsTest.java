@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sum that has spread, and an index or a set that has split, still count as one object. */
 class HiddenPartsTest {
@@ -52,6 +53,14 @@ class HiddenPartsTest {
       grow();
       assertAllAreToldOfTheNextChanges();
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theirVersionIsThatOfTheirLastChange() {
+    grow();
+    long commit = bob.write(tx -> zone.route(tx, 7));
+    assertThat(bob.raw().<Long>read(view -> view.version(zone.weight().id()))).isEqualTo(commit);
   }
 
   private void grow() {

@@ -10,6 +10,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.table.Dropper;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.work.ImportEntry;
 import dev.keelson.objects.Document;
@@ -145,7 +146,8 @@ public final class ImportJournal {
           Entry head = head(view);
           return head != null
               && head.isIn(State.LOADING)
-              && head.fields.path("input").asText().equals(input);
+              && head.fields.path("input").asText().equals(input)
+              && !isComplete(head);
         });
   }
 
@@ -210,7 +212,7 @@ public final class ImportJournal {
       return false;
     }
     PageRuns pages = pages(view, ids::add);
-    if (!entry(view, id.getAsLong(), HEAD_TYPE).isIn(State.COMPLETE)) {
+    if (!isComplete(entry(view, id.getAsLong(), HEAD_TYPE))) {
       for (int i = 0; i < pages.size(); i++) {
         long first = pages.firsts().getLong(i);
         LongStream.range(first, first + pages.counts().getInt(i)).forEach(ids::addPage);
@@ -341,6 +343,10 @@ public final class ImportJournal {
     return new Removal(complete, deleted.get());
   }
 
+  private boolean isComplete(Entry head) {
+    return head.isIn(State.COMPLETE) || UndoCommits.includes(database, head.version);
+  }
+
   private record Stopped(Entry head, @Nullable Entry latest) {}
 
   /** Ends the loading, and removes a head that has no lists. Returns null if nothing was left. */
@@ -350,7 +356,7 @@ public final class ImportJournal {
       return null;
     } else if (head.isIn(State.LOADING)) {
       deleteToken(tx, head);
-      head.fields.put("state", State.DISCARDED.name());
+      head.fields.put("state", (isComplete(head) ? State.COMPLETE : State.DISCARDED).name());
       put(tx, head);
     }
     if (head.target("latest") == 0) {

@@ -6,6 +6,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableForms;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
@@ -54,7 +55,8 @@ final class SelectedObjects {
               (name, journal) -> {
                 roots.remove(name);
                 unfinished.add(journal.id());
-                if (journal.state() != CopyJournal.State.COMPLETE) {
+                if (journal.state() != CopyJournal.State.COMPLETE
+                    && !UndoCommits.includes(database, snapshot.version(journal.id()))) {
                   journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
                 }
               });

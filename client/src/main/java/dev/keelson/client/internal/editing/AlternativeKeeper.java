@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -14,7 +15,9 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.StoredAlternative;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -95,6 +98,15 @@ final class AlternativeKeeper implements Keeper {
   @Override
   public void beginSave(Tx tx) {
     stored.checkOwn(tx);
+    Set<Long> earlier = new HashSet<>();
+    for (RecordedEdit edit : state.log.edits()) {
+      if (!earlier.containsAll(edit.objects.restsOn())) { // Release 0.5.0 allows such an undo.
+        throw new KeelsonException(
+            "Nothing was saved, because \"%s\" rests on an edit that an undo has taken out of the alternative. Discard it."
+                .formatted(edit.label()));
+      }
+      earlier.add(edit.serial);
+    }
   }
 
   @Override

@@ -103,7 +103,9 @@ public final class Copier {
               CopyJournal found = CopyJournal.find(tx, name);
               if (found != null && found.state() == State.LOADING) {
                 ReservedRoots.allowIn(tx);
-                found.in(State.DISCARDED).write(tx);
+                boolean wasUndone = UndoCommits.includes(database, tx.version(found.id()));
+                found = found.in(wasUndone ? State.COMPLETE : State.DISCARDED);
+                found.write(tx);
                 Dropper.countAsDeletion(tx);
               }
               return found;

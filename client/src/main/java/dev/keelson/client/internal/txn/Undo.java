@@ -14,6 +14,7 @@ import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableChanges;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import java.security.MessageDigest;
@@ -40,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * earlier one can be too. Indexes and sets are compared and reversed by entry, and roots by name.
  */
 public final class Undo implements Function<Tx, Boolean> {
-  private static final String MESSAGE = "Undo commit ";
-
   private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
 
   private final long commit;
@@ -72,7 +71,7 @@ public final class Undo implements Function<Tx, Boolean> {
    */
   public Undo(long commit, String message, List<History.Change> changes) {
     this.commit = commit;
-    wasUndo = message.startsWith(MESSAGE);
+    wasUndo = message.startsWith(UndoCommits.MESSAGE);
     List<History.Change> nodes = new ArrayList<>();
     List<History.Change> sums = new ArrayList<>();
     List<History.Change> ofTables = new ArrayList<>();
@@ -220,7 +219,7 @@ public final class Undo implements Function<Tx, Boolean> {
     if (!laterMembers.isEmpty()) {
       throw new UndoRefusedException(commit, laterMembers, List.of());
     }
-    tx.setMessage(MESSAGE + commit);
+    tx.setMessage(UndoCommits.MESSAGE + commit);
     return true;
   }
 
