@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writes and undos may do to the library's own roots and objects. */
 class BookkeepingTest {
@@ -111,6 +113,22 @@ class BookkeepingTest {
         .allSatisfy(change -> assertIsGuarded(change.id()));
     assertThatThrownBy(() -> db.raw().write(tx -> tx.removeRoot("keelson.alternatives")))
         .hasMessageContaining("reserved");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLargePieceIsGuardedThoughItsWriterHasNotFetchedIt() {
+    trial.write("scan", tx -> tx.raw().create(new byte[100_000]));
+    long piece =
+        db.raw()
+            .history()
+            .changes(db.history().newest(), each -> each.before() == null)
+            .getFirst()
+            .id();
+    try (Database other = database.connect()) {
+      assertThatThrownBy(() -> other.write(tx -> tx.delete(piece)))
+          .hasMessageContaining("only Keelson writes");
+    }
   }
 
   @Test
