@@ -64,6 +64,7 @@ class SpellingTest extends SharedObjects {
         Map.of(
             new Wide(123456.789), Narrow.class,
             new Wide(1e-60), Narrow.class,
+            new Wide(0x1p60 + 256), Whole.class,
             new Whole((1L << 24) + 1), Narrow.class,
             new Whole((1L << 53) + 1), Wide.class,
             new Whole(Long.MAX_VALUE), Wide.class,
