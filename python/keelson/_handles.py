@@ -174,14 +174,15 @@ class Table(Handle, Generic[T]):
     def find_all(self, view: View, index: KeyIndex, keys: Iterable[object]) -> list[Ref[T] | None]:
         """Like `find` for each, in one call."""
         encoded = list(map(index._encode, keys))
-        answer = view._call("tableFind", table=self.id, fields=index._fields, keys=encoded)
+        named = index._named_for(self.target)
+        answer = view._call("tableFind", table=self.id, keys=encoded, **named)
         return [None if id is None else Ref(self.target, id) for id in answer["objects"]]
 
     def all(self) -> Query[T]:
         return Query(self)
 
     def where(self, index: KeyIndex, key: object) -> Query[T]:
-        return Query(self, fields=index._fields, key=index._encode(key))
+        return Query(self, key=index._encode(key), **index._named_for(self.target))
 
     def range(
         self, index: KeyIndex, start: object = None, end: object = None, *, descending: bool = False
@@ -191,11 +192,11 @@ class Table(Handle, Generic[T]):
             "from": None if start is None else index._encode(start),
             "to": None if end is None else index._encode(end),
         }
-        return Query(self, fields=index._fields, descending=descending, **bounds)
+        return Query(self, descending=descending, **bounds, **index._named_for(self.target))
 
     def intersecting(self, index: BoxIndex, box: object) -> Query[T]:
         """The members whose boxes overlap or touch this one."""
-        return Query(self, fields=index._fields, box=index._encode(box))
+        return Query(self, box=index._encode(box), **index._named_for(self.target))
 
 
 class RefSet(Handle, Generic[T]):

@@ -3,16 +3,19 @@
 import dataclasses
 import enum
 from collections.abc import Mapping
+from dataclasses import MISSING
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
-from typing import Any, get_args, get_origin, get_type_hints
+from types import NoneType, UnionType
+from typing import Annotated, Any, NamedTuple, Union, get_args, get_origin, get_type_hints
 from uuid import UUID
 
 from ._binding import codec_of, unaliased
 from ._codec import Json
+from ._containers import OptionalCodec
 from ._handles import Handle, Ref
 from ._records import stored_fields
-from ._values import Document, LocalDateTime, OffsetDateTime
+from ._values import Document, LocalDateTime, OffsetDateTime, UnknownFields, stored_name
 
 JAVA_KEY_TYPES: dict[object, str] = {
     str: "String",
@@ -41,16 +44,29 @@ class TableIndex:
         self._codecs = [codec_of(hint) for hint in fields.values()]
         self._fields = list(fields)
         self._declaration = {"fields": self._fields, "types": [*self._types.values()], **flags}
+        self._names: dict[Any, dict[str, Json]] = {}
+
+    def _named_for(self, members: Any) -> dict[str, Json]:
+        """Names the index in a query, by its fields and by how these members read them."""
+        if members not in self._names:
+            self._names[members] = {
+                "fields": self._fields,
+                "types": self._declaration["types"],
+                "defaults": [each for path in self._fields for each in _follow(members, path)[1]],
+            }
+        return self._names[members]
 
     def _declared_for(self, members: Any) -> Json:
         """Refuses a misspelt field, whose index would stay empty and enforce nothing."""
+        in_collections = 0
         for path, name in self._types.items():
-            hints = _held_types(members)
-            for step in path.split("."):
-                hints = [held for hint in hints for held in _held_types(_fields_of(hint).get(step))]
-            if members is not Document and name not in map(_java_name, hints):
-                raise TypeError(f'{members} has no field of that type stored as "{path}"')
-        return self._declaration
+            routes = _follow(members, path)[0]
+            if members is not Document and {_java_name(route.hint) for route in routes} != {name}:
+                raise TypeError(f'{members} has no field of just that type stored as "{path}"')
+            in_collections += any(route.is_many for route in routes)
+        if in_collections > 1:
+            raise TypeError(f"At most one of {self._fields} can be in a collection")
+        return self._declaration | self._named_for(members)
 
 
 class KeyIndex(TableIndex):
@@ -96,13 +112,55 @@ def _fields_of(cls: Any) -> dict[str, Any]:
     if not (isinstance(cls, type) and dataclasses.is_dataclass(cls)):
         return {}
     hints = get_type_hints(cls, localns={cls.__name__: cls}, include_extras=True)
-    return {f.metadata.get("stored_as", f.name): hints[f.name] for f in stored_fields(cls)}
+    fields = [f for f in stored_fields(cls) if hints[f.name] is not UnknownFields]
+    return {f.metadata.get("stored_as", f.name): hints[f.name] for f in fields}
 
 
-def _held_types(hint: Any) -> list[Any]:
-    """Sees through unions and collections."""
-    hint = unaliased(hint)
+class _Route(NamedTuple):
+    """One way along a path. A union gives one for each class that has the next name."""
+
+    hint: Any
+    records: tuple[str, ...] = ()
+    """The stored names of the classes passed. That of a class outside a union is empty."""
+    is_many: bool = False
+    is_in_union: bool = False
+
+
+def _follow(members: Any, path: str) -> tuple[list[_Route], list[Json]]:
+    """The ways to a field, and the defaults of all fields on them."""
+    routes, defaults = _held(_Route(members)), []
+    for step in path.split("."):
+        holders, routes = routes, []
+        for holder in holders:
+            if (hint := _fields_of(holder.hint).get(step)) is None:
+                continue
+            records = (*holder.records, stored_name(holder.hint) if holder.is_in_union else "")
+            routes += _held(_Route(hint, records, holder.is_many))
+            if (value := _default_of(holder.hint, step, hint)) is not None:
+                optional = isinstance(codec_of(hint), OptionalCodec)
+                defaults.append(
+                    {"field": path, "records": records, "value": value, "optional": optional}
+                )
+    return routes, defaults
+
+
+def _default_of(cls: type, name: str, hint: Any) -> Json:
+    """A field's default as it would be stored, or None. What a factory makes is no constant."""
+    (field,) = (f for f in stored_fields(cls) if f.metadata.get("stored_as", f.name) == name)
+    try:
+        return None if field.default is MISSING else codec_of(hint).encode(field.default)
+    except TypeError:
+        return None  # The default is a placeholder, which the constructor replaces.
+
+
+def _held(route: _Route) -> list[_Route]:
+    """Sees through unions, lists and sets."""
+    hint = unaliased(route.hint)
     origin = get_origin(hint)
-    if origin is None or _java_name(hint) or origin in Handle.__subclasses__():
-        return [hint]
-    return [held for argument in get_args(hint) for held in _held_types(argument)]
+    if origin in (None, dict, Mapping, *Handle.__subclasses__()) or _java_name(hint):
+        return [route._replace(hint=hint)]
+    inner = [each for each in get_args(hint) if each is not NoneType]
+    if origin in (Union, UnionType):
+        route = route._replace(is_in_union=len(inner) > 1)
+        return [held for each in inner for held in _held(route._replace(hint=each))]
+    return _held(route._replace(hint=inner[0], is_many=route.is_many or origin is not Annotated))

@@ -43,6 +43,13 @@ class Survey:
     depth: float
 
 
+@dataclass(frozen=True)
+class Skid:
+    fittings: list[Fitting]
+    spares: dict[str, int]
+    base: Box | None = Box(0, 0, 1, 1)
+
+
 BY_TAG = KeyIndex({"tag": str}, unique=True)
 BY_SYSTEM = KeyIndex({"system": str, "deck": int})
 BY_ARTICLE = KeyIndex({"article": Ref[Article]}, restrict=True)
@@ -140,6 +147,33 @@ class TableTest(unittest.TestCase):
             with self.subTest(line=body.__code__.co_firstlineno), self.assertRaises(error):
                 self.db.write(body)
         self.assertEqual(self.tags(self.table.all()), ["1"])
+
+    def test_an_absent_field_is_indexed_by_its_default(self):
+        older = Document("Fitting", {"tag": "1"})
+        self.db.write(lambda tx: Table(Document, self.table.id).create(tx, older))
+        self.db.add_index(self.table, KeyIndex({"system": str, "deck": int}, unique=True))
+        self.assertEqual(self.tags(self.table.where(BY_SYSTEM, ("FUEL", 0))), ["1"])
+        self.assertRaises(keelson.ConstraintError, self.store, Fitting("2"))
+
+    def test_an_absent_record_is_indexed_by_its_default_and_none_is_not(self):
+        by_base = BoxIndex("base", Box)
+        skids = self.db.update(lambda tx: tx.create_table(Skid, by_base))
+        older = Document("Skid", {"fittings": [], "spares": {}})
+        ref = self.db.update(lambda tx: Table(Document, skids.id).create(tx, older))
+        self.db.write(lambda tx: skids.create(tx, Skid([], {}, None)))
+        query = skids.intersecting(by_base, Box(1, 1, 2, 2))
+        self.assertEqual(self.db.read(lambda view: [r.id for r in view.query(query)]), [ref.id])
+
+    def test_a_key_has_at_most_one_collection_and_no_dict(self):
+        for fields in [{"fittings.tag": str, "fittings.deck": int}, {"spares": int}]:
+            with self.subTest(fields), self.assertRaises(TypeError):
+                self.db.add_index(Table(Skid, self.table.id), KeyIndex(fields))
+
+    def test_a_query_uses_only_an_index_of_its_types(self):
+        with self.assertRaises(keelson.NoSuchObjectError):
+            self.tags(self.table.where(KeyIndex({"tag": int}), 1))
+        with self.assertRaises(keelson.NoSuchObjectError):
+            self.tags(self.table.range(KeyIndex({"tag": time}), time(12)))
 
     def test_a_refused_batch_commits_none_of_its_objects(self):
         def body(tx):

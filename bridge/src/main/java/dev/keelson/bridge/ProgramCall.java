@@ -22,12 +22,14 @@ record ProgramCall(long id, String op, JsonNode arguments) {
           id op tx version addresses name credentials cacheBytes cacheFile timeoutMillis rehearsal \
           transaction watch waitMillis objects stamps object type value asRead force near text index \
           keyType key keys entries from to after descending limit set member sum amount table fields box \
-          cursor indexes at values announce\
+          types defaults cursor indexes at values announce\
           """
               .split(" "));
 
   private static final Set<String> INDEX_NAMES =
-      Set.of("fields", "types", "unique", "restrict", "box");
+      Set.of("fields", "types", "unique", "restrict", "box", "defaults");
+
+  private static final Set<String> DEFAULT_NAMES = Set.of("field", "records", "value", "optional");
 
   private static final Set<String> DOCUMENT_NAMES = Set.of("type", "value");
 
@@ -85,6 +87,16 @@ record ProgramCall(long id, String op, JsonNode arguments) {
     return new DocumentTable(number("table"));
   }
 
+  /** The table of a query, bound to the index's types if the query gives them. */
+  DocumentTable queriedTable() {
+    return !has("types")
+        ? table()
+        : table()
+            .using(
+                new DocumentTable.Declaration(
+                    texts("fields"), texts("types"), false, false, has("box"), defaults()));
+  }
+
   DocumentTable.Declaration declaration(String name) {
     return declaration(name, arguments.path(name));
   }
@@ -100,7 +112,23 @@ record ProgramCall(long id, String op, JsonNode arguments) {
         index.texts("types"),
         index.flag("unique"),
         index.flag("restrict"),
-        index.flag("box"));
+        index.flag("box"),
+        index.defaults());
+  }
+
+  private List<DocumentTable.Default> defaults() {
+    return !has("defaults")
+        ? List.of()
+        : elements("defaults")
+            .map(each -> withOnly(DEFAULT_NAMES, each))
+            .map(
+                each ->
+                    new DocumentTable.Default(
+                        each.text("field"),
+                        each.texts("records"),
+                        each.value("value"),
+                        each.flag("optional")))
+            .toList();
   }
 
   /** Keys of a table's index, each an array of values. */

@@ -36,7 +36,7 @@ final class ReadCalls {
       }
       case "indexRange" -> range(view, call);
       case "tableFind" -> {
-        DocumentTable table = call.table();
+        DocumentTable table = call.queriedTable();
         List<String> fields = call.texts("fields");
         yield ids(call.tableKeys("keys").stream().map(key -> table.find(view, fields, key)));
       }

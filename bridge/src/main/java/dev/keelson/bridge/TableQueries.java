@@ -30,7 +30,7 @@ final class TableQueries {
 
   /** The query that a call's arguments describe. */
   static Function<ObjectView, Stream<Ref<Document>>> parse(ProgramCall call) {
-    DocumentTable table = call.table();
+    DocumentTable table = call.queriedTable();
     boolean descending = call.flag("descending");
     boolean isRange = call.has("from") || call.has("to") || descending;
     long kinds = Stream.of(isRange, call.has("key"), call.has("box")).filter(is -> is).count();

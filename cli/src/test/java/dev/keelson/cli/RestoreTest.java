@@ -24,13 +24,22 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.table.Copier;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
+import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.Root;
+import dev.keelson.objects.Shared;
+import dev.keelson.objects.Table;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Write;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -41,12 +50,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What references, running clients and revocations become across a restore. */
 @Timeout(180)
@@ -185,6 +197,49 @@ class RestoreTest extends RestoreFixture {
       assertThat(left.roots()).isEmpty();
       left.scan((id, _) -> fail("Object %d is left", id));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"addIndex", "dropIndex", "copy"})
+  void aCallOfManyCommitsDoesNotGoOnInARestore(String call) throws Exception {
+    record Part(String tag) {}
+    var byTag = KeyIndex.of(Part.class, "tag", String.class);
+    Cluster old = cluster(1);
+    Keelson db = Keelson.of(connect(old.options()));
+    Table<Part> parts = db.update(tx -> tx.createTable(Part.class, byTag));
+    db.write(tx -> parts.create(tx, new Part("V-1")));
+    // The backup has the call's first commit, and lacks its next.
+    AtomicInteger commits = new AtomicInteger(call.equals("copy") ? -1 : 0);
+    List<Path> files = new ArrayList<>();
+    InvocationHandler restoring =
+        (_, method, arguments) -> {
+          int commit =
+              List.of("write", "update").contains(method.getName()) ? commits.incrementAndGet() : 0;
+          if (commit == 2) {
+            files.add(backup(old));
+          } else if (commit == 3) {
+            replace(old, files.getFirst());
+            db.read(ObjectView::commitNumber);
+          }
+          try {
+            return method.invoke(db.raw(), arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    Class<?>[] roles = {Database.class, Copier.Loader.class};
+    Keelson tool =
+        Keelson.of(
+            (Database) Proxy.newProxyInstance(getClass().getClassLoader(), roles, restoring));
+    assertThatThrownBy(
+            () -> {
+              switch (call) {
+                case "addIndex" -> tool.addIndex(parts, byTag.unique());
+                case "dropIndex" -> tool.dropIndex(parts, byTag);
+                default -> tool.copy(parts, Root.ofTable("sister", Part.class), Shared.of());
+              }
+            })
+        .isInstanceOf(DatabaseReplacedException.class);
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ public final class BoxIndex<T, B extends Record> extends TableIndex<T> {
       Class<T> members, String field, Class<B> boxes) {
     String path = FieldPath.of(members, field).holding(boxes).path();
     List<FieldPath> fields =
-        Stream.of(boxes.getRecordComponents())
+        FieldPath.partsOf(boxes)
             .map(
                 part ->
                     FieldPath.of(members, path + "." + RecordBinding.storedName(part))

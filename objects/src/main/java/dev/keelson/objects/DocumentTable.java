@@ -2,17 +2,16 @@ package dev.keelson.objects;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Declared;
 import dev.keelson.objects.internal.codec.Marks;
-import dev.keelson.objects.internal.structures.TableCodec;
+import dev.keelson.objects.internal.structures.KeyValues;
 import dev.keelson.objects.internal.structures.TypedForms;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -21,7 +20,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,21 +29,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Table} for a program that has no Java records. A query names an index by the paths of
- * its fields, and gives a key as the stored values of those fields, or of the first few.
+ * its fields, and gives a key as the stored values of those fields, or of the first few. If indexes
+ * of several types have those paths, choose one with {@link #using}.
  */
 public final class DocumentTable {
   /**
    * Describes an index.
    *
    * @param types for each field, "Ref" or its type as Java names it: "String", "Long", "Instant"
+   * @param defaults what the program reads for fields that a member lacks
    */
   public record Declaration(
-      List<String> fields, List<String> types, boolean unique, boolean restrict, boolean box) {
+      List<String> fields,
+      List<String> types,
+      boolean unique,
+      boolean restrict,
+      boolean box,
+      List<Default> defaults) {
+    /** An index whose fields have no defaults. */
+    public Declaration(
+        List<String> fields, List<String> types, boolean unique, boolean restrict, boolean box) {
+      this(fields, types, unique, restrict, box, List.of());
+    }
+
     private IndexSpec spec() {
       if (fields.isEmpty() || fields.size() != types.size()) {
         throw new IllegalArgumentException("An index needs fields, and a type for each");
+      } else if (!defaults.stream().map(Default::field).allMatch(fields::contains)) {
+        throw new IllegalArgumentException("A default must be for one of the index's fields");
       }
-      IndexSpec.Field[] parts = new IndexSpec.Field[fields.size()];
+      KeyField[] parts = new KeyField[fields.size()];
       for (int i = 0; i < parts.length; i++) {
         if (List.of(fields.get(i).split("\\.", -1)).contains("")) {
           throw new IllegalArgumentException("\"%.80s\" names no field".formatted(fields.get(i)));
@@ -54,7 +67,10 @@ public final class DocumentTable {
         if (box && !Number.class.isAssignableFrom(type)) {
           throw new IllegalArgumentException("A box is made of numbers, not of " + types.get(i));
         }
-        parts[i] = new FieldPath(fields.get(i), new Declared(type, List.of()), false).stored();
+        parts[i] =
+            new FieldPath(
+                    fields.get(i), new Declared(type, List.of()), false, defaultsOf(fields.get(i)))
+                .stored();
       }
       if (box && (unique || !Set.of(2, 4, 6).contains(parts.length))) {
         throw new IllegalArgumentException(
@@ -66,6 +82,13 @@ public final class DocumentTable {
           box ? IndexSpec.Kind.BOX : unique ? IndexSpec.Kind.UNIQUE : IndexSpec.Kind.PLAIN,
           List.of(parts),
           restrict);
+    }
+
+    private List<KeyField.Default> defaultsOf(String field) {
+      return defaults.stream()
+          .filter(each -> each.field.equals(field))
+          .map(Default::stored)
+          .toList();
     }
 
     private static Class<?> classOf(String name) {
@@ -80,12 +103,26 @@ public final class DocumentTable {
     }
   }
 
+  /**
+   * What a program reads where a record on the path of an indexed field lacks the next name.
+   *
+   * @param records the stored types from the member down to that record. An empty one matches any
+   * @param value what stands for the absent part, as it would be stored
+   * @param optional whether a stored null is a value of its own. Otherwise it counts as absent
+   */
+  public record Default(String field, List<String> records, JsonNode value, boolean optional) {
+    private KeyField.Default stored() {
+      return new KeyField.Default(records, optional, KeyValues.below(value, field, records.size()));
+    }
+  }
+
   private static final List<Class<?>> KEY_TYPES =
       List.of(
           String.class,
           Boolean.class,
           Integer.class,
           Long.class,
+          Float.class,
           Double.class,
           BigDecimal.class,
           UUID.class,
@@ -100,10 +137,23 @@ public final class DocumentTable {
   private final long id;
   private final Table<Document> table;
 
+  /** The index that queries must use, if the paths alone are not to choose it. */
+  private final @Nullable IndexSpec declared;
+
   /** The table with this id. Its type is checked when it is used. */
   public DocumentTable(long id) {
+    this(id, null);
+  }
+
+  private DocumentTable(long id, @Nullable IndexSpec declared) {
+    this.declared = declared;
     this.id = Documents.ref(id).id();
     table = new Table<>(Documents.ANY, id);
+  }
+
+  /** The same table, for queries that only an index with these fields and types may answer. */
+  public DocumentTable using(Declaration index) {
+    return new DocumentTable(id, index.spec());
   }
 
   /** Like {@link ObjectTransaction#createTable}. It returns the id. */
@@ -126,7 +176,7 @@ public final class DocumentTable {
 
   /** Like {@link Table#create}, near another object if one is given. */
   public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
-    readyIndexes(tx);
+    definition(tx);
     return Documents.create(tx, Marks.with(Documents.encode(value), id), near);
   }
 
@@ -141,7 +191,7 @@ public final class DocumentTable {
   }
 
   private void move(ObjectTransaction tx, Ref<Document> object, long to) {
-    readyIndexes(tx);
+    definition(tx);
     table.move(tx, object, to, stored -> Documents.isRecord(TypedForms.storedType(stored)));
   }
 
@@ -153,11 +203,12 @@ public final class DocumentTable {
   /** See {@link Table#find}. */
   public Optional<Ref<Document>> find(ObjectView view, List<String> fields, List<JsonNode> key) {
     IndexSpec index = indexOn(view, fields, false);
-    if (index.kind() != IndexSpec.Kind.UNIQUE || key.size() < fields.size()) {
+    IndexSpec unique = new IndexSpec(IndexSpec.Kind.UNIQUE, index.fields(), false);
+    if (definition(view).serving(unique).isEmpty() || key.size() < fields.size()) {
       throw new IllegalArgumentException(
           "Many members can have %.200s in the %s. Use a query.".formatted(key, index));
     }
-    return where(view, index, key).findFirst();
+    return where(view, unique, key).findFirst();
   }
 
   /** See {@link Table#where}. */
@@ -166,7 +217,7 @@ public final class DocumentTable {
   }
 
   private Stream<Ref<Document>> where(ObjectView view, IndexSpec index, List<JsonNode> key) {
-    TableKey encoded = encode(index, key);
+    List<Object> encoded = encode(index, key);
     return table.stream(view, tables -> tables.startingWith(id, index, encoded));
   }
 
@@ -178,10 +229,9 @@ public final class DocumentTable {
       @Nullable List<JsonNode> to,
       boolean descending) {
     IndexSpec index = indexOn(view, fields, false);
-    KeyRange range =
-        KeyRange.halfOpen(
-            from == null ? null : encode(index, from), to == null ? null : encode(index, to));
-    return table.stream(view, tables -> tables.range(id, index, range, !descending));
+    List<Object> low = from == null ? null : encode(index, from);
+    List<Object> high = to == null ? null : encode(index, to);
+    return table.stream(view, tables -> tables.range(id, index, low, high, !descending));
   }
 
   /** See {@link Table#intersecting}. The box has a number for each field. */
@@ -196,41 +246,62 @@ public final class DocumentTable {
   }
 
   /** It throws if this is no table. */
-  private List<IndexSpec> readyIndexes(ObjectView view) {
+  private TableDefinition definition(ObjectView view) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(TableReader.of(view.view()).internals(), id).ready();
+      return TableDefinition.read(TableReader.of(view.view()).internals(), id);
     } catch (WrongTypeException e) {
       throw WrongType.at(e, "Cannot read " + table);
     }
   }
 
   private IndexSpec indexOn(ObjectView view, List<String> fields, boolean isBox) {
-    List<IndexSpec> ready = readyIndexes(view);
-    return ready.stream()
-        .filter(index -> (index.kind() == IndexSpec.Kind.BOX) == isBox)
-        .filter(index -> index.fields().stream().map(IndexSpec.Field::path).toList().equals(fields))
-        .max(Comparator.comparing(index -> index.kind() == IndexSpec.Kind.UNIQUE))
-        .orElseThrow(
-            () ->
-                new NoSuchObjectException(
-                    "%s has no complete %s on %.200s. It has: %s"
-                        .formatted(table, isBox ? "box index" : "index", fields, ready)));
+    List<IndexSpec> ready = definition(view).ready();
+    IndexSpec wanted = declared;
+    List<IndexSpec> fitting =
+        ready.stream()
+            .filter(index -> (index.kind() == IndexSpec.Kind.BOX) == isBox)
+            .filter(index -> index.fields().stream().map(KeyField::path).toList().equals(fields))
+            .filter(index -> wanted == null || index.hasFieldsOf(wanted))
+            .toList();
+    if (fitting.isEmpty()) {
+      throw new NoSuchObjectException(
+          "%s has no complete %s on %.200s%s. It has: %s"
+              .formatted(
+                  table,
+                  isBox ? "box index" : "index",
+                  fields,
+                  wanted == null ? "" : " with these types",
+                  ready));
+    } else if (!fitting.stream().allMatch(fitting.getFirst()::hasFieldsOf)) {
+      throw new IllegalArgumentException(
+          "%s has indexes of several types on %.200s, so a query must give the types"
+              .formatted(table, fields));
+    }
+    return wanted == null ? fitting.getFirst() : wanted;
   }
 
-  private static TableKey encode(IndexSpec index, List<JsonNode> values) {
+  private static List<Object> encode(IndexSpec index, List<JsonNode> values) {
     if (values.isEmpty() || values.size() > index.fields().size()) {
       throw new IllegalArgumentException("%.200s is no key of the %s".formatted(values, index));
     }
-    TableKey key = TableKey.EMPTY;
     for (int i = 0; i < values.size(); i++) {
-      IndexSpec.Field field = index.fields().get(i);
+      KeyField field = index.fields().get(i);
       JsonNode value = values.get(i);
-      if (Document.isReference(value) != (field.order() == IndexSpec.Order.NONE)) {
+      if (!fits(value, field)) {
         throw new IllegalArgumentException(
             "%.80s does not fit %s in the %s".formatted(value, field.path(), index));
       }
-      key = key.and(field.valueOf(TableCodec.keyValue(value)));
     }
-    return key;
+    return values.stream().map(KeyValues::of).toList();
+  }
+
+  private static boolean fits(JsonNode value, KeyField field) {
+    return switch (field.type()) {
+      case TEXT -> value.isTextual();
+      case FLAG -> value.isBoolean();
+      case EXACT, FLOAT, DOUBLE -> value.isNumber();
+      case REFERENCE, UNSTATED ->
+          Document.isReference(value) == (field.order() == KeyField.Order.NONE);
+    };
   }
 }

@@ -76,6 +76,6 @@ final class EntryStream<E> implements Spliterator<E> {
 
   @Override
   public int characteristics() {
-    return ORDERED | DISTINCT | NONNULL;
+    return ORDERED | NONNULL;
   }
 }

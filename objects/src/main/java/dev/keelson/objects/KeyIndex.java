@@ -1,24 +1,25 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.objects.internal.codec.Declared;
 import dev.keelson.objects.internal.codec.RecordBinding;
 import dev.keelson.objects.internal.codec.Scalar;
-import dev.keelson.objects.internal.structures.TableCodec;
+import dev.keelson.objects.internal.structures.KeyValues;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An index of a {@link Table} by the values of one field or several. A collection gives an entry
  * for each element, and a member whose first field is empty has none.
  *
- * <p>Text in a key has up to 1,024 characters. Numbers compare by their stored value, whatever
- * their type, so {@code 0.1f} is not {@code 0.1}.
+ * <p>Text in a key has up to 1,024 characters. A key is what the declaring record's constructor is
+ * given: a number is rounded to a {@code float} or {@code double} field, and an absent {@link
+ * MayBeAbsent} field counts as its default.
  *
  * @param <T> the type of the members
  * @param <K> the type of a key
@@ -63,7 +64,7 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
    */
   public static <T, K extends Record> KeyIndex<T, K> composite(Class<T> members, Class<K> keys) {
     List<FieldPath> fields =
-        Stream.of(keys.getRecordComponents())
+        FieldPath.partsOf(keys)
             .map(
                 part ->
                     FieldPath.of(members, RecordBinding.storedName(part)).holding(part.getType()))
@@ -92,7 +93,7 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
    * that deletes one that is in use throws {@link dev.keelson.client.DanglingReferenceException}.
    */
   public KeyIndex<T, K> restrict() {
-    if (spec.fields().size() != 1 || spec.fields().getFirst().order() != IndexSpec.Order.NONE) {
+    if (spec.fields().size() != 1 || spec.fields().getFirst().order() != KeyField.Order.NONE) {
       throw new IllegalArgumentException(
           "Only an index by one field of references can restrict, not the " + this);
     }
@@ -104,9 +105,9 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
   }
 
   /** The values up to the first null. */
-  TableKey encode(K key) {
+  List<Object> encode(K key) {
     List<@Nullable Object> values = parts.apply(Objects.requireNonNull(key, "key"));
-    TableKey encoded = TableKey.EMPTY;
+    List<Object> encoded = new ArrayList<>();
     boolean hasEnded = false;
     for (int i = 0; i < values.size(); i++) {
       Object value = values.get(i);
@@ -115,9 +116,7 @@ public final class KeyIndex<T, K> extends TableIndex<T> {
       } else if (hasEnded) {
         throw new IllegalArgumentException("Only the last parts of a key can be left open: " + key);
       } else {
-        encoded =
-            encoded.and(
-                spec.fields().get(i).valueOf(TableCodec.keyValue(scalars.get(i).write(value))));
+        encoded.add(KeyValues.of(scalars.get(i).write(value)));
       }
     }
     return encoded;

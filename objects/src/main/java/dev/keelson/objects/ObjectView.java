@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -87,14 +89,26 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
    * each level. They do not count as read. It stops once they would fill half of the cache.
    *
    * @param depth how many references away to go
-   * @param fields the stored names of the fields to follow, at any nesting; none for all fields.
-   *     The nodes of an index lead on through {@code "refs"}
+   * @param fields the stored names of the fields to follow, at any nesting; none for all fields. A
+   *     table and the nodes of an index lead on through {@code "refs"}
    * @throws IllegalArgumentException if no record that the root's type leads to has such a field
    */
   public final void prefetchReachable(Ref<?> root, int depth, String... fields) {
     Set<String> followed = Set.copyOf(List.of(fields));
     root.codec().checkFieldsExist(followed);
-    view.prefetchReachable(root.id(), depth, bytes -> Links.in(bytes, followed));
+    Set<Long> tables = ConcurrentHashMap.newKeySet();
+    view.prefetchReachable(
+        root.id(),
+        depth,
+        bytes -> {
+          tables.add(Membership.tableOf(bytes));
+          return Links.toPrefetch(bytes, followed);
+        });
+    // Whoever changes a member needs its table's definition.
+    long[] definitions = tables.stream().mapToLong(id -> id).filter(id -> id != 0).toArray();
+    if (definitions.length > 0) {
+      view.prefetch(definitions);
+    }
   }
 
   /**

@@ -94,10 +94,11 @@ final class QueryWatch<T> {
   private Answer<T> answer() {
     Answer<T> answer = database.read(this::ask);
     if (answer.read.without(watched).pageCount() > 0) {
-      current
-          .getAndSet(
-              ((Attempt.Watching) database).watchSince(answer.view, answer.read, this::onChanged))
-          .close();
+      // The old watch ends first, since both together may pass the limit.
+      current.get().close();
+      watched = ObjectSet.EMPTY;
+      current.set(
+          ((Attempt.Watching) database).watchSince(answer.view, answer.read, this::onChanged));
       watched = answer.read;
       if (closed) {
         close();

@@ -1,17 +1,16 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.internal.index.Entries;
-import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -116,7 +115,7 @@ public final class Table<T> implements Handle {
 
   /** All members, in no particular order. */
   public Stream<Ref<T>> all(ObjectView view) {
-    return stream(view, tables -> tables.startingWith(id, IndexSpec.MEMBERS, TableKey.EMPTY));
+    return stream(view, tables -> tables.startingWith(id, IndexSpec.MEMBERS, List.of()));
   }
 
   /** The member with this key in a {@linkplain KeyIndex#unique unique} index, if any. */
@@ -161,16 +160,18 @@ public final class Table<T> implements Handle {
   /** Whether the table has this index, and it is complete. */
   public boolean has(ObjectView view, TableIndex<T> index) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(view.view(), id).ready().contains(index.spec);
+      return TableDefinition.read(view.view(), id)
+          .index(index.spec)
+          .filter(stored -> stored.state() == TableDefinition.State.READY)
+          .isPresent();
     }
   }
 
   private <K> Stream<Ref<T>> scan(
       ObjectView view, KeyIndex<T, K> index, @Nullable K from, @Nullable K to, boolean ascending) {
-    KeyRange range =
-        KeyRange.halfOpen(
-            from == null ? null : index.encode(from), to == null ? null : index.encode(to));
-    return stream(view, tables -> tables.range(id, index.spec, range, ascending));
+    List<Object> low = from == null ? null : index.encode(from);
+    List<Object> high = to == null ? null : index.encode(to);
+    return stream(view, tables -> tables.range(id, index.spec, low, high, ascending));
   }
 
   Stream<Ref<T>> stream(ObjectView view, Function<TableReader, Entries.Scan> query) {

@@ -16,6 +16,7 @@ import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.objects.Yard.Item;
 import dev.keelson.objects.Yard.Part;
+import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
@@ -179,6 +180,37 @@ class CopyTest {
         .isInstanceOf(DanglingReferenceException.class);
   }
 
+  @Test
+  void twoDiscardsOfOneCopyBothEndAndLeaveNothing() {
+    List<Long> before = objects();
+    for (int overtakenAt = 2; overtakenAt < 8; overtakenAt++) {
+      assertThatThrownBy(
+              () ->
+                  Copier.copy(
+                      dyingAfter(db.raw(), 6),
+                      yard.parts().id(),
+                      "sister",
+                      new Copier.Shared(Set.of(), Set.of())))
+          .hasMessage("killed");
+      AtomicInteger left = new AtomicInteger(overtakenAt);
+      Runnable colleague =
+          () -> {
+            if (left.decrementAndGet() == 0) {
+              assertThat(db.discardCopy("sister")).isTrue();
+            }
+          };
+      Copier.discard(beforeEachCommit(db.raw(), colleague), "sister");
+      assertThat(objects()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aCopyMayHaveAsLongANameAsAnyRoot() {
+    var name = Root.ofTable("n".repeat(Limits.NAME_CHARS), Yard.Part.class);
+    Table<Yard.Part> copy = db.copy(yard.parts(), name, Shared.of(yard.catalogue()));
+    assertThat(db.<Table<Yard.Part>>read(view -> view.root(name))).isEqualTo(copy);
+  }
+
   static Database dyingAfter(Database database, int commits) {
     AtomicInteger left = new AtomicInteger(commits);
     return beforeEachCommit(
@@ -190,7 +222,7 @@ class CopyTest {
         });
   }
 
-  private static Database beforeEachCommit(Database database, Runnable step) {
+  static Database beforeEachCommit(Database database, Runnable step) {
     return (Database)
         java.lang.reflect.Proxy.newProxyInstance(
             CopyTest.class.getClassLoader(),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
-import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
@@ -178,7 +177,7 @@ class SessionQueryTest {
           var scan =
               new TableReader(
                       counting, real.internals(), real.trees(), real.isWritten(), real.writes())
-                  .range(drawings.id(), byPart.spec, KeyRange.ALL, true);
+                  .range(drawings.id(), byPart.spec, null, null, true);
           assertThat(
                   Stream.generate(() -> Optional.ofNullable(scan.next()))
                       .takeWhile(Optional::isPresent))

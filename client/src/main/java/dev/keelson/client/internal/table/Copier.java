@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public final class Copier {
   private static final int BYTES_A_COMMIT = 2 << 20;
   private static final int MEMBERS_A_COMMIT = 20_000;
 
-  private final Database database;
+  private final Job job;
   private final Loader loader;
   private final String name;
   private final TableForms forms = TableForms.installed();
@@ -71,9 +72,9 @@ public final class Copier {
   private final Map<Long, Long> newPages = new HashMap<>();
   private long journal;
 
-  private Copier(Database database, String name, View source, Originals graph) {
-    this.database = database;
-    this.loader = (Loader) database;
+  private Copier(Job job, Loader loader, String name, View source, Originals graph) {
+    this.job = job;
+    this.loader = loader;
     this.name = name;
     this.source = source;
     this.graph = graph;
@@ -84,26 +85,34 @@ public final class Copier {
     if (ReservedRoots.contains(name)) {
       throw ReservedRoots.refusal(name);
     }
-    database.write(tx -> checkIsFree(tx, name));
+    Job job = new Job(database);
+    job.write(tx -> checkIsFree(tx, name));
     try (Snapshot source = database.snapshot()) {
       Originals graph = new Originals(source, start, shared);
       if (!graph.objects.contains(start)) {
         throw new NoSuchObjectException(
             "Object " + start + " was deleted, or is itself to stay shared");
       }
-      return new Copier(database, name, source, graph).run(start);
+      return new Copier(job, (Loader) database, name, source, graph).run(start);
     }
   }
 
   /** Deletes what an unfinished copy has stored, and tells whether there was one. */
   public static boolean discard(Database database, String name) {
+    return discard(new Job(database), name, journal -> true);
+  }
+
+  /** Leaves the copy of this name alone unless it is the chosen one. */
+  private static boolean discard(Job job, String name, Predicate<CopyJournal> chosen) {
     CopyJournal journal =
-        database.<@Nullable CopyJournal>update(
+        job.<@Nullable CopyJournal>update(
             tx -> {
               CopyJournal found = CopyJournal.find(tx, name);
-              if (found != null && found.state() == State.LOADING) {
+              if (found == null || !chosen.test(found)) {
+                return null;
+              } else if (found.state() == State.LOADING) {
                 ReservedRoots.allowIn(tx);
-                boolean wasUndone = UndoCommits.includes(database, tx.version(found.id()));
+                boolean wasUndone = UndoCommits.includes(job.database, tx.version(found.id()));
                 found = found.in(wasUndone ? State.COMPLETE : State.DISCARDED);
                 found.write(tx);
                 Dropper.countAsDeletion(tx);
@@ -115,17 +124,16 @@ public final class Copier {
     } else if (journal.state() != State.COMPLETE) {
       for (Run run : journal.runs()) {
         long[] ids = run.ids().filter(id -> id != run.guard()).toArray();
-        Dropper.detachAmong(database, ids);
+        Dropper.detachAmong(job, ids);
         Dropper.deleteTrees(
-            database,
+            job,
             Dropper.among(
-                database, ids, value -> TableForms.installed().typeOf(value).equals(IndexId.SET)),
+                job, ids, value -> TableForms.installed().typeOf(value).equals(IndexId.SET)),
             IndexId.SET);
-        database.write(
-            tx -> Dropper.deleteAll(tx, tx.get(journal.id()) == null ? new long[0] : ids));
+        job.write(tx -> Dropper.deleteAll(tx, tx.get(journal.id()) == null ? new long[0] : ids));
       }
     }
-    database.write(
+    job.write(
         tx -> {
           if (tx.get(journal.id()) != null) {
             Dropper.deleteAll(tx, journal.runs().stream().mapToLong(Run::guard).toArray());
@@ -172,13 +180,11 @@ public final class Copier {
       throw e; // The journal stays, for when the cluster is back.
     } catch (RuntimeException e) {
       // Whoever has begun to discard it finishes that alone.
-      if (database.<Boolean>read(this::isLoading)) {
-        discard(database, name);
-      }
+      discard(job, name, this::isLoading);
       throw e;
     }
     try {
-      discard(database, name);
+      discard(job, name, found -> found.id() == journal);
     } catch (KeelsonException e) {
       // The copy is complete. Its journal does no harm, and discarding it later deletes no object.
     }
@@ -201,7 +207,7 @@ public final class Copier {
       }
     }
     journal =
-        database.update(
+        job.update(
             tx -> {
               checkIsFree(tx, name);
               ReservedRoots.allowIn(tx);
@@ -291,7 +297,7 @@ public final class Copier {
     Set<Long> ownPages = new HashSet<>(newPages.values());
     Map<List<Long>, Upkeep.Added> shared = new LinkedHashMap<>();
     IndexBuilder.complete(
-        database,
+        job,
         originalsOn(graph.bytes.keySet()).map(this::copyOf).iterator(),
         this::checkIsLoading,
         entry -> {
@@ -304,20 +310,18 @@ public final class Copier {
     return shared.values().toArray(Upkeep.Added[]::new);
   }
 
-  private boolean isLoading(View view) {
-    return CopyJournal.find(view, name) instanceof CopyJournal own
-        && own.id() == journal
-        && own.state() == State.LOADING;
+  private boolean isLoading(@Nullable CopyJournal found) {
+    return found != null && found.id() == journal && found.state() == State.LOADING;
   }
 
   private void checkIsLoading(View view) {
-    if (!isLoading(view)) {
+    if (!isLoading(CopyJournal.find(view, name))) {
       throw new KeelsonException("The copy to \"" + name + "\" has been discarded");
     }
   }
 
   private void step(Consumer<Transaction> body) {
-    database.write(
+    job.write(
         tx -> {
           checkIsLoading(tx);
           Upkeep.bypass(tx);

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import dev.keelson.client.Database;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Node;
@@ -9,11 +10,9 @@ import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Deletes indexes of any size. Leaves go first, so a run that was killed can be repeated. */
 public final class Dropper {
@@ -21,36 +20,45 @@ public final class Dropper {
 
   private Dropper() {}
 
-  /** Tells whether the table had the index. */
+  /** Drops all variants of an index, and tells whether the table had any. */
   public static boolean dropIndex(Database database, long table, IndexSpec spec) {
-    Optional<StoredIndex> dropped =
-        database.update(
-            tx -> {
-              Upkeep.bypass(tx);
-              TableDefinition definition = TableDefinition.read(tx, table);
-              Optional<StoredIndex> index =
-                  definition
-                      .index(spec)
-                      .map(found -> found.state() == State.DROPPING ? found : withdraw(tx, found));
-              if (index.isPresent()) {
-                tx.put(table, definition.with(index.get()).encode());
-                countAsDeletion(tx);
-              }
-              return index;
-            });
-    if (dropped.isPresent()) {
-      deleteTrees(database, dropped.get().roots(), Membership.NODE);
-      database.write(
+    return drop(new Job(database), table, index -> index.spec().isVariantOf(spec));
+  }
+
+  /**
+   * Drops the indexes that are chosen in its first transaction, and tells whether there were any.
+   */
+  static boolean drop(Job job, long table, Predicate<StoredIndex> chosen) {
+    List<StoredIndex> dropped = job.update(tx -> withdrawAll(tx, table, chosen));
+    for (StoredIndex index : dropped) {
+      deleteTrees(job, index.roots(), Membership.NODE);
+      job.write(
           tx -> {
             Upkeep.bypass(tx);
             TableDefinition definition = TableDefinition.read(tx, table);
-            if (definition.index(spec).equals(dropped)) {
-              tx.put(table, definition.without(spec).encode());
+            if (definition.indexes().contains(index)) {
+              tx.put(table, definition.without(index).encode());
               countAsDeletion(tx);
             }
           });
     }
-    return dropped.isPresent();
+    return !dropped.isEmpty();
+  }
+
+  private static List<StoredIndex> withdrawAll(
+      Transaction tx, long table, Predicate<StoredIndex> chosen) {
+    Upkeep.bypass(tx);
+    TableDefinition definition = TableDefinition.read(tx, table);
+    List<StoredIndex> withdrawn = new ArrayList<>();
+    for (StoredIndex index : definition.indexes().stream().filter(chosen).toList()) {
+      withdrawn.add(index.state() == State.DROPPING ? index : withdraw(tx, index));
+      definition = definition.without(index).with(withdrawn.getLast());
+    }
+    if (!withdrawn.isEmpty()) {
+      tx.put(table, definition.encode());
+      countAsDeletion(tx);
+    }
+    return withdrawn;
   }
 
   /**
@@ -74,8 +82,7 @@ public final class Dropper {
     database.write(
         tx -> {
           Upkeep.bypass(tx);
-          if (TableReader.of(tx).startingWith(table, IndexSpec.MEMBERS, TableKey.EMPTY).next()
-              != null) {
+          if (TableReader.of(tx).startingWith(table, IndexSpec.MEMBERS, List.of()).next() != null) {
             throw new IllegalStateException(
                 "Table#" + table + " has members. Delete or remove them first.");
           }
@@ -102,19 +109,28 @@ public final class Dropper {
    * copy has loaded.
    */
   public static void detachAmong(Database database, long[] loaded) {
-    for (long table : among(database, loaded, Membership::isDefinition)) {
-      TableDefinition definition =
-          database.<@Nullable TableDefinition>read(view -> TableDefinition.find(view, table));
-      if (definition != null && !definition.isDetached()) {
-        definition.indexes().forEach(index -> dropIndex(database, table, index.spec()));
-        database.write(
-            tx -> {
-              Upkeep.bypass(tx);
-              tx.delete(definition.users());
-              tx.put(table, definition.detached().encode());
-            });
+    detachAmong(new Job(database), loaded);
+  }
+
+  static void detachAmong(Job job, long[] loaded) {
+    for (long table : among(job, loaded, Membership::isDefinition)) {
+      try {
+        detach(job, table);
+      } catch (NoSuchObjectException e) {
+        // Nothing was built for it yet, or another discard has detached or deleted it.
       }
     }
+  }
+
+  private static void detach(Job job, long table) {
+    TableDefinition detached = job.read(view -> TableDefinition.read(view, table).detached());
+    drop(job, table, index -> true);
+    job.write(
+        tx -> {
+          Upkeep.bypass(tx);
+          tx.delete(TableDefinition.read(tx, table).users());
+          tx.put(table, detached.encode());
+        });
   }
 
   /**
@@ -125,8 +141,8 @@ public final class Dropper {
     tx.delete(tx.create(new byte[0]));
   }
 
-  static List<Long> among(Database database, long[] ids, Predicate<byte[]> wanted) {
-    return database.read(
+  static List<Long> among(Job job, long[] ids, Predicate<byte[]> wanted) {
+    return job.read(
         view -> {
           view.prefetch(ids);
           return LongStream.of(ids)
@@ -136,14 +152,14 @@ public final class Dropper {
         });
   }
 
-  static void deleteTrees(Database database, List<Long> tops, String type) {
+  static void deleteTrees(Job job, List<Long> tops, String type) {
     for (int from = 0; from < tops.size(); from += NODES_A_COMMIT) {
       long[] ids =
           tops.subList(from, Math.min(tops.size(), from + NODES_A_COMMIT)).stream()
               .mapToLong(id -> id)
               .toArray();
-      deleteTrees(database, database.read(view -> childrenOf(view, ids, type)), type);
-      database.write(tx -> deleteAll(tx, ids));
+      deleteTrees(job, job.read(view -> childrenOf(view, ids, type)), type);
+      job.write(tx -> deleteAll(tx, ids));
     }
   }
 

@@ -17,6 +17,7 @@ import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import dev.keelson.client.internal.table.Upkeep.Added;
 import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,27 +42,33 @@ import java.util.stream.LongStream;
 public final class IndexBuilder {
   private static final int MEMBERS_A_READ = 4096;
 
-  /** An entry that waits takes about 150 bytes, and they may take a twentieth of the heap. */
-  private static final long ENTRIES_A_ROUND =
-      Math.min(4_000_000, Runtime.getRuntime().maxMemory() / 3000);
+  /** The heap that a waiting entry takes, beside the bytes of its key. */
+  private static final int ENTRY_BYTES = 125;
+
+  /** What the waiting entries may take. One member's can come on top. */
+  private static final long BYTES_A_ROUND =
+      Math.min(600_000_000, Runtime.getRuntime().maxMemory() / 20);
 
   /** Few, so that a batch seldom meets a writer, and holds none up for long. */
   private static final int ENTRIES_A_LIVE_COMMIT = 4000;
 
   private static final int ENTRIES_A_COMMIT = 10_000;
 
-  private final Database database;
+  /** The entries of the ids before position {@code end}, and the heap that they take. */
+  private record Found(List<Added> entries, long bytes, int end) {}
+
+  private final Job job;
   private final int entriesACommit;
 
   /** Is given each batch in its transaction. */
   private final BiConsumer<Transaction, List<Added>> committer;
 
   private final Map<IndexId, List<Added>> waiting = new LinkedHashMap<>();
-  private int waitingCount;
+  private long waitingBytes;
 
   private IndexBuilder(
-      Database database, int entriesACommit, BiConsumer<Transaction, List<Added>> committer) {
-    this.database = database;
+      Job job, int entriesACommit, BiConsumer<Transaction, List<Added>> committer) {
+    this.job = job;
     this.entriesACommit = entriesACommit;
     this.committer = committer;
   }
@@ -71,22 +78,24 @@ public final class IndexBuilder {
    * member does not fit, it is dropped again.
    */
   public static void add(Database database, long table, IndexSpec spec) {
-    StoredIndex index = database.update(tx -> begin(tx, table, spec));
+    Job job = new Job(database);
+    StoredIndex index = job.update(tx -> begin(tx, table, spec));
     if (index.state() == State.DROPPING) {
-      Dropper.dropIndex(database, table, spec);
+      Dropper.drop(job, table, index::equals);
       add(database, table, spec);
     } else if (index.state() != State.READY) {
       try {
         if (index.state() == State.BUILDING) {
-          fill(database, table, index);
+          fill(job, table, index);
         }
       } catch (ConstraintException | IllegalArgumentException e) {
-        Dropper.dropIndex(database, table, spec);
+        // Unless a colleague has mended the member since, and finished the index.
+        Dropper.drop(job, table, index::equals);
         throw e;
       }
-      database.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
-      index.trees().forEach(tree -> sweep(database, table, tree));
-      database.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
+      job.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
+      index.trees().forEach(tree -> sweep(job, table, tree));
+      job.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
     }
   }
 
@@ -99,18 +108,18 @@ public final class IndexBuilder {
    */
   public static void complete(
       Database database, PrimitiveIterator.OfLong loaded, Consumer<View> guard) {
-    complete(database, loaded, guard, entry -> false);
+    complete(new Job(database), loaded, guard, entry -> false);
   }
 
   /** The same, but the caller may take it on itself to check an entry's target later. */
   static void complete(
-      Database database,
+      Job job,
       PrimitiveIterator.OfLong loaded,
       Consumer<View> guard,
       Predicate<Added> checksLater) {
     IndexBuilder builder =
         new IndexBuilder(
-            database,
+            job,
             ENTRIES_A_COMMIT,
             (tx, batch) -> {
               guard.accept(tx);
@@ -134,11 +143,11 @@ public final class IndexBuilder {
         some.add(loaded.nextLong());
       }
       long[] ids = some.build().toArray();
-      for (long table : database.<Set<Long>>read(view -> tablesOf(view, ids))) {
+      for (long table : job.<Set<Long>>read(view -> tablesOf(view, ids))) {
         attached.computeIfAbsent(
             table,
             unused ->
-                database.update(
+                job.update(
                     tx -> {
                       guard.accept(tx);
                       return attach(tx, table);
@@ -187,7 +196,7 @@ public final class IndexBuilder {
     Upkeep.bypass(tx);
     TableDefinition definition = stillWith(tx, table, index);
     if (definition.indexes().contains(index)) {
-      tx.put(table, definition.with(index.in(next)).encode());
+      tx.put(table, definition.without(index).with(index.in(next)).encode());
     }
   }
 
@@ -195,10 +204,10 @@ public final class IndexBuilder {
    * A key that a member had when it was read still stands, unless a writer has left a tombstone for
    * it. So a batch reads no member again.
    */
-  private static void fill(Database database, long table, StoredIndex index) {
+  private static void fill(Job job, long table, StoredIndex index) {
     IndexBuilder builder =
         new IndexBuilder(
-            database,
+            job,
             ENTRIES_A_LIVE_COMMIT,
             (tx, batch) -> {
               if (!TableDefinition.read(tx, table).indexes().contains(index)) {
@@ -221,7 +230,7 @@ public final class IndexBuilder {
               upkeep.applyIn(tx);
             });
     IndexId members =
-        database.read(
+        job.read(
             view ->
                 TableDefinition.read(view, table)
                     .index(IndexSpec.MEMBERS)
@@ -229,7 +238,7 @@ public final class IndexBuilder {
                     .trees()
                     .getFirst());
     walk(
-        database,
+        job,
         members,
         some ->
             builder.read(
@@ -238,15 +247,15 @@ public final class IndexBuilder {
     builder.flush();
   }
 
-  private static void sweep(Database database, long table, IndexId tree) {
+  private static void sweep(Job job, long table, IndexId tree) {
     walk(
-        database,
+        job,
         tree,
         some -> {
           List<Object> tombstones =
               some.stream().filter(entry -> entry.id() == table).map(Entry::key).toList();
           if (!tombstones.isEmpty()) {
-            database.write(
+            job.write(
                 tx -> {
                   Upkeep.bypass(tx);
                   Tree now = new Tree(tx, tree);
@@ -261,17 +270,17 @@ public final class IndexBuilder {
   }
 
   /** Tells of a tree's entries, some from each transaction. */
-  private static void walk(Database database, IndexId tree, Consumer<List<Entry>> told) {
-    List<Entry> some = firstEntries(database, tree, KeyRange.ALL);
+  private static void walk(Job job, IndexId tree, Consumer<List<Entry>> told) {
+    List<Entry> some = firstEntries(job, tree, KeyRange.ALL);
     told.accept(some);
     while (some.size() == MEMBERS_A_READ) {
-      some = firstEntries(database, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
+      some = firstEntries(job, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
       told.accept(some);
     }
   }
 
-  private static List<Entry> firstEntries(Database database, IndexId tree, KeyRange range) {
-    return database.read(
+  private static List<Entry> firstEntries(Job job, IndexId tree, KeyRange range) {
+    return job.read(
         view -> {
           Entries.Scan scan = new Tree(view, tree).scan(range, true);
           List<Entry> some = new ArrayList<>();
@@ -291,34 +300,42 @@ public final class IndexBuilder {
   }
 
   private void read(long[] ids, LongFunction<List<StoredIndex>> indexesOfTable) {
-    List<Added> entries =
-        database.read(
-            view -> {
-              view.prefetch(ids);
-              List<Added> found = new ArrayList<>();
-              for (long id : ids) {
-                if (view.get(id) instanceof byte[] value && Membership.tableOf(value) != 0) {
-                  long table = Membership.tableOf(value);
-                  TableForms.Fields fields = TableForms.installed().fieldsOf(value);
-                  for (StoredIndex index : indexesOfTable.apply(table)) {
-                    index
-                        .spec()
-                        .keysOf(id, fields)
-                        .forEach(key -> found.add(new Added(table, index, key, id)));
-                  }
-                }
-              }
-              return found;
-            });
-    entries.forEach(
-        entry ->
-            waiting
-                .computeIfAbsent(entry.index().treeFor(entry.key()), unused -> new ArrayList<>())
-                .add(entry));
-    waitingCount += entries.size();
-    if (waitingCount >= ENTRIES_A_ROUND) {
-      flush();
+    for (int done = 0; done < ids.length; ) {
+      long[] rest = Arrays.copyOfRange(ids, done, ids.length);
+      Found found = job.read(view -> firstThatFit(view, rest, indexesOfTable));
+      for (Added entry : found.entries) {
+        waiting
+            .computeIfAbsent(entry.index().treeFor(entry.key()), unused -> new ArrayList<>())
+            .add(entry);
+      }
+      done += found.end;
+      waitingBytes += found.bytes;
+      if (waitingBytes >= BYTES_A_ROUND) {
+        flush();
+      }
     }
+  }
+
+  private Found firstThatFit(
+      View view, long[] ids, LongFunction<List<StoredIndex>> indexesOfTable) {
+    view.prefetch(ids);
+    List<Added> entries = new ArrayList<>();
+    long bytes = 0;
+    int end = 0;
+    while (end < ids.length && waitingBytes + bytes < BYTES_A_ROUND) {
+      long id = ids[end++];
+      if (view.get(id) instanceof byte[] value && Membership.tableOf(value) != 0) {
+        long table = Membership.tableOf(value);
+        TableForms.Fields fields = TableForms.installed().fieldsOf(value);
+        for (StoredIndex index : indexesOfTable.apply(table)) {
+          for (TableKey key : index.spec().keysOf(id, fields)) {
+            entries.add(new Added(table, index, key, id));
+            bytes += ENTRY_BYTES + key.bytes().length;
+          }
+        }
+      }
+    }
+    return new Found(entries, bytes, end);
   }
 
   private void flush() {
@@ -341,11 +358,11 @@ public final class IndexBuilder {
       commit(batch);
     }
     waiting.clear();
-    waitingCount = 0;
+    waitingBytes = 0;
   }
 
   private void commit(List<Added> batch) {
-    database.write(
+    job.write(
         tx -> {
           Upkeep.bypass(tx);
           Set<Long> checked = new HashSet<>();

@@ -1,25 +1,11 @@
 package dev.keelson.client.internal.table;
 
-import java.math.BigDecimal;
-import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * What a maintained index holds, in terms of stored fields. So a tool maintains it without knowing
@@ -27,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restricts whether the references in its one field must lead to members of tables
  */
-public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
+public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
   /** Lists a table's members. Every table has it. */
   public static final IndexSpec MEMBERS = new IndexSpec(Kind.PLAIN, List.of(), false);
 
@@ -39,9 +25,6 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
 
   private static final int MOST_KEYS = 100_000;
 
-  /** That of {@link Instant#MIN} and {@link Instant#MAX}, without its sign. */
-  private static final String YEAR_BEYOND_DATES = "1000000000-";
-
   /** How the fields make a key. */
   public enum Kind {
     PLAIN,
@@ -49,73 +32,61 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
     BOX
   }
 
-  /** How a field's values are ordered. */
-  public enum Order {
-    VALUE,
-    /** Text that spells a date, a time or a duration. One value has many spellings. */
-    TIME,
-    /** Text that spells a UUID, in either case. */
-    UUID,
-    /** References, whose order means nothing. */
-    NONE
-  }
-
   /**
-   * One part of a key.
-   *
-   * @param path stored names, joined by dots
+   * Whether both are variants of one index. A table has a variant for each way of reading the
+   * fields that the index was added with.
    */
-  public record Field(String path, Order order) {
-    /** What a stored value counts as in a key. */
-    public @Nullable Object valueOf(@Nullable Object stored) {
-      if (!(stored instanceof String text)) {
-        return stored;
-      }
-      return switch (order) {
-        case TIME -> secondsOf(text);
-        case UUID -> text.toLowerCase(Locale.ROOT);
-        case VALUE, NONE -> text;
-      };
-    }
-
-    private static BigDecimal secondsOf(String text) {
-      try {
-        Duration time = lengthOf(text);
-        return BigDecimal.valueOf(time.toSeconds()).add(BigDecimal.valueOf(time.toNanosPart(), 9));
-      } catch (DateTimeException e) {
-        throw new IllegalArgumentException("\"%.80s\" is not a time".formatted(text), e);
-      }
-    }
-
-    /** A time of day counts from midnight, and a date from 1970. */
-    private static Duration lengthOf(String text) {
-      int colon = text.indexOf(':');
-      if (colon < 0) {
-        return text.toUpperCase(Locale.ROOT).contains("P")
-            ? Duration.parse(text)
-            : Duration.ofDays(LocalDate.parse(text).toEpochDay());
-      } else if (colon == "hh".length()) {
-        return Duration.ofNanos(LocalTime.parse(text).toNanoOfDay());
-      } else if (text.startsWith(YEAR_BEYOND_DATES, 1)) {
-        return Duration.between(Instant.EPOCH, Instant.parse(text));
-      }
-      TemporalAccessor parsed = DateTimeFormatter.ISO_DATE_TIME.parse(text);
-      ZoneOffset offset =
-          Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
-      OffsetDateTime time = LocalDateTime.from(parsed).atOffset(offset);
-      return Duration.ofSeconds(time.toEpochSecond(), time.getNano());
-    }
+  boolean isVariantOf(IndexSpec other) {
+    return kind == other.kind && restricts == other.restricts && hasFieldsOf(other);
   }
 
   /** Whether a query that was written for another index can use this one. */
   boolean serves(IndexSpec wanted) {
-    return fields.equals(wanted.fields)
+    return hasFieldsOf(wanted)
         && (kind == wanted.kind || (kind == Kind.UNIQUE && wanted.kind == Kind.PLAIN));
+  }
+
+  /** Whether their fields differ at most in defaults and in the widths of numbers. */
+  public boolean hasFieldsOf(IndexSpec other) {
+    return fields.size() == other.fields.size()
+        && IntStream.range(0, fields.size())
+            .allMatch(i -> fields.get(i).matches(other.fields.get(i)));
+  }
+
+  /** Whether it lacks the types and defaults of its fields. */
+  boolean isUntyped() {
+    return !fields.isEmpty() && fields.getFirst().type() == KeyField.Type.UNSTATED;
+  }
+
+  /** Whether a member's keys can differ from those in the {@link #untyped} index. */
+  boolean changesValues() {
+    return fields.stream().anyMatch(KeyField::changesValues);
+  }
+
+  /** The index as release 0.5.0 maintains it. */
+  public IndexSpec untyped() {
+    return new IndexSpec(kind, fields.stream().map(KeyField::untyped).toList(), restricts);
+  }
+
+  /** The key of a query, from the values of the first fields. */
+  public TableKey keyOf(List<Object> values) {
+    TableKey key = TableKey.EMPTY;
+    for (int i = 0; i < values.size(); i++) {
+      key = key.and(fields.get(i).valueOf(values.get(i)));
+    }
+    return key;
+  }
+
+  /** The corners of a box, from a number for each field. */
+  List<Number> cornersOf(List<?> numbers) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(i -> fields.get(i).rounded((Number) numbers.get(i)))
+        .toList();
   }
 
   /** How many trees a new index is spread over. */
   int stripes() {
-    return kind == Kind.BOX || fields.isEmpty() || fields.getFirst().order == Order.NONE
+    return kind == Kind.BOX || fields.isEmpty() || fields.getFirst().order() == KeyField.Order.NONE
         ? 1
         : STRIPES;
   }
@@ -149,8 +120,8 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
 
   /** Whether two versions of a member have the same values in its fields, and so the same keys. */
   boolean isSameIn(TableForms.Fields one, TableForms.Fields other) {
-    for (Field field : fields) {
-      if (!one.at(field.path).equals(other.at(field.path))) {
+    for (KeyField field : fields) {
+      if (!one.at(field).equals(other.at(field))) {
         return false;
       }
     }
@@ -159,9 +130,11 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
 
   private List<TableKey> valuesOf(TableForms.Fields stored) {
     List<TableKey> keys = List.of(TableKey.EMPTY);
-    for (Field field : fields) {
-      List<Object> values = stored.at(field.path);
-      if ((long) keys.size() * values.size() > MOST_KEYS) {
+    for (KeyField field : fields) {
+      List<Object> values = stored.at(field);
+      if (keys.size() > 1 && values.size() > 1 && !isUntyped()) {
+        throw new IllegalArgumentException("only one field of a key can be in a collection");
+      } else if ((long) keys.size() * values.size() > MOST_KEYS) {
         throw new IllegalArgumentException("it has over " + MOST_KEYS + " keys");
       }
       List<TableKey> longer = new ArrayList<>();
@@ -177,14 +150,14 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
   }
 
   private List<TableKey> boxOf(TableForms.Fields stored) {
-    List<Object> values = fields.stream().flatMap(field -> stored.at(field.path).stream()).toList();
+    List<Object> values = fields.stream().flatMap(field -> stored.at(field).stream()).toList();
     if (values.isEmpty()) {
       return List.of();
     } else if (values.size() != fields.size()
         || !values.stream().allMatch(Number.class::isInstance)) {
       throw new IllegalArgumentException("%.200s is no box".formatted(values));
     }
-    return List.of(Grid.keyOf(Grid.box(values.stream().map(Number.class::cast).toList())));
+    return List.of(Grid.keyOf(Grid.box(cornersOf(values))));
   }
 
   @Override
@@ -197,6 +170,6 @@ public record IndexSpec(Kind kind, List<Field> fields, boolean restricts) {
         };
     return fields.isEmpty()
         ? "list of members"
-        : fields.stream().map(Field::path).collect(Collectors.joining(", ", name + " on ", ""));
+        : fields.stream().map(KeyField::path).collect(Collectors.joining(", ", name + " on ", ""));
   }
 }

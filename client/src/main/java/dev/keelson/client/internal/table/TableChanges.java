@@ -74,8 +74,7 @@ public final class TableChanges {
   public List<Long> dropCreated(Transaction tx) {
     List<Long> later = new ArrayList<>();
     for (long table : created.keySet()) {
-      Entries.Scan members =
-          TableReader.of(tx).startingWith(table, IndexSpec.MEMBERS, TableKey.EMPTY);
+      Entries.Scan members = TableReader.of(tx).startingWith(table, IndexSpec.MEMBERS, List.of());
       while (later.size() < MOST_NAMED && members.next() instanceof Entry member) {
         later.add(member.id());
       }

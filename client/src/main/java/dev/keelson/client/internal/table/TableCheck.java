@@ -11,11 +11,15 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.State;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the indexes and declared references of one snapshot.
@@ -38,6 +42,9 @@ public final class TableCheck {
   /** By the id of an index. */
   private final Map<Long, Long> balances = new HashMap<>();
 
+  /** The ids of the untyped indexes that have been noted. */
+  private final Set<Long> doubted = new HashSet<>();
+
   private long members;
   private long entries;
   private long faults;
@@ -51,7 +58,8 @@ public final class TableCheck {
   }
 
   /**
-   * Checks all tables, and tells of each fault.
+   * Checks all tables, and tells of each fault. It also tells of an untyped index that may have
+   * one.
    *
    * @param objects visits all objects of the view, each time that it is called
    */
@@ -68,6 +76,7 @@ public final class TableCheck {
                 if (Membership.isDefinition(value)) {
                   indexesOf(id);
                 }
+                noteDoubts(id, value);
                 forEachKey(
                     id,
                     value,
@@ -96,6 +105,47 @@ public final class TableCheck {
                           })));
     }
     return new Totals(tables.size(), members, entries, faults);
+  }
+
+  /** Only the program's own declaration can tell whether an untyped index has the right keys. */
+  private void noteDoubts(long id, byte[] value) {
+    long table = Membership.tableOf(value);
+    for (StoredIndex index : table == 0 ? List.<StoredIndex>of() : indexesOf(table)) {
+      if (index.spec().isUntyped()
+          && !doubted.contains(index.id())
+          && doubtAbout(index.spec(), TableForms.installed().fieldsOf(value))
+              instanceof String doubt) {
+        doubted.add(index.id());
+        told.accept(
+            "Note: release 0.5.0 stored the %s of Table#%d without its types, and object %d %s."
+                .formatted(index.spec(), table, id, doubt));
+      }
+    }
+  }
+
+  private static @Nullable String doubtAbout(IndexSpec spec, TableForms.Fields member) {
+    if (spec.fields().stream().filter(field -> member.at(field).size() > 1).count() > 1) {
+      return "has keys that mix the elements of collections. Drop the index";
+    }
+    for (KeyField field : spec.fields()) {
+      List<Object> values = member.at(field);
+      if (values.isEmpty() && field.order() != KeyField.Order.NONE) {
+        return "has no %s. If that field has a default, drop the index and add it again"
+            .formatted(field.path());
+      } else if (values.stream().anyMatch(value -> isRounded(value, Number::doubleValue))) {
+        return "has more digits in %s than a double. If that field is a float or a double, drop the index and add it again"
+            .formatted(field.path());
+      } else if (values.stream().anyMatch(value -> isRounded(value, Number::floatValue))) {
+        return "has more digits in %s than a float. If that field is one, drop the index and add it again"
+            .formatted(field.path());
+      }
+    }
+    return null;
+  }
+
+  private static boolean isRounded(Object value, UnaryOperator<Number> reader) {
+    return value instanceof Number number
+        && !TableKey.EMPTY.and(number).equals(TableKey.EMPTY.and(reader.apply(number)));
   }
 
   private void forEachKey(long id, byte[] value, BiConsumer<StoredIndex, TableKey> each) {

@@ -7,6 +7,7 @@ import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -121,17 +122,28 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
     return indexes.stream().filter(index -> index.state != State.DROPPING).toList();
   }
 
-  Optional<StoredIndex> index(IndexSpec spec) {
-    return indexes.stream().filter(index -> index.spec.equals(spec)).findFirst();
+  /** The index that was added with this declaration. An untyped one stands for all its variants. */
+  public Optional<StoredIndex> index(IndexSpec spec) {
+    return indexes.stream()
+        .filter(
+            index ->
+                index.spec.isUntyped() ? index.spec.isVariantOf(spec) : index.spec.equals(spec))
+        .findFirst();
+  }
+
+  /** The complete index that answers a query: if possible, one that reads the fields as it does. */
+  public Optional<StoredIndex> serving(IndexSpec wanted) {
+    return indexes.stream()
+        .filter(index -> index.state == State.READY && index.spec.serves(wanted))
+        .max(Comparator.comparing(index -> index.spec.fields().equals(wanted.fields())));
   }
 
   TableDefinition with(StoredIndex index) {
-    return new TableDefinition(
-        Stream.concat(without(index.spec).indexes.stream(), Stream.of(index)).toList(), users);
+    return new TableDefinition(Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
   }
 
-  TableDefinition without(IndexSpec spec) {
+  TableDefinition without(StoredIndex index) {
     return new TableDefinition(
-        indexes.stream().filter(index -> !index.spec.equals(spec)).toList(), users);
+        indexes.stream().filter(other -> !other.equals(index)).toList(), users);
   }
 }

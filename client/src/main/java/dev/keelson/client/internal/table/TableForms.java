@@ -9,8 +9,8 @@ import java.util.function.LongUnaryOperator;
 public interface TableForms extends StoredForms {
   /** A member's stored fields. */
   interface Fields {
-    /** The values under a path, with collections flattened and nulls left out. */
-    List<Object> at(String path);
+    /** The values of a field or its defaults, with collections flattened and nulls left out. */
+    List<Object> at(KeyField field);
   }
 
   static TableForms installed() {

@@ -90,25 +90,37 @@ public record TableReader(
 
   /** Tells of each member of a table. */
   public void forEachMember(long table, LongConsumer told) {
-    Entries.Scan all = startingWith(table, IndexSpec.MEMBERS, TableKey.EMPTY);
+    Entries.Scan all = startingWith(table, IndexSpec.MEMBERS, List.of());
     for (Entry entry = all.next(); entry != null; entry = all.next()) {
       told.accept(entry.id());
     }
   }
 
   /** The entries whose first values are these. */
-  public Entries.Scan startingWith(long table, IndexSpec spec, TableKey values) {
-    return values.equals(TableKey.EMPTY)
-        ? range(table, spec, KeyRange.ALL, true)
-        : startingWith(table, ready(table, spec), values);
+  public Entries.Scan startingWith(long table, IndexSpec spec, List<Object> values) {
+    StoredIndex index = ready(table, spec);
+    return values.isEmpty()
+        ? range(table, index, KeyRange.ALL, true)
+        : startingWith(table, index, index.spec().keyOf(values));
   }
 
   Entries.Scan startingWith(long table, StoredIndex index, TableKey values) {
     return scan(table, index, List.of(index.treeFor(values)), values.extensions(), true);
   }
 
-  public Entries.Scan range(long table, IndexSpec spec, KeyRange range, boolean ascending) {
-    return range(table, ready(table, spec), range, ascending);
+  /** The entries from some first values up to, but not including, others. Null is an open end. */
+  public Entries.Scan range(
+      long table,
+      IndexSpec spec,
+      @Nullable List<Object> from,
+      @Nullable List<Object> to,
+      boolean ascending) {
+    StoredIndex index = ready(table, spec);
+    KeyRange range =
+        KeyRange.halfOpen(
+            from == null ? null : index.spec().keyOf(from),
+            to == null ? null : index.spec().keyOf(to));
+    return range(table, index, range, ascending);
   }
 
   Entries.Scan range(long table, StoredIndex index, KeyRange range, boolean ascending) {
@@ -127,36 +139,38 @@ public record TableReader(
   }
 
   /** The entries whose boxes meet the one with these {@linkplain Grid#box corners}. */
-  public Entries.Scan meeting(long table, IndexSpec spec, List<? extends Number> corners) {
-    double[] box = Grid.box(corners);
+  public Entries.Scan meeting(long table, IndexSpec spec, List<? extends Number> numbers) {
     StoredIndex index = ready(table, spec);
+    List<Number> corners = index.spec().cornersOf(numbers);
+    double[] box = Grid.box(corners);
     List<IndexId> stripes = index.trees();
     stripes.forEach(stripe -> Grid.prefetch(box, new Tree(internals, stripe)));
     return Grid.search(
         box,
         range -> scan(table, index, stripes, range, true),
-        member -> Grid.meetExactly(corners, cornersOf(member, spec)));
+        member -> Grid.meetExactly(corners, cornersOf(member, index.spec())));
   }
 
   private List<Number> cornersOf(long member, IndexSpec spec) {
     TableForms.Fields stored =
         TableForms.installed().fieldsOf(Objects.requireNonNull(members.get(member)));
-    return spec.fields().stream()
-        .map(field -> (Number) stored.at(field.path()).getFirst())
-        .toList();
+    return spec.cornersOf(
+        spec.fields().stream().map(field -> stored.at(field).getFirst()).toList());
   }
 
   private StoredIndex ready(long table, IndexSpec spec) {
     TableDefinition definition = TableDefinition.read(internals, table);
-    for (StoredIndex index : definition.indexes()) {
-      if (index.state() == TableDefinition.State.READY && index.spec().serves(spec)) {
-        return index;
-      }
+    if (definition.serving(spec).orElse(null) instanceof StoredIndex index) {
+      return index;
     }
     members.get(table); // An edit rests on the definition that tells it so.
     throw new NoSuchObjectException(
-        "Table#%d has no %s%s. Call addIndex."
-            .formatted(table, spec, definition.index(spec).isPresent() ? " that is complete" : ""));
+        "Table#%d has no %s %s. Call addIndex. It has: %s"
+            .formatted(
+                table,
+                spec,
+                definition.index(spec).isPresent() ? "that is complete" : "with these types",
+                definition.ready()));
   }
 
   private Entries.Scan scan(

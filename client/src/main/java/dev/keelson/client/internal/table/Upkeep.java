@@ -11,6 +11,7 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +43,10 @@ public final class Upkeep {
     }
   }
 
+  /** A member that is in no table any more. */
   private record Departure(long table, long member) {}
+
+  private record Move(long from, long to) {}
 
   private record Use(long table, long usedTable) {}
 
@@ -53,6 +57,7 @@ public final class Upkeep {
   private final List<Added> added = new ArrayList<>();
   private final List<Added> references = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>();
+  private final Set<Move> moves = new LinkedHashSet<>();
   private long newTable;
 
   /** The view gives definitions and nodes. */
@@ -105,7 +110,11 @@ public final class Upkeep {
     }
     if (old != null) {
       indexesOf(from).forEach(index -> removeKeys(id, old, from, index));
-      departures.add(new Departure(from, id));
+      if (to == 0) {
+        departures.add(new Departure(from, id));
+      } else {
+        moves.add(new Move(from, to));
+      }
     }
     if (next != null) {
       indexesOf(to).forEach(index -> addKeys(id, next, to, index));
@@ -114,7 +123,12 @@ public final class Upkeep {
 
   private void removeKeys(long id, TableForms.Fields fields, long table, StoredIndex index) {
     long removed = index.state() == TableDefinition.State.BUILDING ? table : Entry.NONE;
-    for (TableKey key : index.spec().enteredKeysOf(id, fields)) {
+    Set<TableKey> keys = new HashSet<>(index.spec().enteredKeysOf(id, fields));
+    if (index.spec().changesValues()) {
+      // A client of release 0.5.0 may have entered the member.
+      keys.addAll(index.spec().untyped().enteredKeysOf(id, fields));
+    }
+    for (TableKey key : keys) {
       changes.of(index.treeFor(key)).put(key, removed);
     }
   }
@@ -194,6 +208,9 @@ public final class Upkeep {
         entry -> constraints.checkUnique(entry.table, entry.index, entry.key, entry.member));
     Map<Long, Long> tablesOfTargets = new HashMap<>();
     Set<Use> uses = new LinkedHashSet<>();
+    for (Move move : moves) {
+      constraints.tablesUsing(move.from).forEach(user -> uses.add(new Use(user, move.to)));
+    }
     for (Added entry : references) {
       uses.add(
           new Use(

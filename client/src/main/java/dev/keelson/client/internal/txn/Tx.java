@@ -632,7 +632,9 @@ public sealed class Tx extends Attempt
   /** Every write of an object comes here, whichever layer or tool makes it. */
   private void noteWrite(long id, Replaced replaced, byte[] value) {
     boolean isConcerned =
-        replaced == Replaced.OF_A_TABLE || Membership.concernsTables(value, 0, value.length);
+        replaced == Replaced.OF_A_TABLE
+            || Membership.concernsTables(value, 0, value.length)
+            || (tableWrites != null && tableWrites.concerned.contains(id));
     if (!bypassesUpkeep && (isConcerned || replaced == Replaced.UNSEEN)) {
       tableWrites = tableWrites == null ? new TableWrites() : tableWrites;
       (isConcerned ? tableWrites.concerned : tableWrites.unseen).add(id);

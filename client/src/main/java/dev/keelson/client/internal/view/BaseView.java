@@ -170,6 +170,16 @@ public abstract class BaseView implements View {
     return at.number();
   }
 
+  /** The same for a caller that does not hold the view's lock. */
+  final long watchedVersion(long id) {
+    long outer = viewLock.acquire();
+    try {
+      return committedVersion(id);
+    } finally {
+      viewLock.holder = outer;
+    }
+  }
+
   @Override
   public final OptionalLong root(String name) {
     long outer = viewLock.acquire();

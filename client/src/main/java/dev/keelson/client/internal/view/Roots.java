@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Limits;
@@ -40,8 +41,10 @@ public final class Roots {
     return Ids.of(Ids.ROOT_PAGE, (name.hashCode() * 0x9E3779B9) >>> 26);
   }
 
+  /** The journal of a copy has the name of the copy's root after a prefix, which does not count. */
   public static void checkName(String name) {
-    checkName("A root's", name);
+    String prefix = ReservedRoots.UNFINISHED_COPY;
+    checkName("A root's", name.startsWith(prefix) ? name.substring(prefix.length()) : name);
   }
 
   /** Checks a name that a user has chosen. The message begins with whose it is. */

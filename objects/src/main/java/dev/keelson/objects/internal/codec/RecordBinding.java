@@ -51,8 +51,7 @@ public final class RecordBinding implements Binding {
   public RecordBinding(Declared declared) {
     this.declared = declared;
     Class<?> type = declared.raw();
-    StoredAs storedAs = type.getAnnotation(StoredAs.class);
-    name = storedAs == null ? type.getSimpleName() : storedAs.value();
+    name = storedName(type);
     isFallback = type.isAnnotationPresent(Fallback.class);
     access = new RecordAccess(type, this);
     gaps = GapTable.of(type);
@@ -65,6 +64,11 @@ public final class RecordBinding implements Binding {
   /** The stored names of this record and of one of its fields. */
   public String placeOf(RecordComponent component) {
     return name + "." + storedName(component);
+  }
+
+  public static String storedName(Class<?> record) {
+    StoredAs storedAs = record.getAnnotation(StoredAs.class);
+    return storedAs == null ? record.getSimpleName() : storedAs.value();
   }
 
   public static String storedName(RecordComponent component) {

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Binds a closed set of records, told apart by name. Data can choose no class outside the set. */
 public final class SealedBinding implements Binding {
   /** The field that names the record when it is nested in an object. */
-  static final String TYPE_FIELD = "@type";
+  public static final String TYPE_FIELD = "@type";
 
   static final Literal TYPE_KEY = Literal.of(TYPE_FIELD);
 
-  /** How the types of an index's nodes begin. They are no records, so no fallback reads them. */
-  private static final String INDEX_NODE = "Index<";
+  /**
+   * Is in the types of indexes, sums and tables. They are no records, so no fallback reads them.
+   */
+  private static final String STRUCTURE_MARK = "<";
 
   private final Map<String, RecordBinding> byName = new TreeMap<>();
   private final IdentityHashMap<Class<?>, RecordBinding> byClass = new IdentityHashMap<>();
@@ -64,7 +66,8 @@ public final class SealedBinding implements Binding {
   }
 
   RecordBinding named(String name) {
-    RecordBinding record = byName.getOrDefault(name, name.startsWith(INDEX_NODE) ? null : fallback);
+    RecordBinding record =
+        byName.getOrDefault(name, name.contains(STRUCTURE_MARK) ? null : fallback);
     if (record == null) {
       throw new WrongTypeException(
           "its type is " + name + ", not " + String.join(" or ", byName.keySet()));

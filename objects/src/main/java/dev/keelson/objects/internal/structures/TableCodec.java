@@ -6,21 +6,19 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.table.IndexSpec;
+import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
-import dev.keelson.client.internal.table.TableForms;
-import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.WrongType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.StreamSupport;
 
-/**
- * Stores a table's definition and its list of users as {@link Document}s, and reads members' keys.
- */
+/** Stores a table's definition and its list of users as {@link Document}s. */
 public final class TableCodec {
   static final Decoder<TableDefinition> DEFINITIONS = TableCodec::decode;
   static final Decoder<List<Long>> USERS =
@@ -39,18 +37,34 @@ public final class TableCodec {
               .put("restricts", index.spec().restricts())
               .put("state", index.state().name());
       ArrayNode paths = stored.putArray("fields");
-      index
-          .spec()
-          .fields()
-          .forEach(
-              field ->
-                  paths.addObject().put("path", field.path()).put("order", field.order().name()));
+      index.spec().fields().forEach(field -> encode(field, paths.addObject()));
       stored.set("roots", references(index.roots()));
     }
     if (!table.isDetached()) {
       fields.set("users", Document.reference(table.users()));
     }
     return new Document(Membership.DEFINITION, fields).encode();
+  }
+
+  /** Release 0.5.0 passes over a field's type and defaults, so it can still use the table. */
+  private static void encode(KeyField field, ObjectNode stored) {
+    stored.put("path", field.path()).put("order", field.order().name());
+    if (field.type() != KeyField.Type.UNSTATED) {
+      stored.put("type", field.type().name());
+    }
+    for (KeyField.Default absent : field.defaults()) {
+      ObjectNode entry = stored.withArrayProperty("defaults").addObject();
+      absent.records().forEach(entry.putArray("records")::add);
+      ArrayNode values = entry.put("optional", absent.optional()).putArray("values");
+      for (Object value : absent.values()) {
+        switch (value) {
+          case Boolean flag -> values.add(flag);
+          case BigDecimal number -> values.add(number);
+          case Double real -> values.add(real);
+          default -> values.add((String) value);
+        }
+      }
+    }
   }
 
   static byte[] encodeUsers(List<Long> tables) {
@@ -60,56 +74,31 @@ public final class TableCodec {
         .encode();
   }
 
-  static TableForms.Fields fieldsOf(byte[] member) {
-    ObjectNode fields = Document.decode(member).fields();
-    return path -> {
-      List<Object> values = new ArrayList<>(1);
-      collect(fields, path, 0, values);
-      return values;
-    };
+  private static KeyField fieldIn(JsonNode stored) {
+    return new KeyField(
+        stored.path("path").asText(),
+        constant(KeyField.Order.class, stored.path("order")),
+        stored.has("type")
+            ? constant(KeyField.Type.class, stored.path("type"))
+            : KeyField.Type.UNSTATED,
+        stored.path("defaults").valueStream().map(TableCodec::defaultIn).toList());
   }
 
-  /** A stored value as a {@link TableKey} takes it. One that it refuses stays a node. */
-  public static Object keyValue(JsonNode node) {
-    if (Document.isReference(node)) {
-      return new TableKey.Reference(Document.target(node));
-    } else if (node.isNumber()) {
-      return node.numberValue();
-    } else if (node.isBoolean()) {
-      return node.booleanValue();
-    }
-    return node.isTextual() ? node.textValue() : node;
-  }
-
-  private static void collect(JsonNode node, String path, int from, List<Object> values) {
-    if (node.isArray()) {
-      node.forEach(element -> collect(element, path, from, values));
-    } else if (from <= path.length()) {
-      int dot = path.indexOf('.', from);
-      int end = dot < 0 ? path.length() : dot;
-      collect(node.path(path.substring(from, end)), path, end + 1, values);
-    } else if (!node.isMissingNode() && !node.isNull()) {
-      values.add(keyValue(node));
-    }
+  private static KeyField.Default defaultIn(JsonNode stored) {
+    return new KeyField.Default(
+        stored.path("records").valueStream().map(JsonNode::asText).toList(),
+        stored.path("optional").asBoolean(),
+        stored.path("values").valueStream().map(KeyValues::of).toList());
   }
 
   private static TableDefinition decode(byte[] bytes) {
     ObjectNode fields = fields(bytes, Membership.DEFINITION);
     List<StoredIndex> indexes = new ArrayList<>();
     for (JsonNode index : fields.path("indexes")) {
-      List<IndexSpec.Field> paths = new ArrayList<>();
-      index
-          .path("fields")
-          .forEach(
-              field ->
-                  paths.add(
-                      new IndexSpec.Field(
-                          field.path("path").asText(),
-                          constant(IndexSpec.Order.class, field.path("order")))));
       var spec =
           new IndexSpec(
               constant(IndexSpec.Kind.class, index.path("kind")),
-              List.copyOf(paths),
+              index.path("fields").valueStream().map(TableCodec::fieldIn).toList(),
               index.path("restricts").asBoolean());
       indexes.add(
           new StoredIndex(

@@ -100,7 +100,7 @@ public final class TypedForms implements TableForms {
 
   @Override
   public TableForms.Fields fieldsOf(byte[] member) {
-    return TableCodec.fieldsOf(member);
+    return KeyValues.in(member);
   }
 
   @Override

@@ -1,0 +1,161 @@
+package dev.keelson.client.internal.table;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * One part of a key. It says how the record that declared the index reads the stored field, so that
+ * every program derives the key which that record sees.
+ *
+ * @param path stored names, joined by dots
+ */
+public record KeyField(String path, Order order, Type type, List<Default> defaults) {
+  /** That of {@link Instant#MIN} and {@link Instant#MAX}, without its sign. */
+  private static final String YEAR_BEYOND_DATES = "1000000000-";
+
+  /** How a field's values are ordered. */
+  public enum Order {
+    VALUE,
+    /** Text that spells a date, a time or a duration. One value has many spellings. */
+    TIME,
+    /** Text that spells a UUID, in either case. */
+    UUID,
+    /** References, whose order means nothing. */
+    NONE
+  }
+
+  /** What the declaring record reads a value as. */
+  public enum Type {
+    /** Release 0.5.0 wrote the table's definition. Values count as they are stored. */
+    UNSTATED,
+    TEXT,
+    FLAG,
+    REFERENCE,
+    /** A number that is never rounded. */
+    EXACT,
+    FLOAT,
+    DOUBLE;
+
+    private boolean isNumber() {
+      return this == EXACT || this == FLOAT || this == DOUBLE;
+    }
+  }
+
+  /**
+   * What the field reads as if a record on its path lacks the next name.
+   *
+   * @param records the stored types from the member down to that record. An empty one matches any
+   * @param optional whether a stored null is a value of its own. Otherwise it counts as absent
+   * @param values flags, numbers or texts
+   */
+  public record Default(List<String> records, boolean optional, List<Object> values) {
+    public Default {
+      values = values.stream().map(Default::canonical).toList();
+    }
+
+    /** So that the declarations of two languages are equal, also after an export. */
+    private static Object canonical(Object value) {
+      return switch (value) {
+        case Double real when !Double.isFinite(real) -> real;
+        case Number number -> new BigDecimal(number.toString()).stripTrailingZeros();
+        case Boolean flag -> flag;
+        case String text -> text;
+        default ->
+            throw new IllegalArgumentException(
+                "%.80s cannot be the default of an indexed field".formatted(value));
+      };
+    }
+  }
+
+  public KeyField {
+    defaults =
+        defaults.stream()
+            .filter(absent -> !absent.values.isEmpty())
+            .distinct()
+            .sorted(Comparator.comparing(absent -> absent.records.toString()))
+            .toList();
+  }
+
+  /** What a stored value, or one of a query, counts as in a key. */
+  public Object valueOf(Object stored) {
+    if (stored instanceof Number number) {
+      return rounded(number);
+    }
+    if (!(stored instanceof String text)) {
+      return stored;
+    }
+    return switch (order) {
+      case TIME -> secondsOf(text);
+      case UUID -> text.toLowerCase(Locale.ROOT);
+      case VALUE, NONE -> text;
+    };
+  }
+
+  Number rounded(Number number) {
+    if (type == Type.FLOAT) {
+      return number.floatValue();
+    }
+    return type == Type.DOUBLE ? Double.valueOf(number.doubleValue()) : number;
+  }
+
+  /** Whether both declare one field, and differ at most in defaults and in a number's width. */
+  boolean matches(KeyField other) {
+    return path.equals(other.path)
+        && order == other.order
+        && (type == other.type
+            || type == Type.UNSTATED
+            || other.type == Type.UNSTATED
+            || (type.isNumber() && other.type.isNumber()));
+  }
+
+  boolean changesValues() {
+    return type == Type.FLOAT || type == Type.DOUBLE || !defaults.isEmpty();
+  }
+
+  /** The field as release 0.5.0 takes it. */
+  KeyField untyped() {
+    return new KeyField(path, order, Type.UNSTATED, List.of());
+  }
+
+  private static BigDecimal secondsOf(String text) {
+    try {
+      Duration time = lengthOf(text);
+      return BigDecimal.valueOf(time.toSeconds()).add(BigDecimal.valueOf(time.toNanosPart(), 9));
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("\"%.80s\" is not a time".formatted(text), e);
+    }
+  }
+
+  /** A time of day counts from midnight, and a date from 1970. */
+  private static Duration lengthOf(String text) {
+    int colon = text.indexOf(':');
+    if (colon < 0) {
+      return text.toUpperCase(Locale.ROOT).contains("P")
+          ? Duration.parse(text)
+          : Duration.ofDays(LocalDate.parse(text).toEpochDay());
+    } else if (colon == "hh".length()) {
+      return Duration.ofNanos(LocalTime.parse(text).toNanoOfDay());
+    } else if (text.startsWith(YEAR_BEYOND_DATES, 1)) {
+      return Duration.between(Instant.EPOCH, Instant.parse(text));
+    }
+    TemporalAccessor parsed = DateTimeFormatter.ISO_DATE_TIME.parse(text);
+    ZoneOffset offset =
+        Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
+    OffsetDateTime time = LocalDateTime.from(parsed).atOffset(offset);
+    return Duration.ofSeconds(time.toEpochSecond(), time.getNano());
+  }
+}

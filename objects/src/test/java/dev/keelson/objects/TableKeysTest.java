@@ -1,0 +1,238 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.client.DuplicateKeyException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.testkit.TestDatabase;
+import java.math.BigDecimal;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A member's key is the one that the record which declared the index reads. */
+class TableKeysTest {
+  @StoredAs("Drawing")
+  record OlderDrawing(String number) {}
+
+  record Drawing(String number, @MayBeAbsent int sheet, @MayBeAbsent boolean approved) {}
+
+  record Sheet(String number, int sheet, UnknownFields rest) {}
+
+  @StoredAs("Size")
+  record ExactSize(BigDecimal wall) {}
+
+  @StoredAs("Size")
+  record FloatSize(float wall) {}
+
+  @StoredAs("Size")
+  record DoubleSize(double wall) {}
+
+  static final KeyIndex<Drawing, Boolean> APPROVED =
+      KeyIndex.of(Drawing.class, "approved", Boolean.class);
+  static final KeyIndex<FloatSize, Float> FLOAT = KeyIndex.of(FloatSize.class, "wall", Float.class);
+  static final KeyIndex<DoubleSize, Double> DOUBLE =
+      KeyIndex.of(DoubleSize.class, "wall", Double.class);
+
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  @AutoClose final Keelson db = Keelson.of(database.connect());
+
+  @Test
+  void anAbsentFieldIsIndexedByItsDefault() {
+    Table<Drawing> drawings = db.update(tx -> tx.createTable(Drawing.class, APPROVED));
+    Ref<Drawing> older = store(drawings, new OlderDrawing("D-1")).as(Drawing.class);
+    assertThat(found(view -> drawings.where(view, APPROVED, false))).containsExactly(older);
+
+    var bySheet = KeyIndex.composite(Drawing.class, Sheet.class).unique();
+    db.addIndex(drawings, bySheet);
+    db.write(tx -> tx.put(older, new Drawing("D-2", 0, true)));
+    assertThat(found(view -> drawings.where(view, APPROVED, false))).isEmpty();
+    assertThat(
+            found(view -> drawings.where(view, bySheet, new Sheet("D-2", 0, UnknownFields.NONE))))
+        .containsExactly(older);
+    assertThatThrownBy(() -> store(drawings, new Drawing("D-2", 0, false)))
+        .isInstanceOf(DuplicateKeyException.class);
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  sealed interface End {}
+
+  record Flange(@MayBeAbsent long bolts) implements End {}
+
+  record Weld() implements End {}
+
+  record Spool(Optional<End> end) {}
+
+  sealed interface OlderEnd {}
+
+  @StoredAs("Flange")
+  record OlderFlange() implements OlderEnd {}
+
+  @StoredAs("Spool")
+  record OlderSpool(OlderEnd end) {}
+
+  @Test
+  void onlyARecordThatDeclaresAFieldHasItsDefault() {
+    var byBolts = KeyIndex.of(Spool.class, "end.bolts", Long.class);
+    Table<Spool> spools = db.update(tx -> tx.createTable(Spool.class, byBolts));
+    store(spools, new Spool(Optional.empty()));
+    store(spools, new Spool(Optional.of(new Weld())));
+    Ref<Spool> flanged = store(spools, new OlderSpool(new OlderFlange())).as(Spool.class);
+    assertThat(found(view -> spools.where(view, byBolts, 0L))).containsExactly(flanged);
+    assertThat(db.<Boolean>read(view -> spools.has(view, byBolts))).isTrue();
+  }
+
+  @Test
+  void aNumberIsIndexedAsItsFieldRoundsIt() {
+    Table<FloatSize> floats = db.update(tx -> tx.createTable(FloatSize.class, FLOAT.unique()));
+    store(floats, new DoubleSize(7.3));
+    assertThat(found(view -> floats.range(view, FLOAT, 7.3f, null))).hasSize(1);
+    assertThat(found(view -> as(floats, DoubleSize.class).where(view, DOUBLE, 7.3))).hasSize(1);
+    assertThatThrownBy(() -> store(floats, new FloatSize(7.3f)))
+        .isInstanceOf(DuplicateKeyException.class);
+
+    Table<DoubleSize> doubles = db.update(tx -> tx.createTable(DoubleSize.class, DOUBLE));
+    store(doubles, new ExactSize(new BigDecimal("60.299999999999997")));
+    assertThat(found(view -> doubles.where(view, DOUBLE, 60.3))).hasSize(1);
+  }
+
+  @Test
+  void eachProgramThatAddsAnIndexGetsTheKeysThatItReads() {
+    Table<FloatSize> floats = db.update(tx -> tx.createTable(FloatSize.class, FLOAT));
+    Table<DoubleSize> widened = as(floats, DoubleSize.class);
+    db.addIndex(widened, DOUBLE);
+    store(floats, new DoubleSize(7.3));
+    store(floats, new FloatSize(7.3f));
+    assertThat(found(view -> floats.where(view, FLOAT, 7.3f))).hasSize(2);
+    assertThat(found(view -> widened.where(view, DOUBLE, 7.3))).hasSize(1);
+    assertThat(db.dropIndex(widened, DOUBLE)).isTrue();
+    assertThat(db.dropIndex(floats, FLOAT)).isFalse();
+  }
+
+  record Span(float from, float to, UnknownFields rest) {}
+
+  record Beam(Span span) {}
+
+  record WideSpan(double from, double to) {}
+
+  @StoredAs("Beam")
+  record WideBeam(WideSpan span) {}
+
+  @Test
+  void aBoxWithUnknownFieldsTouchesWhatItsFloatsTouch() {
+    var bySpan = BoxIndex.of(Beam.class, "span", Span.class);
+    Table<Beam> beams = db.update(tx -> tx.createTable(Beam.class, bySpan));
+    store(beams, new WideBeam(new WideSpan(0, 0.1)));
+    assertThat(
+            found(view -> beams.intersecting(view, bySpan, new Span(0.1f, 1, UnknownFields.NONE))))
+        .hasSize(1);
+  }
+
+  sealed interface Article {}
+
+  record Bought(UUID code) implements Article {}
+
+  record Made(String code) implements Article {}
+
+  @Test
+  void subtypesMustAgreeOnAnIndexedFieldsType() {
+    assertThatThrownBy(() -> KeyIndex.of(Article.class, "code", UUID.class))
+        .hasMessageContaining("needs one type");
+  }
+
+  record Port(String name, long bore) {}
+
+  record Pump(List<Port> ports) {}
+
+  @Test
+  void noWriterGetsKeysThatMixElements() {
+    var byPort =
+        new DocumentTable.Declaration(
+            List.of("ports.name", "ports.bore"), List.of("String", "Long"), false, false, false);
+    Handle pumps = Documents.ref(db.<Long>update(tx -> DocumentTable.create(tx, List.of(byPort))));
+    assertThatThrownBy(
+            () -> store(pumps, new Pump(List.of(new Port("in", 150), new Port("out", 50)))))
+        .hasMessageContaining("only one field of a key can be in a collection");
+  }
+
+  record Survey(OffsetDateTime at) {}
+
+  @Test
+  void aQueryUsesOnlyAnIndexOfItsTypes() {
+    List<String> at = List.of("at");
+    Function<String, DocumentTable.Declaration> as =
+        type -> new DocumentTable.Declaration(at, List.of(type), false, false, false);
+    long id =
+        db.update(tx -> DocumentTable.create(tx, List.of(as.apply("String"), as.apply("Instant"))));
+    DocumentTable surveys = new DocumentTable(id);
+    store(Documents.ref(id), new Survey(OffsetDateTime.parse("2026-03-01T09:00-05:00")));
+    List<JsonNode> noon = List.of(TextNode.valueOf("2026-03-01T12:00:00Z"));
+    Function<DocumentTable, List<Ref<Document>>> fromNoon =
+        table -> found(view -> table.range(view, at, noon, null, false));
+
+    assertThat(fromNoon.apply(surveys.using(as.apply("Instant")))).hasSize(1);
+    assertThat(fromNoon.apply(surveys.using(as.apply("String")))).isEmpty();
+    assertThatThrownBy(() -> fromNoon.apply(surveys.using(as.apply("Long"))))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> fromNoon.apply(surveys)).hasMessageContaining("must give the types");
+  }
+
+  @Test
+  void anUntypedIndexWorksUntilItIsRebuiltAndTheCheckTellsOfIt() {
+    long id = db.update(tx -> TableDefinition.create(tx.raw(), List.of(APPROVED.spec.untyped())));
+    Table<Drawing> drawings = as(Documents.ref(id), Drawing.class);
+    store(drawings, new Drawing("D-1", 1, false));
+    assertThat(db.<Boolean>read(view -> drawings.has(view, APPROVED))).isTrue();
+    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(1);
+    assertThat(Yard.faults(db)).isEmpty();
+
+    store(drawings, new OlderDrawing("D-2"));
+    assertThat(Yard.faults(db)).singleElement().asString().contains("Note:", "has no approved");
+    assertThat(db.dropIndex(drawings, APPROVED)).isTrue();
+    db.addIndex(drawings, APPROVED);
+    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(2);
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @StoredAs("Drawing")
+  record CapitalDrawing(String number) {
+    CapitalDrawing {
+      number = number.toUpperCase(Locale.ROOT);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aKeyIsFoundAsAConstructorChangesIt() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    store(drawings, new OlderDrawing("d-1"));
+    assertThat(found(view -> drawings.where(view, byNumber, "D-1"))).hasSize(1);
+  }
+
+  private <T> List<Ref<T>> found(Function<ObjectView, Stream<Ref<T>>> query) {
+    return db.read(view -> query.apply(view).toList());
+  }
+
+  /** Adds a member as a program would that declares the table with this record. */
+  @SuppressWarnings("unchecked") // A record's class has no subclass.
+  private <T extends Record> Ref<T> store(Handle table, T member) {
+    return db.update(tx -> as(table, (Class<T>) member.getClass()).create(tx, member));
+  }
+
+  private static <T> Table<T> as(Handle table, Class<T> members) {
+    return Root.ofTable("any", members).handle(table.id());
+  }
+}

@@ -1,0 +1,166 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DanglingReferenceException;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.Watch;
+import dev.keelson.protocol.Limits;
+import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which objects a table, its streams and its followers have. */
+@Timeout(60)
+class TableMembersTest {
+  record Cable(List<Integer> decks) {}
+
+  record Tray(Ref<Cable> cable) {}
+
+  record Ship(Table<Cable> cables) {}
+
+  static final KeyIndex<Cable, Integer> DECK = KeyIndex.of(Cable.class, "decks", Integer.class);
+  static final Root<Table<Cable>> CURRENT = Root.ofTable("current", Cable.class);
+  static final Cable RISER = new Cable(List.of(1, 2, 3));
+
+  @AutoClose final TestDatabase database = TestDatabase.start();
+  @AutoClose final Keelson db = Keelson.of(database.connect());
+  final Table<Cable> cables = db.update(tx -> tx.createTable(Cable.class, DECK));
+  final Ref<Cable> riser = db.update(tx -> cables.create(tx, RISER));
+  final BlockingQueue<Matches<Cable>> told = new LinkedBlockingQueue<>();
+
+  @Test
+  void distinctGivesAMemberWithManyKeysOnce() {
+    assertThat(db.<Long>read(view -> cables.range(view, DECK, 0, 9).distinct().count())).isOne();
+  }
+
+  @Test
+  void aStreamKeepsAMemberThatWasAddedBeforeItAndDeletedAfter() {
+    Ref<Cable> loose = db.update(tx -> tx.create(RISER));
+    db.write(
+        tx -> {
+          cables.add(tx, loose);
+          Stream<Ref<Cable>> all = cables.all(tx);
+          tx.delete(loose);
+          assertThat(all).containsExactlyInAnyOrder(riser, loose);
+        });
+  }
+
+  sealed interface Outfit {}
+
+  record Lamp() implements Outfit {}
+
+  @Fallback
+  record Other() implements Outfit {}
+
+  @Test
+  void aFallbackDoesNotMakeASumAMember() {
+    Table<Outfit> outfit = db.update(tx -> tx.createTable(Outfit.class));
+    Sum sum = db.update(tx -> tx.createSum());
+    Ref<Outfit> disguised = Documents.ref(sum.id()).as(Outfit.class);
+    assertThatThrownBy(() -> db.write(tx -> outfit.add(tx, disguised)))
+        .isInstanceOf(WrongTypeException.class);
+  }
+
+  @Test
+  void aUsedMemberChangesTablesAndStaysProtected() {
+    var byCable = KeyIndex.ofRef(Tray.class, "cable", Cable.class).restrict();
+    db.write(tx -> tx.createTable(Tray.class, byCable).create(tx, new Tray(riser)));
+    db.write(
+        tx -> {
+          cables.remove(tx, riser);
+          tx.createTable(Cable.class).add(tx, riser);
+        });
+    assertThatThrownBy(() -> db.write(tx -> tx.delete(riser)))
+        .isInstanceOf(DanglingReferenceException.class);
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  void aFollowedQueryGoesWhereItsRootLeads() throws InterruptedException {
+    try (Watch watch =
+        db.follow(
+            view -> view.findRoot(CURRENT).stream().flatMap(table -> table.all(view)), told::add)) {
+      assertThat(told.remove().present()).isEmpty();
+      db.write(tx -> tx.setRoot(CURRENT, cables));
+      assertThat(told.take().present()).extracting(Change::ref).containsExactly(riser);
+      db.write(tx -> tx.setRoot(CURRENT, tx.createTable(Cable.class)));
+      assertThat(told.take().gone()).containsExactly(riser);
+    }
+  }
+
+  @Test
+  void onlyTheCurrentAnswerCountsTowardsTheWatchLimit() throws InterruptedException {
+    int members = Limits.WATCHED_OBJECTS / 2 + 1;
+    Ship first = shipOf(members);
+    Ship second = shipOf(members);
+    Ref<Ship> ship = db.update(tx -> tx.create(first));
+    try (Watch watch = db.follow(view -> view.get(ship).cables().all(view), told::add)) {
+      assertThat(told.remove().present()).hasSize(members);
+      db.write(tx -> tx.put(ship, second));
+      assertThat(told.take().present()).hasSize(members);
+    }
+  }
+
+  @Test
+  void aPrefetchGoesFromATableToItsMembers() {
+    Ship large = shipOf(2000);
+    Ref<Ship> ship = db.update(tx -> tx.create(large));
+    for (String[] fields : new String[][] {{}, {"cables", "refs"}}) {
+      try (Keelson laptop = Keelson.of(database.connect())) {
+        laptop.read(
+            view -> {
+              view.prefetchReachable(ship, 100, fields);
+              return true;
+            });
+        ObjectView offline = laptop.offline();
+        assertThat(large.cables().where(offline, DECK, 2).map(offline::get)).hasSize(2000);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = ConflictException.class)
+  void anOpenTransactionsQueryOutlastsAColleaguesAddIndex() {
+    try (Keelson colleague = Keelson.of(database.connect());
+        var tx = db.begin()) {
+      tx.create(new Tray(cables.where(tx, DECK, 1).findFirst().orElseThrow()));
+      colleague.addIndex(cables, DECK.unique());
+      tx.commit();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = UnavailableException.class)
+  void aQueryStaysReadableOfflineWhenItsIndexIsReplaced(@TempDir Path folder) {
+    var options = database.options().withCacheFile(folder.resolve("cache"));
+    try (Keelson laptop = Keelson.of(database.connect(options))) {
+      laptop.read(view -> cables.where(view, DECK, 1).toList());
+      db.addIndex(cables, DECK.unique());
+      db.dropIndex(cables, DECK);
+      laptop.write(tx -> tx.create(RISER)); // Its offline view is then at least this new.
+      assertThat(cables.where(laptop.offline(), DECK, 1).toList()).containsExactly(riser);
+    }
+  }
+
+  private Ship shipOf(int members) {
+    return db.update(
+        tx -> {
+          Table<Cable> table = tx.createTable(Cable.class, DECK);
+          for (int i = 0; i < members; i++) {
+            table.create(tx, new Cable(List.of(2)));
+          }
+          return new Ship(table);
+        });
+  }
+}
