@@ -1,5 +1,7 @@
 # Which new object is the same after a redo
 
+The rule chosen here has since been [replaced](redo-handed-an-id-to-another-object.md).
+
 **The problem.** Ids went by position. An edit copied the pipes `a` and `b`, a colleague replaced `a` by a later `c`, and after the redo the reference to the copy of `b` led to the copy of `c`.
 
 **Values alone cannot tell.** A route that takes the next free tags goes from `(T1, g1), (T2, g2)` to `(T2, g1), (T3, g2)`, and should keep its ids.

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
+import dev.keelson.client.Database;
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.testkit.TestDatabase;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query in a session shows one state, and clashes just when its result has changed. */
 class SessionQueryTest {
@@ -92,6 +98,71 @@ class SessionQueryTest {
     assertThat(session.clashes())
         .map(clash -> clash.edit().label())
         .containsExactly("query", "has");
+  }
+
+  @Test
+  void aSaveConflictsIfTheDropOfItsQuerysIndexBeginsAfterItsCheck() {
+    bob.write(tx -> IntStream.range(0, 100).forEach(i -> fittings.create(tx, at(7, i, 0))));
+    session.write(
+        "count", tx -> tx.create(at((int) fittings.where(tx, BY_NUMBER, 7).count(), 0, 0)));
+    AtomicInteger calls = new AtomicInteger();
+    Database killedAfterOneCall =
+        (Database)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Database.class},
+                (_, method, arguments) -> {
+                  if (calls.getAndIncrement() > 0) {
+                    throw new CancellationException();
+                  }
+                  return method.invoke(bob.raw(), arguments);
+                });
+
+    assertThatThrownBy(
+            () ->
+                session.save(
+                    _ -> {
+                      assertThatThrownBy(
+                              () ->
+                                  Dropper.dropIndex(
+                                      killedAfterOneCall, fittings.id(), BY_NUMBER.spec))
+                          .isInstanceOf(CancellationException.class);
+                      bob.write(tx -> fittings.create(tx, at(7, 0, 0)));
+                    }))
+        .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aNestedReadGoesByEntryAfterAColleagueHasChangedALeafThatTheEditPassed() {
+    Function<ObjectView, Long> near =
+        view -> fittings.intersecting(view, BY_BOX, new Corners(0, 0, 1, 1)).count();
+    session.write(
+        "count",
+        tx -> {
+          assertThat(near.apply(tx)).isZero();
+          bob.write(theirs -> fittings.create(theirs, at(1, 50, 50)));
+          assertThat(
+                  ann.<Long>read(
+                      view ->
+                          fittings.intersecting(view, BY_BOX, new Corners(49, 49, 51, 51)).count()))
+              .isOne();
+        });
+    bob.write(tx -> fittings.create(tx, at(2, 90, 90)));
+    assertThat(session.clashes()).isEmpty();
+    bob.write(tx -> fittings.create(tx, at(3, 50, 49)));
+    assertThat(session.clashes()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A list of clashes looks at 100 commits at most",
+      withExceptions = AssertionError.class)
+  void everyClashHasItsAuthor() {
+    List<Ref<Fitting>> all =
+        bob.update(tx -> IntStream.range(0, 101).mapToObj(i -> tx.create(at(i, 0, 0))).toList());
+    session.write("read", tx -> all.forEach(tx::get));
+    all.forEach(one -> bob.write(tx -> tx.put(one, at(0, 1, 1))));
+    assertThat(session.clashes()).allMatch(clash -> clash.author().isPresent());
   }
 
   @Test

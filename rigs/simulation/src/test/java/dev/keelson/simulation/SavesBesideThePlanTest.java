@@ -25,7 +25,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Edits read a plan that changes 50 times a second, and add to one sum. So many saves clash. */
 class SavesBesideThePlanTest {
@@ -71,9 +70,6 @@ class SavesBesideThePlanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An edit reserves only the hot objects that it reads",
-      withExceptions = AssertionError.class)
   void anEditThatWritesThePlanIsRedoneAndSavedWithinFourTries() {
     List<Long> changes = startChanges();
     List<Integer> tries = new ArrayList<>();

@@ -189,6 +189,9 @@ final class ClashFinder {
     if (log.objects.isCreated(id)) {
       return false;
     } else if (exists(id)) {
+      if (now instanceof Tx save) {
+        save.keepRead(id);
+      }
       return true;
     } else if (!stale.contains(id) && !log.isResolved(edit, id)) {
       onDeleted(edit, id);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * reserves until its save:
  *
  * <ul>
- *   <li>from its first call, what the try before it clashed on and did not write;
+ *   <li>from its first call, what the try before it clashed on, for writing if it wrote that;
  *   <li>or else from its first edit's first hot read, if this client's last save was quick.
  * </ul>
  *
@@ -83,7 +83,7 @@ final class EditReserver {
             clashes.stream()
                 .filter(clash -> clash.entry().isEmpty())
                 .mapToLong(Clash::id)
-                .filter(id -> hot.contains(id) && state.log.objects.latest(id) == null)
+                .filter(hot::contains)
                 .toArray());
     clashedNanos = now();
   }
@@ -106,8 +106,10 @@ final class EditReserver {
 
   private void reserve(ObjectSet reads, long nanos) {
     Deadline deadline = state.shared.fetcher.newDeadline().atMost(LONGEST_WAIT_NANOS);
+    ObjectSet written = ObjectSet.of(state.log.objects.ids().filter(reads::contains).toArray());
     try {
-      reservation = EarlyReservation.await(state.shared, state.log.cache, reads, nanos, deadline);
+      reservation =
+          EarlyReservation.await(state.shared, state.log.cache, reads, written, nanos, deadline);
     } catch (UnavailableException | OverloadedException e) {
       // The call goes on without one, and an edit may well be made offline.
     }

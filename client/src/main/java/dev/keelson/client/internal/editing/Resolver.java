@@ -103,7 +103,8 @@ final class Resolver {
                   + " could not tell when the session was opened. Reopen it online, or discard that edit.")
               .formatted(firstWriter(log.objects.latest(id)).label()));
     }
-    // The edit read a bucket of roots without noting the names, so there is nothing to ask.
+    // Release 0.5.0 stored that the edit read a bucket of roots, and no names, so there is nothing
+    // to ask.
     return mergeObject((base, mine, theirs) -> theirs);
   }
 

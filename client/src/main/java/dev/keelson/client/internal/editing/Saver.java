@@ -162,6 +162,7 @@ final class Saver {
     PageMasks editsReads = new PageMasks();
     log.edits().forEach(edit -> editsReads.addAll(edit.reads));
     tx.setPreconditions(editsReads);
+    editsReads.toSet().forEach(tx::keepRead);
     List<Clash> clashes = ClashFinder.find(log, tx);
     if (!clashes.isEmpty()) {
       throw new Clashed(clashes);

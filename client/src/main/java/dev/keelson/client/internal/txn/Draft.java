@@ -15,7 +15,6 @@ import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
-import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,9 +87,6 @@ public final class Draft extends Tx {
     /** See {@link Footprint#newestRead}, for the earlier edits. */
     long newestRead();
   }
-
-  /** What a nested read saw as of a commit to which the draft could not move. */
-  record ReadApart(ObjectSet objects, long number) {}
 
   private final Transactions shared;
   private final Host host;
@@ -399,19 +395,28 @@ public final class Draft extends Tx {
     }
   }
 
+  ReadApart viewOf(Attempt nestedRead) {
+    return new ReadApart(nestedRead, host);
+  }
+
   /** What the draft has read already is checked from an earlier number. */
   void dependOn(ReadApart read) {
-    host.onReadApart(read.number);
+    long number = read.attempt.snapshot();
+    host.onReadApart(number);
     change(
-        () ->
-            read.objects.forEach(
-                id -> {
-                  restOnNode(id);
-                  readByBody.add(id);
-                  if (!reads.contains(id)) {
-                    readApart.putIfAbsent(id, read.number);
-                  }
-                }));
+        () -> {
+          newestRead = Math.max(newestRead, number);
+          read.objects
+              .toSet()
+              .forEach(
+                  id -> {
+                    restOnNode(id);
+                    readByBody.add(id);
+                    if (!reads.contains(id)) {
+                      readApart.putIfAbsent(id, number);
+                    }
+                  });
+        });
   }
 
   /** Makes this edit depend on the earlier one that last wrote the object, if any did. */
@@ -449,7 +454,7 @@ public final class Draft extends Tx {
         readUnsaved.toSet(),
         passed.toSet(),
         Set.copyOf(restsOn),
-        readApart.values().stream().reduce(newestRead, Math::max),
+        newestRead,
         message);
   }
 

@@ -102,6 +102,7 @@ final class Reserver {
   private boolean writesHotObject;
   private boolean keepsForRerun;
   private boolean keptUnused;
+  private boolean adoptedForWriting;
 
   private boolean reservesAhead;
 
@@ -189,7 +190,8 @@ final class Reserver {
     hotUsage.onBody(tx, tx.endedNanos() - (asked ? hotReadNanos : tx.beganNanos));
     boolean readsUnreserved =
         reservation == null && tx.firstHotRead() != 0 && !asked && reservesAfterBody();
-    keepsForRerun = !tx.ranReserved() && (tx.writesHotObject() || (readsUnreserved && isDistant()));
+    boolean hasItsTurn = tx.ranReserved() || (adoptedForWriting && losses == 0);
+    keepsForRerun = !hasItsTurn && (tx.writesHotObject() || (readsUnreserved && isDistant()));
     if (keepsForRerun) {
       learnFrom(tx);
       reserveNeeds(deadline);
@@ -275,21 +277,23 @@ final class Reserver {
   /** Gives the first attempt a reservation that was taken before the update began. */
   void adopt(EarlyReservation early) {
     reservation = early.held;
+    adoptedForWriting = early.isForWriting;
     asked = true;
     hotReadNanos = now();
   }
 
-  /** For a reader of hot objects that will hold them for this long. */
-  static Reservation.Terms termsForReading(Transactions shared, ObjectSet reads, long nanos) {
+  /** For a reader of hot objects that will hold them for this long, and may write some. */
+  static Reservation.Terms termsForHotObjects(
+      Transactions shared, ObjectSet reads, ObjectSet written, long nanos) {
     long hold = millis(nanos);
     long limit = (long) Math.ceil(READER_SLACK * hold);
     boolean slow = isSlow(shared, nanos - shared.hotUsage.commitNanos(false));
     return new Reservation.Terms(
-        reads, ObjectSet.EMPTY, hold, limit, false, false, slow ? hold : 0);
+        reads.without(written), written, hold, limit, false, false, slow ? hold : 0);
   }
 
   private void reserveHotReads(ObjectSet reads, long nanos, Deadline deadline) {
-    await(termsForReading(shared, reads, nanos), reads, deadline);
+    await(termsForHotObjects(shared, reads, ObjectSet.EMPTY, nanos), reads, deadline);
   }
 
   private static boolean isSlow(Transactions shared, long computeNanos) {

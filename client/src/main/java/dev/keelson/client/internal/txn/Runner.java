@@ -17,7 +17,6 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +96,7 @@ public final class Runner {
     T value;
     // A nested read runs in its outer call's place, and waiting would only hold that up.
     try (var permit = isNested ? null : readLimiter.enter(deadline)) {
-      value = read(cache, body, deadline, permit, attempt -> {});
+      value = read(cache, body, deadline, permit);
       readLimiter.onCommitted(false);
     }
     if (!isNested) {
@@ -133,14 +132,16 @@ public final class Runner {
 
   /** The edit rests on what the last attempt read, whether that returns or throws. */
   private <T extends @Nullable Object> T readApart(Draft edit, Function<View, T> body) {
-    List<Draft.ReadApart> attempts = new ArrayList<>();
+    List<ReadApart> attempts = new ArrayList<>();
     try {
       return read(
           edit.cache,
-          body,
+          view -> {
+            attempts.add(edit.viewOf((Attempt) view));
+            return body.apply(attempts.getLast());
+          },
           shared.fetcher.newDeadline(),
-          null,
-          ended -> attempts.add(new Draft.ReadApart(ended.reads.toSet(), ended.snapshot())));
+          null);
     } finally {
       if (!attempts.isEmpty()) {
         edit.dependOn(attempts.getLast());
@@ -149,27 +150,20 @@ public final class Runner {
   }
 
   private <T extends @Nullable Object> T read(
-      Cache cache,
-      Function<View, T> body,
-      Deadline deadline,
-      @Nullable Permit permit,
-      Consumer<Attempt> onEnded) {
+      Cache cache, Function<View, T> body, Deadline deadline, @Nullable Permit permit) {
     try (PullPolicy.Use use = cache.beginUse()) {
-      return read(cache, body, deadline, permit, onEnded, use);
+      return read(cache, body, deadline, permit, use);
     }
   }
 
   /**
    * The second attempt starts from a read index sent after the call began, so there is no third.
-   *
-   * @param onEnded is given each attempt once its body has ended
    */
   private <T extends @Nullable Object> T read(
       Cache cache,
       Function<View, T> body,
       Deadline deadline,
       @Nullable Permit permit,
-      Consumer<Attempt> onEnded,
       PullPolicy.Use use) {
     long present =
         asksFirst(reads)
@@ -187,12 +181,7 @@ public final class Runner {
       }
       attempt.settleForPresentAtStart();
       earlier = attempt;
-      Returned<T> returned;
-      try {
-        returned = run(attempt, body, deadline);
-      } finally {
-        onEnded.accept(attempt);
-      }
+      Returned<T> returned = run(attempt, body, deadline);
       if (returned == null || attempt.wasInterrupted()) {
         present = retry(attempt);
         continue;

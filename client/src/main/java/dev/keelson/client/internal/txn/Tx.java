@@ -91,6 +91,9 @@ public sealed class Tx extends Attempt
   /** The branches of tables' indexes that it has read. */
   private @Nullable PageMasks passed;
 
+  /** See {@link #keepRead}. */
+  private @Nullable PageMasks kept;
+
   private @Nullable PageMasks preconditions;
 
   /** Whether the upkeep of tables has been done, or is not wanted. */
@@ -538,12 +541,22 @@ public sealed class Tx extends Attempt
   }
 
   /**
+   * Has the commit validate an object that was read, even if it is a branch. Whoever has not read a
+   * table's definition knows only by an index's roots that its leaves are still maintained.
+   */
+  public void keepRead(long id) {
+    kept = kept == null ? new PageMasks() : kept;
+    kept.add(id);
+  }
+
+  /**
    * A leaf's range of keys changes only when the leaf is written. So once all leaves have been
    * found, validating them is enough, and the split of another leaf is no conflict.
    */
   private void forgetBranches() {
     if (passed != null && deferred == null && !writes.isEmpty() && !wasInterrupted()) {
-      ObjectSet unwritten = passed.without(writes.ids());
+      ObjectSet unwritten =
+          passed.without(writes.ids()).without(kept == null ? ObjectSet.EMPTY : kept.toSet());
       change(
           () -> {
             unwritten.forEach(reads::remove);

@@ -1,0 +1,57 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Structures;
+import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.OverlayView;
+
+/**
+ * One attempt of a nested read in an edit that could not move to the present. Like the edit itself,
+ * it reads indexes by entry and roots by name.
+ */
+final class ReadApart extends OverlayView implements Structures.Holder, TableReader.Holder {
+  /** The objects that the body has read. */
+  final PageMasks objects = new PageMasks();
+
+  final Attempt attempt;
+  private final Draft.Sources committed;
+
+  ReadApart(Attempt attempt, Draft.Host host) {
+    super(attempt, id -> null);
+    this.attempt = attempt;
+    BaseView nodes =
+        new OverlayView(attempt, id -> null) {
+          @Override
+          protected void locateBelow(long id, Need need) {
+            super.locateBelow(id, need);
+            if (!at.exists() && isObject(id)) {
+              objects.add(id); // The body is told that the index is gone.
+            }
+          }
+        };
+    committed = host.committed(this, nodes);
+  }
+
+  @Override
+  protected void locateBelow(long id, Need need) {
+    super.locateBelow(id, need);
+    objects.add(id);
+  }
+
+  @Override
+  public Structures structures() {
+    return committed.structures();
+  }
+
+  @Override
+  public TableReader tables() {
+    return committed.tables();
+  }
+
+  @Override
+  protected Entries rootsByName() {
+    return committed.roots();
+  }
+}
