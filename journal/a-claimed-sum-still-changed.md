@@ -4,7 +4,7 @@
 
 **Cause.** Such a change writes a part or a leaf, and only reads the root. Locks, claims and watches knew only the root's id.
 
-**Fix.** Every part and node names its root. A commit now lists those roots, and the sequencer checks locks and claims on them as if they were written. A watch finds the objects under its ids, follows them as they split and merge,
+**Fix.** Every part and node names its root. A commit now lists those roots, with the tables whose members it writes, and the sequencer checks locks and claims on them as if they were written. A watch finds the objects under its ids, follows them as they split and merge,
 and reports their changes under the root's id.
 
 | option | why not |

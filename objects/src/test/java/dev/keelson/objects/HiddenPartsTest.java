@@ -40,6 +40,17 @@ class HiddenPartsTest {
   }
 
   @Test
+  void aClaimOnATableKeepsOthersFromItsMembers() {
+    Yard yard = ann.update(Yard::create);
+    ann.raw().claim("parts", yard.parts().id());
+    Ref<Yard.Part> plate = ann.update(tx -> yard.add(tx, "plate"));
+    assertThatThrownBy(() -> bob.write(tx -> yard.add(tx, "pipe")))
+        .isInstanceOf(LockedException.class);
+    assertThatThrownBy(() -> bob.write(tx -> tx.delete(plate))).isInstanceOf(LockedException.class);
+    bob.write(tx -> yard.catalogue().create(tx, new Yard.Item("tee")));
+  }
+
+  @Test
   void aWatchTellsOfEachChangeAsOneOfTheWhole() throws InterruptedException {
     grow();
     try (var _ = ann.raw().watch(structures, told::add)) {

@@ -70,6 +70,7 @@ public final class Ledger {
       long timeMillis,
       long commitNumber,
       List<Epoch> epochs,
+      @Since(FormatVersion.V0_6) List<OldTerms.Term> oldTerms,
       Topology topology,
       List<ShardNotes> shards,
       List<ClientOutcomes.Image> clients,
@@ -95,6 +96,7 @@ public final class Ledger {
           0,
           0,
           List.of(new Epoch(identity, 0)),
+          List.of(),
           topology,
           Collections.nCopies(topology.shards().size(), ShardNotes.NEW),
           List.of(),
@@ -113,6 +115,7 @@ public final class Ledger {
 
   private final long identity;
   private final List<Epoch> epochs;
+  private final OldTerms oldTerms;
   private final List<ShardNotes> shards;
   private final Set<String> revoked;
 
@@ -142,6 +145,7 @@ public final class Ledger {
     timeMillis = image.timeMillis;
     commitNumber = image.commitNumber;
     epochs = new ArrayList<>(image.epochs);
+    oldTerms = new OldTerms(image.oldTerms);
     topology = image.topology;
     shards = new ArrayList<>(image.shards);
     clients = new ClientOutcomes(image.clients);
@@ -216,6 +220,7 @@ public final class Ledger {
         timeMillis,
         commitNumber,
         List.copyOf(epochs),
+        oldTerms.image(),
         topology,
         List.copyOf(shards),
         ofClients,
@@ -445,7 +450,7 @@ public final class Ledger {
       }
       end = known.startNumber;
     }
-    return false;
+    return oldTerms.include(epoch, number);
   }
 
   /** Whether the epochs up to this number have been forgotten, so that none can be checked. */
@@ -506,7 +511,10 @@ public final class Ledger {
         epochs.add(new Epoch(opened.epoch(), commitNumber));
         times.onEpoch(commitNumber);
         if (epochs.size() > SequencerLimits.MAX_EPOCHS) {
-          epochs.removeFirst();
+          Epoch oldest = epochs.removeFirst();
+          if (version().includes(FormatVersion.V0_6)) {
+            oldTerms.add(oldest.epoch, epochs.getFirst().startNumber);
+          }
         }
       }
       case Command.Allocate(int shard, long nextPage) ->

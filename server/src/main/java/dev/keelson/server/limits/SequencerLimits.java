@@ -44,11 +44,14 @@ public final class SequencerLimits {
   /** The lanes that each such client counts for at least, and so can always use. */
   public static final int LANES_OF_ANY_HOLDER = 32;
 
-  /**
-   * The leaders' terms that are remembered. A cache from an earlier one cannot be trusted (I10).
-   * All nodes must agree on it.
-   */
+  /** The epochs that are remembered one by one. All nodes must agree on it. */
   public static final int MAX_EPOCHS = 10_000;
+
+  /**
+   * The leaders' terms that are remembered before those epochs. A cache or a session's file from an
+   * earlier one cannot be trusted (I10). All nodes must agree on it.
+   */
+  public static final int MAX_OLD_TERMS = 100_000;
 
   /**
    * The times whose first look-up is remembered. A forgotten one is looked up anew, which gives the

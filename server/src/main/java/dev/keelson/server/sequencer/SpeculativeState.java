@@ -96,6 +96,9 @@ final class SpeculativeState {
   /** The voters last asked for, which may not be in force yet. */
   private List<Integer> wantedVoters;
 
+  /** Whether this term has logged its first epoch. */
+  private boolean hasEpoch;
+
   /** Whether the last word to the operator was that commits are undated. */
   private boolean announcedUndated;
 
@@ -113,8 +116,15 @@ final class SpeculativeState {
     this.clockMicros = context.now();
     open();
     if (commands.isEmpty()) { // Unless its first time has begun one, the term needs an epoch.
-      log(new Command.Epoch(context.randomId()));
+      beginEpoch();
     }
+  }
+
+  /** A term's epochs count up from a random one, so that the ledger can remember them as one. */
+  private void beginEpoch() {
+    long epoch = hasEpoch ? ledger.epoch() + 1 : context.randomId();
+    hasEpoch = true;
+    log(new Command.Epoch(epoch));
   }
 
   Ledger ledger() {
@@ -142,7 +152,7 @@ final class SpeculativeState {
       clockMicros += millis * 1000;
       ledger.advanceTo(ledger.timeMillis() + millis);
       if (stamps.advance(now)) {
-        log(new Command.Epoch(context.randomId()));
+        beginEpoch();
       }
       announceDating();
     }

@@ -2,6 +2,7 @@ package dev.keelson.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -10,6 +11,9 @@ import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
   private final Ledger ledger =
@@ -41,6 +45,33 @@ class LedgerTest {
     assertThat(ledger.descendsFrom(200, 2)).isTrue();
     assertThat(ledger.descendsFrom(200, 3)).isFalse();
     assertThat(ledger.descendsFrom(300, 1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200000", "1000000, 20000"})
+  void aNumberIsStillTrustedAfterManyClockStepsOrElections(long apart, int count) {
+    assertIsTrustedAfterEpochs(apart, count);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aNumberIsStillTrustedAfterMoreElectionsThanAreRemembered() {
+    assertIsTrustedAfterEpochs(1_000_000, 120_000);
+  }
+
+  private void assertIsTrustedAfterEpochs(long apart, int count) {
+    long first = 5L << 20;
+    ledger.apply(new Command.Upgrade(FormatVersion.V0_6.folderFormat()));
+    ledger.apply(new Command.Register(5, "ann"));
+    ledger.apply(new Command.Epoch(first));
+    commit(new TxId(5, 0, 1));
+    for (int i = 0; i < count; i++) {
+      ledger.apply(new Command.Epoch((9L << 20) + i * apart));
+      commit(new TxId(5, 0, 2L + i));
+    }
+    assertThat(ledger.descendsFrom(first, 2)).as("a commit that was rolled back").isFalse();
+    assertThat(ledger.descendsFrom(7L << 20, 1)).as("a term of another history").isFalse();
+    assertThat(new Ledger(ledger.image()).descendsFrom(first, 1)).isTrue();
   }
 
   @Test
