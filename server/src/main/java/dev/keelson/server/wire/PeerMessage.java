@@ -609,7 +609,10 @@ public sealed interface PeerMessage {
     BUSY,
     DISK_FULL,
     /** The read has too little credit. Its result has the bytes needed in place of an id. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** The call was repeated while its read waits for the disk. Its result is still to come. */
+    @Since(FormatVersion.V0_6)
+    WORKING
   }
 
   /** What became of each part of a {@link Stage}. Those that are OK are durable. */

@@ -337,6 +337,7 @@ class HistoryTest {
     disk.budget =
         new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000, ROOMY); // Taken by another program.
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
+    collect(); // It gives notice.
     collect();
     assertThat(history.at(0, 1)).isNull();
     assertReadsAsItWas(60);
@@ -581,6 +582,23 @@ class HistoryTest {
           .isEqualTo(describe(model.get(id).get(floor(model.get(id), snapshot))));
       assertThat(disk.reads).isLessThan(10);
     }
+  }
+
+  @Test
+  void findingOneMissedVersionRebuildsNoLargeValueOfTheOthers() {
+    byte[] mesh = new byte[100_000];
+    for (int i = 0; i < 200; i++) {
+      mesh[i]++;
+      history.add(ID, ++number, false, mesh.clone());
+    }
+    checkpoint();
+    restart();
+    long[] numbers = LongStream.rangeClosed(1, number).toArray();
+    long[] ids = Arrays.stream(numbers).map(_ -> ID).toArray();
+    ExactVersions missed = new ExactVersions(history.writesBetween(0, 1, number), ids, numbers);
+
+    assertThat(missed.find(1).bytes()).startsWith(1, 1, 0).hasSize(mesh.length);
+    assertThat(disk.reads).isLessThan(10);
   }
 
   @Test
