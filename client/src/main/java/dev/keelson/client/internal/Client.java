@@ -228,11 +228,17 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   public Snapshot snapshot() {
     return inOneHistory(
         cache -> {
-          fetcher.readIndex(cache, fetcher.newDeadline());
-          PinnedView view = new PinnedView(session, fetcher, cache);
-          view.awaitPicturesFrom(refiller);
-          view.announcePin();
-          return view;
+          Deadline deadline = fetcher.newDeadline();
+          Caller caller = new Caller(session, deadline);
+          while (true) {
+            fetcher.readIndex(cache, deadline);
+            PinnedView view = new PinnedView(session, fetcher, cache);
+            view.awaitPicturesFrom(refiller);
+            if (view.pinOrClose(caller)) {
+              return view;
+            }
+            caller.checkTime();
+          }
         });
   }
 

@@ -102,12 +102,27 @@ class SnapshotsTest {
 
   @Test
   void aSleepersPinIsLoggedThoughItsFirstWordIsLost() {
-    User sleeper = scene.connect(third);
+    long commit = writer.increment(x);
     scene.loseNext(PeerMessage.Pins.class, () -> {});
-    Snapshot snapshot = sleeper.call(Database::snapshot);
+    scene.ask(
+        scene.open(third),
+        new Request.Heartbeat(0, Reply.Stamp.NONE, new long[0], new long[] {commit}, 77, 1));
     scene.world.run(10 * MILLIS);
-    sleeper.workstation.program().freeze();
     assertThat(scene.total("pinned_snapshots")).isZero();
+
+    age(20);
+
+    assertThat(reader.<Byte>call(db -> db.history().asOf(commit).get(x)[0])).isOne();
+  }
+
+  @Test
+  void aSnapshotIsPinnedBeforeItsClientCanBeCutOff() {
+    User sleeper = scene.connect(third);
+    scene.cluster.moveAway(sleeper.workstation, 100 * MILLIS);
+    Snapshot snapshot = sleeper.call(Database::snapshot);
+    sleeper.workstation.program().freeze();
+    third.crash();
+    third.start();
 
     age(20);
 

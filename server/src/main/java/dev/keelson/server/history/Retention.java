@@ -200,8 +200,8 @@ final class Retention {
                     new Part(
                         span.closedMillis,
                         span.lastCommit(),
-                        span.fileBytes(),
-                        !pinned.spans.contains(span) && !span.isDamaged(),
+                        span.saved ? span.fileBytes() : span.memoryBytes(),
+                        span.saved && !pinned.spans.contains(span) && !span.isDamaged(),
                         mayDrop(span))),
         history
             .patches()
@@ -343,7 +343,7 @@ final class Retention {
     spans.forEach(span -> span.favoured = !space.overdrawn() || pinned.spans.contains(span));
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
-      if (span.onReserve && mayDrop(span)) {
+      if (span.onReserve && space.isFull() && mayDrop(span)) { // Otherwise it gives notice.
         drop(span);
       }
     }
