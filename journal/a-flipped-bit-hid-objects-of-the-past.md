@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, on three real nodes.
 
-**How it showed.** One bit flipped in one node's copy of a value that a baseline showed. Through that node, a scan, an export and a backup of the baseline left the object out, with no error. A new disk that filled from that node stored the absence.
+**How it showed.** One bit flipped in one node's copy of a value that a baseline showed. Through that node, a scan, an export and a backup of the baseline left the object out, with no error. A new disk that filled from that node stored the absence. A second tester found that a salvage left the object out too.
 
 **Cause.** `PastObjects.scanNewer` caught a damaged block to go on in the newest store snapshot. Its visitor reads an earlier store snapshot, so it caught that one's damage too. `SnapshotPage` had noted its page as loaded before the read that threw, and the second try found it empty.
 

@@ -9,8 +9,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
+import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
@@ -20,6 +22,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus.Measure;
 import java.io.File;
@@ -253,6 +256,84 @@ class RecoveryTest {
   }
 
   @Test
+  void aSalvageKeepsTheWholeBaselinesAndNamesTheOthers() throws Exception {
+    byte[] draft = "only in one baseline".getBytes(ISO_8859_1);
+    byte[] newest = "only in the present".getBytes(ISO_8859_1);
+    Map<String, Map<Long, ByteBuffer>> baselines = new TreeMap<>();
+    Map<Long, ByteBuffer> present;
+    Path data;
+    try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(1));
+        Database database = Database.connect(old.clientOptions())) {
+      data = old.dataFolder(1);
+      long hull = database.update(tx -> tx.createApart(new byte[1]));
+      for (String name : List.of("approved", "draft", "built")) {
+        database.write(
+            tx -> {
+              tx.roots()
+                  .forEach(
+                      (root, id) -> {
+                        tx.delete(id);
+                        tx.removeRoot(root);
+                      });
+              tx.setRoot(name, tx.createApart(new byte[2]));
+              tx.put(hull, name.equals("draft") ? draft : name.getBytes(ISO_8859_1));
+            });
+        database.history().keep(name);
+        baselines.put(name, everything(database));
+      }
+      database.write(tx -> tx.put(hull, newest));
+      for (long before = checkpoints(old); checkpoints(old) < before + 2; ) {
+        database.write(tx -> tx.createApart(new byte[1 << 20]));
+      }
+      present = everything(database);
+      present.remove(hull);
+      old.kill(1);
+    }
+    assertThat(keelson("salvage", "--out", scratch.resolve("whole"), data).succeeds())
+        .contains("With 3 baselines");
+    for (byte[] value : List.of(draft, newest)) {
+      assertThat(flip(data.resolve("store"), value) + flip(data.resolve("history"), value))
+          .isPositive();
+    }
+
+    Path file = scratch.resolve("salvaged");
+    assertThat(keelson("salvage", "--out", file, data).exitsWith(3))
+        .contains("With 2 baselines", "The baseline \"draft\" is LOST");
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions())) {
+        assertThat(everything(database)).isEqualTo(present);
+        for (String name : List.of("approved", "built")) {
+          try (Snapshot then = database.history().asOf(name)) {
+            assertThat(everythingIn(then)).isEqualTo(baselines.get(name));
+            assertThat(then.roots()).containsOnlyKeys(name);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aBackupWithTheFoldedMarkOfAnEarlierRestoreIsRestored() throws Exception {
+    Path file = scratch.resolve("salvaged");
+    long id = Ids.of(2, 0);
+    String mark =
+        Roots.HIDDEN + "{\"backups\":[\"earlier\"],\"parts\":{},\"stages\":{},\"shards\":{}}";
+    var header = new Section.Header(7, 5, 0, List.of(3L));
+    try (BackupWriter writer = new BackupWriter(file, header, List.of(), (_, _) -> {})) {
+      writer.add(id, new byte[1]);
+      writer.finish(Map.of(mark, 0L, "ship", id));
+    }
+    try (LocalCluster fresh = Clusters.started(scratch.resolve("fresh"), small(1))) {
+      keelson("restore", file, at(fresh)).succeeds();
+      try (Database database = Database.connect(fresh.clientOptions().withRehearsal(true));
+          Snapshot restored = database.snapshot()) {
+        assertThat(restored.roots()).isEqualTo(Map.of("ship", id));
+      }
+    }
+  }
+
+  @Test
   void anUnfinishedRestoreIsNotSalvaged() throws Exception {
     Path file = scratch.resolve("backup");
     try (LocalCluster old = Clusters.started(scratch.resolve("old"), small(1));
@@ -309,10 +390,14 @@ class RecoveryTest {
   }
 
   private static Map<Long, ByteBuffer> everything(Database database) {
-    Map<Long, ByteBuffer> objects = new TreeMap<>();
     try (Snapshot snapshot = database.snapshot()) {
-      snapshot.scan((id, value) -> objects.put(id, ByteBuffer.wrap(value)));
+      return everythingIn(snapshot);
     }
+  }
+
+  private static Map<Long, ByteBuffer> everythingIn(Snapshot snapshot) {
+    Map<Long, ByteBuffer> objects = new TreeMap<>();
+    snapshot.scan((id, value) -> objects.put(id, ByteBuffer.wrap(value)));
     return objects;
   }
 }

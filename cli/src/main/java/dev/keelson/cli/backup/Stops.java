@@ -88,6 +88,8 @@ final class Stops {
   private void setRoots(ChainStage step, List<Section.Root> roots) {
     Map<String, Long> wanted = new HashMap<>();
     roots.forEach(root -> wanted.put(root.name(), root.id()));
+    // A salvage by release 0.5.0 may have the folded mark of an earlier restore.
+    wanted.keySet().removeIf(Roots::isHidden);
     Stream<String> unwanted =
         database.read(View::roots).keySet().stream().filter(name -> !wanted.containsKey(name));
     Map<Long, List<String>> buckets =

@@ -1,22 +1,20 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.cli.backup.BackupWriter;
+import static dev.keelson.cli.console.Printable.printable;
+
 import dev.keelson.cli.backup.Contents;
-import dev.keelson.cli.backup.Restore;
-import dev.keelson.cli.backup.Section;
+import dev.keelson.cli.backup.Meter;
+import dev.keelson.cli.backup.SalvageWriter;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
-import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.node.disk.StoppedDisk;
-import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,18 +25,15 @@ import picocli.CommandLine.Parameters;
     footer =
         """
 
-        It exits with 3 if the backup lacks objects that are damaged, or is mixed.
+        It exits with 3 if the backup lacks damaged objects or a baseline, or is mixed.
 
         The folders may be mounted read-only. Damaged objects are read from another folder or
         from the history, but only as of the same commit. A damaged log is read up to the
         damage. A folder is skipped if its store's checkpoint, manifest or image is damaged.
         An unfinished restore is refused: restore that backup again.""")
 public final class SalvageCommand extends Subcommand {
-  private static final int OBJECTS_LOST = 3;
-
-  private static final String PARTLY_RESTORED =
-      "These folders hold only part of a backup that was being restored."
-          + " Restore that backup again, into a new cluster.";
+  private static final int INCOMPLETE = 3;
+  private static final int OBJECTS_PER_REPORT = 256;
 
   @Parameters(arity = "1..*", paramLabel = "DATA", description = "Every data folder that survives.")
   List<Path> folders;
@@ -77,8 +72,14 @@ public final class SalvageCommand extends Subcommand {
                   .toList(),
               mayBeMixed);
       Finds finds = new Finds();
-      report(salvage, write(salvage, finds), finds);
-      return finds.lostIds == 0 && !salvage.isMixed() ? 0 : OBJECTS_LOST;
+      List<Long> stages = findStages(salvage);
+      Contents contents =
+          SalvageWriter.write(salvage, stages, file, progress().meter("Salvaged"), finds::onLost);
+      finds.flush();
+      List<Reply.Baselines.Entry> leftOut =
+          salvage.baselines().stream().filter(kept -> !stages.contains(kept.commit())).toList();
+      report(salvage, contents, finds, leftOut);
+      return finds.lostIds == 0 && leftOut.isEmpty() && !salvage.isMixed() ? 0 : INCOMPLETE;
     } catch (Salvage.NoCommonCommit e) {
       throw new CommandException(
           e.getMessage()
@@ -93,9 +94,9 @@ public final class SalvageCommand extends Subcommand {
     }
   }
 
-  /** The roots, and what is lost. Ranges that touch are printed as one. */
+  /** What is lost. Ranges that touch are printed as one. */
   private final class Finds {
-    final Map<String, Long> roots = new TreeMap<>();
+
     long lostIds;
     private long firstLost;
     private long lastLost = -1;
@@ -122,49 +123,21 @@ public final class SalvageCommand extends Subcommand {
     }
   }
 
-  private Contents write(Salvage salvage, Finds finds) throws IOException {
-    if (salvage.isRestoring()) {
-      throw new CommandException(PARTLY_RESTORED);
-    }
-    Section.Header header =
-        new Section.Header(
-            salvage.identity(),
-            salvage.commitNumber(),
-            System.currentTimeMillis(),
-            salvage.nextPages());
-    Section.Members members =
-        new Section.Members(
-            salvage.nodes().stream().map(Topology.Node::id).toList(),
-            salvage.nodes().stream().map(Topology.Node::address).toList(),
-            "",
-            salvage.source());
-    try (BackupWriter writer =
-        new BackupWriter(file, header, salvage.revoked(), members, progress().meter("Salvaged"))) {
-      salvage.forEach(
-          new Salvage.Visitor() {
-            @Override
-            public void visit(long id, byte[] value) {
-              if (Ids.page(id) != Ids.ROOT_PAGE) {
-                writer.add(id, value);
-                return;
-              }
-              finds.roots.putAll(Roots.DECODER.decode(value));
-              if (finds.roots.containsKey(Restore.UNFINISHED)) {
-                throw new CommandException(PARTLY_RESTORED);
-              }
-            }
-
-            @Override
-            public void onLost(long firstId, long lastId) {
-              finds.onLost(firstId, lastId);
-            }
-          });
-      finds.flush();
-      return writer.finish(finds.roots);
-    }
+  private List<Long> findStages(Salvage salvage) {
+    Meter meter = progress().meter("Checked");
+    long[] objects = {0};
+    long[] bytes = {0};
+    return salvage.findStages(
+        (_, value) -> {
+          bytes[0] += value.length;
+          if (++objects[0] % OBJECTS_PER_REPORT == 0) {
+            meter.passed(objects[0], bytes[0]);
+          }
+        });
   }
 
-  private void report(Salvage salvage, Contents contents, Finds finds) {
+  private void report(
+      Salvage salvage, Contents contents, Finds finds, List<Reply.Baselines.Entry> leftOut) {
     out().println("Wrote " + file + ": " + BackupCommand.describe(contents));
     if (finds.lostIds > 0) {
       out().println("It lacks the damaged objects named above. References to them lead nowhere.");
@@ -173,6 +146,12 @@ public final class SalvageCommand extends Subcommand {
             .println(
                 "A folder that stopped earlier may have an older state of them. For that, salvage without the later folders too.");
       }
+    }
+    for (Reply.Baselines.Entry baseline : leftOut) {
+      out()
+          .printf(
+              "The baseline \"%s\" is LOST: these folders do not hold all of commit %d.%n",
+              printable(baseline.name()), baseline.commit());
     }
     if (salvage.isMixed()) {
       out()
