@@ -3,6 +3,7 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
@@ -10,6 +11,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.SessionFileTest.Zone;
 import dev.keelson.testkit.TestDatabase;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writes and undos may do to the library's own roots and objects. */
 class BookkeepingTest {
@@ -86,6 +89,22 @@ class BookkeepingTest {
   }
 
   @Test
+  void anEditThatAnEarlierReleaseStoredOnTopOfAnUndoneOneIsNotSaved() {
+    trial.write("widen", tx -> tx.put(zone.main(), new SessionFileTest.Pipe(2)));
+    History.Change chunk =
+        db.raw().history().changes(db.history().newest(), each -> each.before() == null).getFirst();
+    trial.write("copy", tx -> tx.create(tx.get(zone.main())));
+    byte[] noSteps =
+        Arrays.copyOf(Objects.requireNonNull(chunk.after()), "KEELSON WORK".length() + 1);
+    db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), noSteps));
+
+    ObjectEditingSession reopened = db.alternative("trial");
+    assertThatThrownBy(reopened::save).hasMessageContaining("\"copy\" rests on");
+    reopened.discard(reopened.edits().getLast());
+    assertThat(reopened.save()).isPositive();
+  }
+
+  @Test
   void noWriteChangesAnAlternativesObjects() {
     long directory = db.raw().read(view -> view.root("keelson.alternatives")).orElseThrow();
     assertIsGuarded(directory);
@@ -94,6 +113,22 @@ class BookkeepingTest {
         .allSatisfy(change -> assertIsGuarded(change.id()));
     assertThatThrownBy(() -> db.raw().write(tx -> tx.removeRoot("keelson.alternatives")))
         .hasMessageContaining("reserved");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLargePieceIsGuardedThoughItsWriterHasNotFetchedIt() {
+    trial.write("scan", tx -> tx.raw().create(new byte[100_000]));
+    long piece =
+        db.raw()
+            .history()
+            .changes(db.history().newest(), each -> each.before() == null)
+            .getFirst()
+            .id();
+    try (Database other = database.connect()) {
+      assertThatThrownBy(() -> other.write(tx -> tx.delete(piece)))
+          .hasMessageContaining("only Keelson writes");
+    }
   }
 
   @Test
