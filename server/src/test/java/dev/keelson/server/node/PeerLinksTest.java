@@ -142,6 +142,38 @@ class PeerLinksTest {
     }
   }
 
+  /** The same, but the new connection has also ended before the old one's answer arrives. */
+  @Test
+  void aMessageOnADialThatIsAnsweredLateDoesNotFollowALaterOne() throws Exception {
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      Hello.Peer nine = new Hello.Peer(9, "127.0.0.1:" + port.getLocalPort(), false, 1);
+      one.order(
+          host -> {
+            host.locate(9, nine.address());
+            host.send(9, new AskPresent(0));
+          });
+      try (Caller abandoned = new Caller(port.accept())) {
+        try (Caller next = new Caller(one).greet(nine)) {
+          next.read(Wire.HELLO);
+          next.write(Caller.frame(PeerMessage.CODEC, new AskPresent(2)));
+          assertThat(one.messages.take().message()).isEqualTo(new AskPresent(2));
+        }
+        assertThat(one.linksDown.take()).isEqualTo(9);
+
+        abandoned.greet(nine).write(Caller.frame(PeerMessage.CODEC, new AskPresent(1)));
+
+        Puppet.await(() -> !one.linksDown.isEmpty() || !one.messages.isEmpty());
+        assertThat(one.messages).isEmpty();
+      }
+
+      one.order(host -> host.send(9, new AskPresent(0)));
+      try (Caller fresh = new Caller(port.accept()).greet(nine)) {
+        fresh.write(Caller.frame(PeerMessage.CODEC, new AskPresent(3)));
+        assertThat(one.messages.take().message()).isEqualTo(new AskPresent(3));
+      }
+    }
+  }
+
   @Test
   void aSecondProcessOfARunningNodeIsNotHeardAndDisplacesNothing() throws Exception {
     one.order(host -> host.send(2, new AskPresent(1)));

@@ -46,6 +46,12 @@ final class PeerLane {
   /** The one of them that the other node sends on, once it has. */
   private @Nullable PeerConnection source;
 
+  /**
+   * Whether a {@link #source} ended during the last dial. What comes on that dial may then have
+   * been sent before messages that were heard already.
+   */
+  private boolean isDialOvertaken;
+
   private boolean dialing;
   private int failures;
   private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
@@ -101,7 +107,7 @@ final class PeerLane {
 
   void onMessage(PeerConnection link, PeerMessage message, int length) {
     source = source == null ? link : source;
-    if (link.equals(source)) {
+    if (link.equals(source) && !(isDialOvertaken && link.equals(dialed))) {
       inbox.onMessage(node, message, length);
     } else {
       link.end();
@@ -114,6 +120,7 @@ final class PeerLane {
       dialed = null;
       accepted = null;
       route = null;
+      isDialOvertaken = dialing && (isDialOvertaken || source != null);
       source = null;
       if (other != null) {
         other.end();
@@ -132,6 +139,7 @@ final class PeerLane {
 
   void onFailed() {
     failures++;
+    isDialOvertaken = false;
     endAttempt();
     inbox.onLinkDown(node);
   }
