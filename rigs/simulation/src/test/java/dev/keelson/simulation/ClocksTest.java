@@ -493,6 +493,26 @@ class ClocksTest {
     assertGives(time, first);
   }
 
+  /** The new leader never saw the clocks jump, so it answers for a time that has not truly come. */
+  @Test
+  void aTimeKeepsItsCommitThoughTheLeaderThatDoubtedItIsGone() {
+    work();
+    setAllClocks(MINUTE);
+    Instant time = now().plusSeconds(30);
+    user.increment(counter);
+    assertRefused(time, "set forward");
+    Machine doubter = scene.leader();
+    doubter.crash();
+    user.increment(counter);
+    long first = user.call(db -> db.history().commitAt(time));
+    doubter.start();
+    setAllClocks(0);
+    while (now().isBefore(time.plusSeconds(3))) {
+      work();
+    }
+    assertGives(time, first);
+  }
+
   @Test
   void rightClocksAnswerForAnOutageSoonAfterTheHistoryBegins() {
     cutHistory();

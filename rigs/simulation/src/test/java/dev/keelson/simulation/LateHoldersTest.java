@@ -11,6 +11,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.limits.SequencerLimits;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
@@ -22,6 +23,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Ann comes back after a fail-over so late that her locks have lapsed. */
 class LateHoldersTest {
@@ -77,6 +80,28 @@ class LateHoldersTest {
     ann.workstation.program().thaw();
 
     assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionFailedError.class)
+  void aRequestThatASharedLimitRefusesAnywayEndsNobodysLocks() {
+    Checkout checkout = ann.call(db -> db.lock(x));
+    for (int pages = 0; pages <= SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS; pages += 95_000) {
+      long[] many = oneOfEachPage(10_000 + pages, 95_000);
+      var _ = scene.connect(scene.leader()).call(db -> db.lock(many));
+    }
+    letLocksLapse();
+
+    long[] tooMany = oneOfEachPage(1000, SequencerLimits.SMALL_HOLDER_OBJECTS + 1);
+    assertThatThrownBy(() -> bob.call(db -> db.lock(tooMany)))
+        .isInstanceOf(LimitExceededException.class);
+    ann.workstation.program().thaw();
+
+    assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  private static long[] oneOfEachPage(long first, int count) {
+    return LongStream.range(first, first + count).map(page -> Ids.of(page, 0)).toArray();
   }
 
   @ParameterizedTest
