@@ -194,8 +194,8 @@ public interface Database extends AutoCloseable {
   /**
    * Pins a snapshot of the whole database, with every commit acknowledged so far, until closed.
    *
-   * <p>The servers keep it across their restarts. A full disk can end it, and reads then throw
-   * {@link SnapshotTooOldException}.
+   * <p>It returns once the servers have logged the pin, and they keep it across their restarts. A
+   * full disk can end it, and reads then throw {@link SnapshotTooOldException}.
    */
   Snapshot snapshot();
 

@@ -138,7 +138,9 @@ class LastCopyOfHistoryTest implements Tap {
 
   private void assertAllReplicasMissTheBaseline() {
     assertThat(replicas())
-        .allSatisfy(each -> assertThat(each.status().waiting().toString()).contains("approved"));
+        .allSatisfy(
+            each ->
+                assertThat(each.status().waiting().toString()).contains("baseline of commit 2"));
   }
 
   private void awaitHealth() {

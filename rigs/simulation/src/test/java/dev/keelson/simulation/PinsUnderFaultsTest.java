@@ -181,8 +181,9 @@ class PinsUnderFaultsTest {
     private void fillAllDisks() {
       boolean reserveFits = random.nextBoolean();
       if (!reserveFits) {
-        keepOrDrop(anyName());
         scene.world.run(2 * SECONDS);
+        change();
+        keepOrDrop(anyName());
       }
       for (int i = 0; i < 3; i++) {
         if (reserveFits) {

@@ -423,9 +423,11 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
     }
     waiting.addAll(shards.waiting());
-    for (String name : shards.history().unobtainableBaselines()) {
+    for (long commit : shards.history().unobtainableBaselines().toArray()) {
       waiting.add(
-          "lacks the baseline \"%s\", which no node that answers can supply.".formatted(name)
+          "lacks the baseline of commit "
+              + commit
+              + ", which no node that answers can supply."
               + " Bring back any node that is down or full. Otherwise it is lost, so drop it");
     }
     if (waiting.isEmpty() && !feed.ledger().history().hasHorizon()) {

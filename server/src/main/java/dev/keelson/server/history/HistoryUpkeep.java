@@ -1,7 +1,6 @@
 package dev.keelson.server.history;
 
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -155,13 +153,11 @@ public final class HistoryUpkeep {
         .anyMatch(shard -> backfill.standingOf(shard).lacksRoomForPin());
   }
 
-  /** The names of the baselines that this node lacks, and that no node which answers can supply. */
-  public List<String> unobtainableBaselines() {
-    Set<Long> commits = backfill.unobtainablePins().boxed().collect(Collectors.toSet());
-    return kept().baselines().stream()
-        .filter(baseline -> baseline.confirmed() && commits.contains(baseline.commit()))
-        .map(Reply.Baselines.Entry::name)
-        .toList();
+  /**
+   * The commits of the baselines that this node lacks, and that no node which answers can supply.
+   */
+  public LongStream unobtainableBaselines() {
+    return backfill.unobtainablePins().filter(pins()::isBaseline).sorted().distinct();
   }
 
   public HistoryReport report() {

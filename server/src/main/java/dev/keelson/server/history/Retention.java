@@ -98,6 +98,7 @@ final class Retention {
     spans = history.spans;
     startMicros = context.now();
     lastingTaken = new RecentMinimum(context.tuning().deadNodeMicros());
+    lastingTaken.add(startMicros, 0);
     pinned = new PinnedParts(history, new long[0]);
   }
 

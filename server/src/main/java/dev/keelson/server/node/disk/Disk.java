@@ -358,7 +358,7 @@ public final class Disk implements Closeable {
     long historyWritten = history.writtenBytes();
     long ownBytes = ownBytes();
     Space now = measureSpace();
-    measureCapacity(now, ownBytes);
+    long takenBytes = measureCapacity(now, ownBytes);
     Space.Clearable clearable = before.max(clearable());
     long totalBytes = totalBytes();
     long marginBytes = Space.marginBytes(totalBytes);
@@ -366,8 +366,7 @@ public final class Disk implements Closeable {
         lostCapacity
             .adjust(now.judge(verdict, clearable, totalBytes), marginBytes)
             .withReserve(now.freeBytes() + reserve.bytes(), marginBytes);
-    history.setTakenBytes(lostCapacity.lostBytes());
-    history.adjust(now, totalBytes, historyWritten);
+    history.adjust(now, totalBytes, historyWritten, takenBytes);
     if (now.isShort() && !clearable.onlyHistory()) {
       store.wakeMerging();
     }
@@ -385,9 +384,10 @@ public final class Disk implements Closeable {
 
   /**
    * Notes what others leave to the node, on the device and below the folder's limit, unless its own
-   * files have changed that figure while the space was measured.
+   * files have changed that figure while the space was measured. Returns about what they have
+   * taken.
    */
-  private void measureCapacity(Space now, long ownBytesBefore) throws IOException {
+  private long measureCapacity(Space now, long ownBytesBefore) throws IOException {
     long strayBytes =
         Space.sizeOf(folder.path(), Set.of(folder.store(), folder.history(), folder.log()))
             - reserve.bytes();
@@ -397,6 +397,7 @@ public final class Disk implements Closeable {
     if (capacityBytes == Math.min(inFolder, freeBytes + ownBytes())) {
       lostCapacity.onMeasured(capacityBytes, store.liveBytes());
     }
+    return lostCapacity.lostAt(capacityBytes, store.liveBytes());
   }
 
   private synchronized LostCapacity.Peaks peaks() {

@@ -79,7 +79,6 @@ final class HistoryFolder implements HistoryStore, Closeable {
 
   private final Set<Long> favoured = ConcurrentHashMap.newKeySet();
   private volatile boolean isClearable = true;
-  private volatile long takenBytes;
 
   HistoryFolder(Path folder, ObjectStore store, HistoryLimits limits, int mostOpen)
       throws IOException {
@@ -115,7 +114,7 @@ final class HistoryFolder implements HistoryStore, Closeable {
         last.shareBytes(),
         store.chargedSnapshotBytes(),
         last.spareBytes() - writtenBytes(),
-        takenBytes);
+        last.takenBytes());
   }
 
   @Override
@@ -142,11 +141,6 @@ final class HistoryFolder implements HistoryStore, Closeable {
   @Override
   public void setClearable(boolean clearable) {
     isClearable = clearable;
-  }
-
-  /** Notes how much of the folder's room other programs have taken. */
-  void setTakenBytes(long bytes) {
-    takenBytes = bytes;
   }
 
   boolean isClearable() {
@@ -279,8 +273,9 @@ final class HistoryFolder implements HistoryStore, Closeable {
    * Sets the budget, given what the folder may take in all.
    *
    * @param writtenBefore {@link #writtenBytes} just before the space was measured
+   * @param takenBytes how much of its room other programs have taken
    */
-  void adjust(Space space, long totalBytes, long writtenBefore) {
+  void adjust(Space space, long totalBytes, long writtenBefore, long takenBytes) {
     // The commits that were made while there was room are still saved, from the reserve.
     mostBytes =
         space.isShort()
@@ -294,7 +289,8 @@ final class HistoryFolder implements HistoryStore, Closeable {
             0,
             writtenBefore
                 + space.roomBytes()
-                - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE);
+                - Math.min(totalBytes, space.usedBytes() + space.freeBytes()) / MARGIN_SHARE,
+            takenBytes);
   }
 
   @Override

@@ -34,11 +34,14 @@ final class LostCapacity {
     long peakCapacityBytes = Math.max(peaks.capacityBytes, capacityBytes);
     long peakSumBytes = Math.max(peaks.sumBytes, capacityBytes + dataBytes);
     peaks = new Peaks(peakCapacityBytes, peakSumBytes);
-    lostBytes = Math.min(peakCapacityBytes, peakSumBytes - dataBytes) - capacityBytes;
+    lostBytes = lostAt(capacityBytes, dataBytes);
   }
 
-  long lostBytes() {
-    return lostBytes;
+  /** What others have taken, by a measurement that may be too rough to count towards the peaks. */
+  long lostAt(long capacityBytes, long dataBytes) {
+    return peaks.equals(Peaks.NONE)
+        ? 0
+        : Math.max(0, Math.min(peaks.capacityBytes, peaks.sumBytes - dataBytes) - capacityBytes);
   }
 
   /** Makes a full disk overfull, if others have filled it. */

@@ -67,15 +67,15 @@ class HistoryFolderTest {
     try (ObjectStore store = ObjectStore.open(folder, StoreLimits.ofThisProcess());
         var history =
             new HistoryFolder(folder.resolve("history"), store, HistoryLimits.DEFAULT, 4)) {
-      history.adjust(new Space(0, 100 * MIB, 90 * MIB), 100 * MIB, history.writtenBytes());
+      history.adjust(new Space(0, 100 * MIB, 90 * MIB), 100 * MIB, history.writtenBytes(), 0);
       long spareBytes = history.budget().spareBytes();
       long writtenBefore = history.writtenBytes();
       assertThat(history.write(1, sink -> sink.write(new byte[MIB], 0, MIB))).isTrue();
       assertThat(history.budget().spareBytes()).isEqualTo(spareBytes - MIB);
 
-      history.adjust(new Space(0, 100 * MIB, 90 * MIB), 100 * MIB, writtenBefore);
+      history.adjust(new Space(0, 100 * MIB, 90 * MIB), 100 * MIB, writtenBefore, 0);
       assertThat(history.budget().spareBytes()).isEqualTo(spareBytes - MIB);
-      history.adjust(new Space(MIB, 99 * MIB, 89 * MIB), 100 * MIB, history.writtenBytes());
+      history.adjust(new Space(MIB, 99 * MIB, 89 * MIB), 100 * MIB, history.writtenBytes(), 0);
       assertThat(history.budget().spareBytes()).isEqualTo(spareBytes - MIB);
     }
   }
