@@ -6,9 +6,7 @@
 
 **Cause.** For each answer, which holds one such value, the peer looked up all versions that were asked for. It skipped a large value only if that was stored whole. One stored as a difference was rebuilt from the start of its chain, with a copy for each step, and then thrown away.
 
-**Fix.** A difference begins with the length of its value, so a visitor can decline any value before it is rebuilt. A fetch of a patch declines those outside its commits in the same way. A chain is applied to one copy. The node now counts again after about 11 s, for 5 to 7 s of its peers' CPU.
-
-**Left as it is.** `VersionBatch` still reads a value before it withholds it. With a thousand large versions in one call that is slow, but [the caller now waits](slow-disks-failed-every-fetch.md).
+**Fix.** A difference begins with the length of its value, so a visitor can decline any value before it is rebuilt. A fetch of a patch declines those outside its commits in the same way, and a batch of versions those that it withholds. A chain is applied to one copy. The node now counts again after about 11 s, for 5 to 7 s of its peers' CPU.
 
 **Cost.** None known.
 

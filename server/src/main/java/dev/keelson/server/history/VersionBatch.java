@@ -68,11 +68,20 @@ final class VersionBatch {
   private void addPage(int from, int to, List<Version> versions) {
     long page = Ids.page(ids[from]);
     ObjectVisitor offering =
-        (id, number, bytes, offset, length) -> {
-          if (number > first && number <= last) {
-            offer(from, to, id, number, bytes, offset, length);
+        new ObjectVisitor() {
+          @Override
+          public boolean takesWithoutValue(long id, long number, int length) {
+            boolean isNeedless = number <= first || length > longest || !budget.wouldAdmit(length);
+            return isNeedless && visit(id, number, new byte[0], 0, length);
           }
-          return true;
+
+          @Override
+          public boolean visit(long id, long number, byte[] bytes, int offset, int length) {
+            if (number > first && number <= last) {
+              offer(from, to, id, number, bytes, offset, length);
+            }
+            return true;
+          }
         };
     long slots = 0;
     for (int i = from; i < to; i++) {

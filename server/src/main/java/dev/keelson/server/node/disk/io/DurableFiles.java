@@ -3,6 +3,7 @@ package dev.keelson.server.node.disk.io;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,15 +18,16 @@ public final class DurableFiles {
 
   /** Syncs a file's contents, or a folder's list of names where the file system can. */
   public static void sync(Path path) throws IOException {
-    boolean isFolder = Files.isDirectory(path);
-    if (isFolder && !path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      return; // Windows cannot open a folder.
+    if (!Files.isDirectory(path)) {
+      try (FileChannel channel = FileChannel.open(path, READ)) {
+        channel.force(true);
+      }
+      return;
     }
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
+    try {
+      Folders.sync(path);
     } catch (IOException e) {
-      // Network and shared folders cannot be synced.
-      if (!isFolder || !(SystemError.EINVAL.caused(e) || SystemError.ENOTSUP.caused(e))) {
+      if (!SystemError.ENOTSUP.caused(e)) { // Folders knows that error only in English.
         throw e;
       }
     }
