@@ -27,7 +27,6 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.table.Copier;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
-import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
 import dev.keelson.objects.Shared;
@@ -219,7 +218,7 @@ class RestoreTest extends RestoreFixture {
             files.add(backup(old));
           } else if (commit == 3) {
             replace(old, files.getFirst());
-            db.read(ObjectView::commitNumber);
+            db.raw().read(View::commitNumber);
           }
           try {
             return method.invoke(db.raw(), arguments);

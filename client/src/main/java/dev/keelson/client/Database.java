@@ -194,8 +194,8 @@ public interface Database extends AutoCloseable {
   /**
    * Pins a snapshot of the whole database, with every commit acknowledged so far, until closed.
    *
-   * <p>The servers keep it across their restarts. A full disk can end it, and reads then throw
-   * {@link SnapshotTooOldException}.
+   * <p>It returns once the servers have logged the pin, and they keep it across their restarts. A
+   * full disk can end it, and reads then throw {@link SnapshotTooOldException}.
    */
   Snapshot snapshot();
 
@@ -241,6 +241,7 @@ public interface Database extends AutoCloseable {
    * Checks objects out, all or none, so that no other client can change them.
    *
    * <p>Here, as in a claim or a watch, the id of a sum, an index or a set stands for all of it.
+   * Locking or claiming a table keeps others from changing its members.
    *
    * <p>The lock belongs to the connection, and any thread may close it. If it expires, commits that
    * read or wrote one of its objects fail until it is closed: with {@link ConflictException} if the

@@ -98,6 +98,7 @@ final class Retention {
     spans = history.spans;
     startMicros = context.now();
     lastingTaken = new RecentMinimum(context.tuning().deadNodeMicros());
+    lastingTaken.add(startMicros, 0);
     pinned = new PinnedParts(history, new long[0]);
   }
 
@@ -200,8 +201,8 @@ final class Retention {
                     new Part(
                         span.closedMillis,
                         span.lastCommit(),
-                        span.fileBytes(),
-                        !pinned.spans.contains(span) && !span.isDamaged(),
+                        span.saved ? span.fileBytes() : span.memoryBytes(),
+                        span.saved && !pinned.spans.contains(span) && !span.isDamaged(),
                         mayDrop(span))),
         history
             .patches()
@@ -343,7 +344,7 @@ final class Retention {
     spans.forEach(span -> span.favoured = !space.overdrawn() || pinned.spans.contains(span));
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
-      if (span.onReserve && mayDrop(span)) {
+      if (span.onReserve && space.isFull() && mayDrop(span)) { // Otherwise it gives notice.
         drop(span);
       }
     }
