@@ -5,7 +5,6 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.view.BaseView;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * Runs the transactions of one call that takes many. Each rests on what the earlier ones read and
  * committed, so none may run in a database that was restored meanwhile.
  */
-final class Job {
+public final class Job {
+  /** The view that a body is given. */
+  public interface InHistory {
+    /** The cache of the history that it reads. */
+    Cache history();
+  }
+
   final Database database;
 
   /** The cache of the first transaction. It is void once that database has been replaced. */
@@ -38,7 +43,7 @@ final class Job {
 
   private <V extends View> V checked(V view) {
     if (history == null) {
-      history = ((BaseView) view).cache;
+      history = ((InHistory) view).history();
     } else if (history.isVoid()) {
       throw new DatabaseReplacedException();
     }

@@ -10,6 +10,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.table.Job;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
 import dev.keelson.protocol.Ids;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
  * pause cannot make it miss one (I5, I6).
  */
-public class Attempt extends OnlineView {
+public class Attempt extends OnlineView implements Job.InHistory {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
@@ -261,6 +262,11 @@ public class Attempt extends OnlineView {
   /** What it has read so far. The caller is its only user. */
   public final ObjectSet readSoFar() {
     return reads.toSet();
+  }
+
+  @Override
+  public final Cache history() {
+    return cache;
   }
 
   /** The first of the hot objects read, or 0. */
