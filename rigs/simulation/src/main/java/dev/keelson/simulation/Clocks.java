@@ -66,6 +66,9 @@ final class Clocks implements Tap {
 
     /** When it last heard most clocks, or began to ask. */
     long heardMostMicros;
+
+    /** Whether most right clocks have answered in this round, which ends its wait for them. */
+    boolean hasHeardMost;
   }
 
   private final World world;
@@ -149,6 +152,7 @@ final class Clocks implements Tap {
       long roundTripMillis = (world.nowMicros() - askedMicros) / MILLIS;
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
+        asker.hasHeardMost |= rightAmong(heardBy(to, asker)) > halfOfClocks(asker);
       }
       if (isWatching) {
         excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
@@ -166,6 +170,7 @@ final class Clocks implements Tap {
       }
       asker.round = ask.round();
       asker.roundMicros = now;
+      asker.hasHeardMost = false;
       asker.answeredMicros.clear();
       asker.questions.clear();
     }
@@ -182,17 +187,11 @@ final class Clocks implements Tap {
     asker.askedMicros.put(to, now);
     asker.lastAskMicros = now;
 
-    List<Integer> heard = new ArrayList<>(List.of(from));
-    asker.answeredMicros.forEach(
-        (node, micros) -> {
-          if (now - micros <= SECONDS) {
-            heard.add(node);
-          }
-        });
-    int half = (1 + asker.askedMicros.size()) / 2;
+    List<Integer> heard = heardBy(from, asker);
+    int half = halfOfClocks(asker);
     // A leader that waits gives up early only if most of all clocks cannot agree. One that does not
     // wait does so if a wrong clock is among those that it hears.
-    boolean waits = asker.heardMostMicros == asker.roundMicros;
+    boolean waits = asker.heardMostMicros == asker.roundMicros && !asker.hasHeardMost;
     boolean mayDisagree =
         waits
             ? rightAmong(asker.askedMicros.keySet()) + rightAmong(List.of(from)) <= half
@@ -204,11 +203,27 @@ final class Clocks implements Tap {
     }
   }
 
+  /** The leader itself, and the peers that have answered it quickly within the last second. */
+  private List<Integer> heardBy(int leader, Asker asker) {
+    List<Integer> heard = new ArrayList<>(List.of(leader));
+    asker.answeredMicros.forEach(
+        (node, micros) -> {
+          if (world.nowMicros() - micros <= SECONDS) {
+            heard.add(node);
+          }
+        });
+    return heard;
+  }
+
+  private static int halfOfClocks(Asker asker) {
+    return (1 + asker.askedMicros.size()) / 2;
+  }
+
   private long rightAmong(Collection<Integer> nodes) {
     return nodes.stream().filter(node -> latelyErrorOf(node) == 0).count();
   }
 
-  private void set(Machine machine, long errorMillis) {
+  void set(Machine machine, long errorMillis) {
     world.trace().note(machine, "clock is set", errorMillis);
     machine.setClockError(errorMillis);
     errors.put(machine, Math.abs(errorMillis));

@@ -29,7 +29,9 @@ import java.util.stream.LongStream;
 
 /** A calm cluster, for scripts in which one thing goes wrong at one moment. */
 final class Scene {
-  final World world = new World(1, null);
+  /** A script should pass on any seed. {@code -Dkeelson.seed} tries another. */
+  final World world = new World(Long.getLong("keelson.seed", 1), null);
+
   final Cluster cluster;
 
   /** A real client, whose objects are counters. */

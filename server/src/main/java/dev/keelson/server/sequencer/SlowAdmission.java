@@ -41,7 +41,7 @@ final class SlowAdmission {
     if (quick == null && !request.needsRound) {
       return true;
     } else if (!rounds.admits(request, now)) {
-      rounds.await(request);
+      rounds.await(request, now);
       if (quick != null) {
         waitFor.accept(quick);
       }

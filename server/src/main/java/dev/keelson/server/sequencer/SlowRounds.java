@@ -10,6 +10,9 @@ import java.util.Set;
  * of its members holds up a quick request. When those members have ended, a pause of twice their
  * length follows. No request is exempt, however long it has waited, so quick updates have two
  * thirds of the time to themselves. An office that works alone holds up nobody, and never waits.
+ *
+ * <p>Writers of one object need a round each, so a burst of them would queue for many pauses. They
+ * may shorten a pause by time in which earlier rounds stood open and unused.
  */
 final class SlowRounds {
   /** The pause between two rounds, in lengths of the last. */
@@ -17,6 +20,9 @@ final class SlowRounds {
 
   /** A longer round counts as this long, so that one long update does not stall distant offices. */
   private static final long LONGEST_ROUND_MICROS = 1_000_000;
+
+  /** The most unused time that is saved up. It bounds a burst of rounds with short pauses. */
+  private static final long MAX_UNUSED_MICROS = 3_000_000;
 
   /** A near reader of up to this length is never slow. */
   private static final long QUICK_MICROS = 64_000;
@@ -38,6 +44,12 @@ final class SlowRounds {
 
   /** When the pause after those that have ended is over. */
   private long pauseEndMicros = Long.MIN_VALUE;
+
+  /** A shortened pause is still as long as its round, so quick updates keep half of the time. */
+  private long earliestPauseEndMicros = Long.MIN_VALUE;
+
+  /** How long rounds have stood open, less what pauses were shortened by. */
+  private long unusedMicros;
 
   /**
    * A request's {@link Reservation#slowMicros}, given what its client claims. In a backlog near
@@ -75,6 +87,8 @@ final class SlowRounds {
     if (member.wasInTheWay) {
       return;
     } else if (!isUnderWay(now)) {
+      long openMicros = now - Math.clamp(nextRoundMicros(), now - MAX_UNUSED_MICROS, now);
+      unusedMicros = Math.min(unusedMicros + openMicros, MAX_UNUSED_MICROS);
       inTheWay.clear();
       closedRounds++;
       closedMicros = now;
@@ -94,11 +108,23 @@ final class SlowRounds {
       inTheWay.remove(request);
       long length = Math.min(now - request.admittedMicros, LONGEST_ROUND_MICROS);
       pauseEndMicros = Math.max(pauseEndMicros, now + PAUSE_LENGTHS * length);
+      earliestPauseEndMicros = Math.max(earliestPauseEndMicros, now + length);
     }
   }
 
-  void await(Reservation request) {
+  /**
+   * Only a writer that has waited for as long as a round and its pause shortens a pause. The round
+   * then opens to all, so that writers starve no reader.
+   */
+  void await(Reservation request, long now) {
     waiting.add(request);
+    long overdueMicros = request.askedMicros + (1 + PAUSE_LENGTHS) * request.slowMicros;
+    long earliest = Math.max(Math.max(now, overdueMicros), earliestPauseEndMicros);
+    if (!request.isReader() && inTheWay.isEmpty() && earliest < pauseEndMicros) {
+      long savedMicros = Math.min(unusedMicros, pauseEndMicros - earliest);
+      unusedMicros -= savedMicros;
+      pauseEndMicros -= savedMicros;
+    }
   }
 
   void stopWaiting(Reservation request) {

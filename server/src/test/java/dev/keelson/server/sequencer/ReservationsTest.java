@@ -112,6 +112,24 @@ class ReservationsTest {
   }
 
   @Test
+  void aBurstOfSlowWritersShortensThePausesByTheTimeThatRoundsLeftUnused() {
+    LongStream.rangeClosed(1, 6).forEach(this::writeSlowly);
+    List<Long> pauseMillis = new ArrayList<>();
+    for (long writer = 1; writer < 6; writer++) {
+      LongStream.range(100 * writer, 100 * writer + 3).forEach(quick -> write(quick, PLAN));
+      pass(1_000_000);
+      commit(writer, PLAN);
+      LongStream.range(100 * writer, 100 * writer + 3).forEach(quick -> commit(quick, PLAN));
+      long millis = 0;
+      for (; !granted.contains(writer + 1) && millis < 5_000; millis += 100) {
+        pass(100_000);
+      }
+      pauseMillis.add(millis);
+    }
+    assertThat(pauseMillis).containsExactly(1_000L, 1_000L, 1_000L, 2_000L, 2_000L);
+  }
+
+  @Test
   void aSlowRequestForOtherObjectsNeedsNoRound() {
     readSlowly(1);
     changePlan(101, 3);

@@ -1,0 +1,36 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Machine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The simulation's checker of times excuses what the promises allow, and nothing else. */
+class ClockExcusesTest {
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void aClockGoesWrongJustAfterAFailover(int nodes, boolean mostAgree) {
+    Scene scene = new Scene(cluster -> cluster.found(nodes, 2, 3));
+    Clocks clocks = new Clocks(scene.cluster);
+    User user = scene.connect(scene.followers().getFirst());
+    long counter = user.create(1)[0];
+    Machine old = scene.leader();
+    old.crash();
+    scene.await("leader", () -> scene.cluster.leader().isPresent());
+    scene.world.run(20 * MILLIS);
+    Machine wrong = scene.followers().stream().filter(Machine::isUp).findFirst().orElseThrow();
+
+    clocks.set(wrong, 3_600_000);
+    scene.world.run(250 * MILLIS);
+    long number = user.increment(counter);
+
+    assertThat(clocks.mayBeUndated(_ -> true)).isNotEqualTo(mostAgree);
+    scene.world.run(SECONDS);
+    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated()))
+        .isEqualTo(mostAgree);
+  }
+}
