@@ -18,6 +18,7 @@ import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OverlayView;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +113,8 @@ final class Display extends OverlayView
   }
 
   @Override
-  protected Entries rootsByName() {
-    return entries(RootIndex.ID);
+  protected NamedRoots rootsByName() {
+    return RootIndex.named(entries(RootIndex.ID));
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +110,13 @@ final class DraftHost implements Draft.Host, Structures {
   }
 
   @Override
-  public Entries roots() {
-    return roots;
+  public NamedRoots roots() {
+    return RootIndex.named(roots);
+  }
+
+  @Override
+  public void changeRoot(String name, @Nullable Long id) {
+    roots.change(new TreeMap<>(Map.of(name, id == null ? Entry.NONE : id)));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,8 @@ final class NestedStructures implements Structures, Draft.Sources {
   }
 
   @Override
-  public Entries roots() {
-    return roots;
+  public NamedRoots roots() {
+    return RootIndex.named(roots);
   }
 
   void endScans() {

@@ -7,12 +7,11 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.index.Entries;
-import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Write;
@@ -56,13 +55,15 @@ public final class Draft extends Tx {
 
     TableReader tables();
 
-    /** The ids of the roots, by name. */
-    Entries roots();
+    NamedRoots roots();
   }
 
   /** The session's part in a draft. */
   public interface Host extends Sources {
     @Nullable Unsaved unsaved(long id);
+
+    /** Given null, removes the name. */
+    void changeRoot(String name, @Nullable Long id);
 
     /** For a nested read, which has these views. */
     Sources committed(View objects, BaseView nodes);
@@ -220,7 +221,7 @@ public final class Draft extends Tx {
   }
 
   @Override
-  protected Entries rootsByName() {
+  protected NamedRoots rootsByName() {
     return host.roots();
   }
 
@@ -229,7 +230,7 @@ public final class Draft extends Tx {
     change(
         () -> {
           checkOpen();
-          host.roots().change(new TreeMap<>(Map.of(name, id == null ? Entry.NONE : id)));
+          host.changeRoot(name, id);
         });
   }
 

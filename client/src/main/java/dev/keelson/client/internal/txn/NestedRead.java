@@ -1,9 +1,9 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
-import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.protocol.Limits;
 import java.util.function.Function;
@@ -136,7 +136,7 @@ sealed class NestedRead extends OverlayView {
     }
 
     @Override
-    protected Entries rootsByName() {
+    protected NamedRoots rootsByName() {
       return committed.roots();
     }
   }

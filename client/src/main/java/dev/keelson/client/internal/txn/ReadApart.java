@@ -1,10 +1,10 @@
 package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OverlayView;
 
 /**
@@ -51,7 +51,7 @@ final class ReadApart extends OverlayView implements Structures.Holder, TableRea
   }
 
   @Override
-  protected Entries rootsByName() {
+  protected NamedRoots rootsByName() {
     return committed.roots();
   }
 }

@@ -6,9 +6,6 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
 import dev.keelson.client.internal.cache.Page;
-import dev.keelson.client.internal.index.Entries;
-import dev.keelson.client.internal.index.Entry;
-import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import java.nio.Buffer;
@@ -174,12 +171,13 @@ public abstract class BaseView implements View {
   public final OptionalLong root(String name) {
     long outer = viewLock.acquire();
     try {
-      if (rootsByName() instanceof Entries named) {
+      Long id;
+      if (rootsByName() instanceof NamedRoots named) {
         checkOpen();
-        long target = named.get(name);
-        return target == Entry.NONE ? OptionalLong.empty() : OptionalLong.of(target);
+        id = named.get(name);
+      } else {
+        id = findRoot(name);
       }
-      Long id = findRoot(name);
       return id == null ? OptionalLong.empty() : OptionalLong.of(id);
     } finally {
       viewLock.holder = outer;
@@ -197,16 +195,12 @@ public abstract class BaseView implements View {
   public final Map<String, Long> allRoots() {
     long outer = viewLock.acquire();
     try {
+      if (rootsByName() instanceof NamedRoots named) {
+        return named.all();
+      }
       Map<String, Long> roots = new TreeMap<>();
-      if (rootsByName() instanceof Entries named) {
-        Entries.Scan all = named.scan(KeyRange.ALL, true);
-        for (Entry root = all.next(); root != null; root = all.next()) {
-          roots.put((String) root.key(), root.id());
-        }
-      } else {
-        for (int slot = 0; slot < Ids.SLOTS; slot++) {
-          roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
-        }
+      for (int slot = 0; slot < Ids.SLOTS; slot++) {
+        roots.putAll(bucket(Ids.of(Ids.ROOT_PAGE, slot)));
       }
       return roots;
     } finally {
@@ -215,7 +209,7 @@ public abstract class BaseView implements View {
   }
 
   /** The roots of an editing session's view, which notes each name. Null for any other view. */
-  protected @Nullable Entries rootsByName() {
+  protected @Nullable NamedRoots rootsByName() {
     return null;
   }
 

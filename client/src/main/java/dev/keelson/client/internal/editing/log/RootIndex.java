@@ -1,11 +1,14 @@
 package dev.keelson.client.internal.editing.log;
 
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import java.util.Collection;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roots as an index from names to ids, whose leaves are the buckets. So a session reads, shows,
@@ -29,6 +33,27 @@ public final class RootIndex implements CommittedIndex {
 
   RootIndex(BaseView view) {
     this.view = view;
+  }
+
+  /** The roots that a view's entries of this index stand for. */
+  public static NamedRoots named(Entries entries) {
+    return new NamedRoots() {
+      @Override
+      public @Nullable Long get(String name) {
+        long id = entries.get(name);
+        return id == Entry.NONE ? null : id;
+      }
+
+      @Override
+      public Map<String, Long> all() {
+        Map<String, Long> roots = new TreeMap<>();
+        Entries.Scan scan = entries.scan(KeyRange.ALL, true);
+        for (Entry root = scan.next(); root != null; root = scan.next()) {
+          roots.put((String) root.key(), root.id());
+        }
+        return roots;
+      }
+    };
   }
 
   @Override
