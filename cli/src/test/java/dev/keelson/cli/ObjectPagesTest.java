@@ -117,6 +117,43 @@ class ObjectPagesTest {
     }
   }
 
+  @Test
+  void anOutageIsNoDenial() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start(3)) {
+      cluster.stopNode(2);
+      cluster.stopNode(3);
+      // The first request may wait, until the gateway has noticed that it is cut off.
+      HttpResponse<String> answer;
+      do {
+        answer = get(cluster.addresses().getFirst(), "/objects.json?ids=64");
+      } while (answer.statusCode() == 200 || answer.body().contains("in time"));
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void mistakesAreExplainedAndPastedIdsAreTaken() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect(cluster.options().withName("ada" + (char) 0x9B)));
+      Ref<Tank> tank = db.update(tx -> tx.create(new Tank("first")));
+      String node = cluster.addresses().getFirst();
+      assertThat(get(node, "/objects.json?ids=0").body()).isEqualTo("0 is not an object id");
+      assertThat(get(node, "/objects.json?ids=64&at=99999").body())
+          .isEqualTo("There is no commit 99999. The newest is " + db.raw().history().newest());
+      assertThat(get(node, "/history.json?id=" + tank.id()).body()).contains("ada\\u009B");
+      assertThat(browse("http://" + node + "/objects?id=+%23" + tank.id() + "+"))
+          .contains("<q>first</q>");
+    }
+  }
+
+  private static HttpResponse<String> get(String node, String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create("http://" + node + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
   /** The page once its scripts have run, which must hold none of the users' markup. */
   private String browse(String address) throws Exception {
     Path folder = Files.createTempDirectory(scratch, "browser");

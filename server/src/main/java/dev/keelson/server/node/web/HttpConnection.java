@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -51,6 +52,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpReques
   /** Any other name could be a stranger's, pointed at loopback to read from here in a browser. */
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost\\.?|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
+
+  /** What JSON may hold unescaped in its strings, though it can steer a terminal. */
+  private static final Pattern CONTROL = Pattern.compile("[\\x7F-\\x9F\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   private final boolean certified;
   private final Supplier<WebSession> sessions;
@@ -190,13 +194,25 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpReques
             .whenCompleteAsync(
                 (body, failure) -> {
                   if (failure == null) {
-                    respond(context, OK, type, body);
+                    respond(context, OK, type, type.equals(JSON) ? escapeControls(body) : body);
                   } else {
                     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
                     respond(context, statusOf(cause), TEXT, String.valueOf(cause.getMessage()));
                   }
                 },
                 context.executor());
+  }
+
+  private static String escapeControls(String json) {
+    return CONTROL
+        .matcher(json)
+        .replaceAll(
+            control ->
+                control
+                    .group()
+                    .chars()
+                    .mapToObj("\\\\u%04X"::formatted)
+                    .collect(Collectors.joining()));
   }
 
   private static HttpResponseStatus statusOf(Throwable failure) {

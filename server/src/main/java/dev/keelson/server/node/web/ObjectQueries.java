@@ -27,17 +27,27 @@ final class ObjectQueries {
 
   private final WebSession session;
   private final long commit;
+  private final boolean isPast;
 
   /** Reads as of this commit, or of the newest if none is given. */
   ObjectQueries(WebSession session, OptionalLong at) {
     this.session = session;
-    commit = at.orElse(session.open());
+    long newest = session.open();
+    commit = at.orElse(newest);
+    isPast = commit < newest;
+    if (commit > newest) {
+      throw refusal(
+          Reply.Reason.INVALID, "There is no commit " + commit + ". The newest is " + newest);
+    }
   }
 
   /**
    * Those that exist or did. Only if one alone is asked for {@code whole} may its bytes be many.
    */
   String objects(long[] ids, boolean whole) {
+    if (isPast && commit < earliest() && !isBaseline()) {
+      throw refusal(Reply.Reason.TOO_OLD, "The history no longer reaches back to commit " + commit);
+    }
     ObjectNode result = JsonNodeFactory.instance.objectNode().put("commit", commit);
     ArrayNode objects = result.putArray("objects");
     long largeBytes = 0;
@@ -60,6 +70,7 @@ final class ObjectQueries {
   String history(long id) {
     List<Version> versions = new ArrayList<>();
     boolean isKept = unlessTooOld(() -> findVersions(id, versions));
+    isKept &= !dropExpired(versions);
     Map<Long, CommitRecord> commits = new HashMap<>();
     var _ = unlessTooOld(() -> findCommits(versions, commits));
 
@@ -76,6 +87,34 @@ final class ObjectQueries {
       }
     }
     return result.toString();
+  }
+
+  /**
+   * Drops the versions that were replaced before the history begins, and tells whether there were
+   * any. A node may still have them, for a baseline's sake.
+   */
+  private boolean dropExpired(List<Version> versions) {
+    long earliest = earliest();
+    int kept = 0;
+    for (long last = commit; kept < versions.size() && last >= earliest; kept++) {
+      last = versions.get(kept).number() - 1;
+    }
+    boolean hasExpired = kept < versions.size();
+    versions.subList(kept, versions.size()).clear();
+    return hasExpired;
+  }
+
+  private long earliest() {
+    return session.call(new Request.Earliest(), Reply.Earliest.class).number();
+  }
+
+  private boolean isBaseline() {
+    return session.call(new Request.Baselines(""), Reply.Baselines.class).baselines().stream()
+        .anyMatch(baseline -> baseline.commit() == commit);
+  }
+
+  private static WebSession.RefusedException refusal(Reply.Reason reason, String message) {
+    return new WebSession.RefusedException(new Reply.Refused(reason, message));
   }
 
   private static ObjectNode describe(ArrayNode list, Version version) {
@@ -108,7 +147,12 @@ final class ObjectQueries {
   }
 
   private List<Version> fetch(long[] ids, long at, boolean whole) {
-    if (!Arrays.stream(ids).allMatch(Ids::isValid) || ids.length > Limits.FETCH_PAGES) {
+    for (long id : ids) {
+      if (!Ids.isValid(id)) {
+        throw new IllegalArgumentException(id + " is not an object id");
+      }
+    }
+    if (ids.length > Limits.FETCH_PAGES) {
       throw new IllegalArgumentException("Give up to " + Limits.FETCH_PAGES + " object ids");
     }
     ObjectSet wanted = ObjectSet.of(ids);

@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class WebSession implements AutoCloseable {
   private static final long PATIENCE_SECONDS = 15;
-  private static final Reply SHUT_OUT = new Reply.Refused(Reply.Reason.DENIED, "Access is denied");
+  private static final Reply CLOSED =
+      new Reply.Refused(Reply.Reason.UNAVAILABLE, "The cluster is unavailable through this node");
   private static final Reply SILENT =
       new Reply.Refused(Reply.Reason.UNAVAILABLE, "The cluster did not answer in time");
 
@@ -37,7 +38,11 @@ public final class WebSession implements AutoCloseable {
   private final AgentRunner runner;
   private final CompletableFuture<ClientLink.Listener> listener;
   private volatile CompletableFuture<Answer> awaited = new CompletableFuture<>();
-  private volatile boolean isShutOut;
+  private volatile boolean isClosed;
+
+  /** Why the gateway has closed the session. It says so first if it denies access. */
+  private volatile Reply whyClosed = CLOSED;
+
   private long calls;
 
   public WebSession(AgentRunner runner, GatewayLogic gateway, Principal principal) {
@@ -63,8 +68,8 @@ public final class WebSession implements AutoCloseable {
   private Answer exchange(Request request) {
     Call call = new Call(++calls, request);
     awaited = new CompletableFuture<>();
-    if (isShutOut) {
-      awaited.complete(new Answer(0, null, SHUT_OUT));
+    if (isClosed) {
+      awaited.complete(new Answer(0, null, whyClosed));
     }
     runner.submit(() -> listener.join().onCall(call));
     Answer answer =
@@ -101,6 +106,9 @@ public final class WebSession implements AutoCloseable {
 
     @Override
     public void send(Answer answer) {
+      if (answer.id() == 0 && answer.reply() instanceof Reply.Refused) {
+        whyClosed = answer.reply();
+      }
       if (answer.id() != 0 || answer.reply() instanceof Reply.Refused) {
         awaited.complete(answer);
       }
@@ -108,8 +116,8 @@ public final class WebSession implements AutoCloseable {
 
     @Override
     public void close() {
-      isShutOut = true;
-      send(new Answer(0, null, SHUT_OUT));
+      isClosed = true;
+      send(new Answer(0, null, whyClosed));
     }
   }
 }

@@ -10,10 +10,12 @@ const OPEN_DEPTH = 2;
 const OPEN_ENTRIES = 12;
 
 const query = new URLSearchParams(location.search);
-const [id, at] = [query.get("id"), query.get("at")];
+// A number may be pasted as the page prints it.
+const numberIn = (name) => query.get(name)?.replace(/^\s*#?|\s+$/g, "") ?? null;
+const [id, at] = [numberIn("id"), numberIn("at")];
 
-function showProblem(error) {
-  Object.assign(byId("problem"), { textContent: error.message, hidden: false });
+function showProblem(error, where = "problem") {
+  Object.assign(byId(where), { textContent: error.message, hidden: false });
 }
 
 /** The references on the page that still lack their targets' types. */
@@ -78,9 +80,9 @@ function renderEntries(entries, depth) {
 async function showRoots() {
   const roots = await fetchRoots(at);
   const show = () => {
-    const found = roots.filter(([name]) => name.toLowerCase().includes(byId("find").value.toLowerCase()));
+    const found = roots.filter(([name]) => name.toLowerCase().includes(byId("find").value.trim().toLowerCase()));
     byId("roots-note").textContent = found.length > BATCH ? `The first ${BATCH} of ${count(found.length)}.` : "";
-    fillTable("roots", found.slice(0, BATCH).map(([name, target]) => [name, reference(target)]), "No roots");
+    fillTable("roots", found.slice(0, BATCH).map(([name, target]) => [name, reference(target)]), roots.length > 0 ? "No root matches" : "No roots");
     addTypes();
   };
   byId("find").oninput = show;
@@ -115,9 +117,13 @@ async function showHistory(object, later, through) {
   fillTable("history", all.map((v) => [commitCell(v), timeOf(v.millis), v.author ?? "–", v.message ?? ""]), "None is kept");
   byId("expired").hidden = earlier !== "expired";
   byId("earlier").hidden = earlier !== "more";
-  byId("earlier").onclick = () => showHistory(object, all, String(all.at(-1).commit - 1)).catch(showProblem);
+  byId("earlier").onclick = () => showHistory(object, all, String(all.at(-1).commit - 1)).catch((error) => showProblem(error, "earlier-problem"));
+  byId("earlier-problem").hidden = true;
   byId("history-section").hidden = false;
 }
 
-for (const input of byId("summary").querySelectorAll("input")) input.value = query.get(input.name) ?? "";
+// Also after Back, when the browser keeps what was typed last.
+addEventListener("pageshow", () => {
+  for (const input of byId("summary").querySelectorAll("input")) input.value = numberIn(input.name) ?? "";
+});
 (id ? showObject() : showRoots()).catch(showProblem);
