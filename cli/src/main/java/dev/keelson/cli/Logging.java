@@ -9,6 +9,8 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import dev.keelson.cli.console.EscapingWriter;
+import java.nio.charset.Charset;
 import org.slf4j.LoggerFactory;
 
 /** Logs to standard error. Logback finds this class as a service. */
@@ -23,7 +25,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   @Override
   public ExecutionStatus configure(LoggerContext logs) {
-    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+    PatternLayoutEncoder encoder =
+        new PatternLayoutEncoder() {
+          @Override
+          public byte[] encode(ILoggingEvent event) {
+            return EscapingWriter.escape(getLayout().doLayout(event))
+                .getBytes(Charset.defaultCharset());
+          }
+        };
     encoder.setContext(logs);
     encoder.setPattern(PATTERN);
     encoder.start();

@@ -102,4 +102,26 @@ class AlternativesTransferTest extends RestoreFixture {
 
     assertThat(db.viewAlternative("trial").edits()).hasSize(1);
   }
+
+  @Test
+  void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
+    Cluster cluster = cluster(1);
+    Database db = connect(cluster.options());
+    db.alternative("trial").write("create", tx -> tx.create(VALUE));
+    EditingSession merged = db.alternative("merged");
+    merged.write("create", tx -> tx.create(VALUE));
+    merged.save();
+    Path export = scratch.resolve("export.jsonl");
+    for (String command : List.of("export", "import")) {
+      Run run = keelson(command, export, cluster.at());
+      run.succeeds();
+      assertThat(run.err()).contains("alternative \"trial\"").doesNotContain("\"merged\"");
+    }
+
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+    assertThat(connect(other.options()).alternatives())
+        .extracting(Alternative::name)
+        .containsExactly("trial");
+  }
 }

@@ -2,6 +2,11 @@ package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Database;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -151,9 +156,30 @@ class DataCommandsTest {
 
     List<String> marked =
         List.of(
-            "=1+1", "+a", "-a", "@a", " =a", "＝a", "'a", "#N/A", "007", "1E5", "1/2", "TRUE",
-            "MAR1", "3 pm");
-    List<String> plain = List.of("fuel-1", "2 inch", "a=b", "May", "E5", "true north");
+            "=1+1",
+            "+a",
+            "-a",
+            "@a",
+            " =a",
+            "＝a",
+            "'a",
+            "#N/A",
+            "007",
+            "1E5",
+            "1/2",
+            "TRUE",
+            "MAR1",
+            "3 pm",
+            "10 A",
+            "Mar 1, 2026 9:30 AM",
+            "2026-03-01T14:30:00Z",
+            "3. Okt",
+            "1. MÄRZ 2026",
+            "2 août",
+            "5 de mayo de 2026",
+            "2026年3月1日");
+    List<String> plain =
+        List.of("fuel-1", "2 inch", "a=b", "May", "E5", "true north", "P-101", "V-1");
     var lines = new StringBuilder();
     var expected = new StringBuilder("\"$id\",\"s\"\r\n");
     for (List<String> texts : List.of(marked, plain)) {
@@ -238,5 +264,60 @@ class DataCommandsTest {
     System.arraycopy(whole, 10, emptyExtraField, 12, whole.length - 10);
     assertThat(run(0, "import", Files.write(file, emptyExtraField).toString()))
         .contains("Imported 1");
+  }
+
+  @Test
+  void controlCharactersAreEscapedInJsonAndComeBackWhole() throws IOException {
+    String text = "\\u001B\\u007F\\u009B\\u202E\\u2028\\uDB40\\uDC01Ø😀".repeat(500);
+    String name = "r\\u009B";
+    load(
+        "{\"id\":1,\"type\":\"T\\u202E\",\"value\":{\"%s\":\"%s\"}}\n{\"root\":\"top\",\"id\":1}\n{\"root\":\"%1$s\",\"id\":1}"
+            .formatted(name, text));
+    Path file = folder.resolve("escaped.jsonl");
+    run(0, "export", file.toString());
+    run(0, "import", "--replace-roots", file.toString());
+
+    assertThat(
+            List.of(
+                Files.readString(file),
+                run(0, "get", "top"),
+                run(0, "get", "--json", "top"),
+                run(0, "diff", "--values", "1")))
+        .allSatisfy(
+            shown ->
+                assertThat(shown)
+                    .contains(name, text)
+                    .doesNotContainPattern("[\\p{Cc}\\p{Cf}&&[^\\n]]"));
+    assertThat(run(0, "roots", "--json")).contains(name);
+  }
+
+  record Valve(String tag) {}
+
+  @Test
+  void anExportNamesAnIndexThatIsStillBeingBuilt() {
+    try (Database raw = database.connect()) {
+      long table =
+          Keelson.of(raw)
+              .update(
+                  tx ->
+                      tx.createTable(
+                          Valve.class, KeyIndex.of(Valve.class, "tag", String.class).unique()))
+              .id();
+      raw.write(
+          tx -> {
+            Upkeep.bypass(tx);
+            TableDefinition ready = TableDefinition.read(tx, table);
+            var index = ready.indexes().getLast();
+            var building =
+                new TableDefinition.StoredIndex(
+                    index.spec(), TableDefinition.State.BUILDING, index.roots());
+            tx.put(
+                table,
+                new TableDefinition(List.of(ready.indexes().getFirst(), building), ready.users())
+                    .encode());
+          });
+      assertThat(run(0, "export", folder.resolve("building.jsonl").toString()))
+          .contains("unique index on tag", "Table#" + table);
+    }
   }
 }

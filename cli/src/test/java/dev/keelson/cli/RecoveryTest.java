@@ -130,6 +130,11 @@ class RecoveryTest {
       keelson("promote", GONE, at(fresh)).failsWith("unfinished");
       keelson("backup", "--rehearsal", scratch.resolve("partial"), at(fresh))
           .failsWith("partly restored");
+      for (String command :
+          List.of("export", "check", "diff 1", "get " + objects.keySet().iterator().next())) {
+        keelson(List.of(command.split(" ")), "--rehearsal", at(fresh)).failsWith("partly restored");
+      }
+      keelson("get", Restore.UNFINISHED, "--rehearsal", at(fresh)).succeeds();
 
       keelson("restore", "--promote", GONE, file, at(fresh)).succeeds();
       assertThat(everything(database)).isEqualTo(objects);

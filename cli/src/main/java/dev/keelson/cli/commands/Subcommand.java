@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands;
 
+import dev.keelson.cli.console.EscapingWriter;
 import dev.keelson.cli.console.Progress;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -15,11 +16,21 @@ public abstract class Subcommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   public final PrintWriter out() {
-    return spec.commandLine().getOut();
+    return escaping(spec.commandLine().getOut());
   }
 
   public final PrintWriter err() {
-    return spec.commandLine().getErr();
+    return escaping(spec.commandLine().getErr());
+  }
+
+  /** Whatever a command prints, no user's text in it can steer the terminal. */
+  private static PrintWriter escaping(PrintWriter stream) {
+    return new PrintWriter(new EscapingWriter(stream), true) {
+      @Override
+      public boolean checkError() {
+        return stream.checkError();
+      }
+    };
   }
 
   public final ParameterException misuse(String message) {

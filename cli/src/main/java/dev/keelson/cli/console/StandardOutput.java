@@ -1,10 +1,14 @@
 package dev.keelson.cli.console;
 
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,10 @@ public final class StandardOutput extends PrintWriter {
     }
   }
 
+  // From stat(2): the bits of a mode that give the type of a file, and that of a character device.
+  private static final int FILE_TYPE = 0xF000;
+  private static final int CHARACTER_DEVICE = 0x2000;
+
   private final Stream stream;
 
   public StandardOutput() {
@@ -43,5 +51,15 @@ public final class StandardOutput extends PrintWriter {
   public @Nullable IOException failure() {
     flush();
     return stream.failure;
+  }
+
+  /** Whether it goes to a terminal. Java's console knows that only if standard input does too. */
+  public static boolean isTerminal() {
+    try {
+      int mode = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode");
+      return (mode & FILE_TYPE) == CHARACTER_DEVICE;
+    } catch (IOException | UnsupportedOperationException e) {
+      return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.cli.transfer;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.view.Roots;
+import dev.keelson.objects.Document;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Output;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -145,13 +146,9 @@ final class Block {
         headerLine = lastLine;
         isExport = header.isExport();
       }
-      case Line.Typed typed -> {
-        ImportJournal.checkMayCopy(typed.document());
-        Template.write(lastLine, typed.document(), references::add, templates);
-        Name name = name(typed.id());
-
-        define(name, Graph.kindOf(name.index, typed.document()), offset, reference);
-      }
+      case Line.Typed typed -> addTyped(typed.id(), typed.document());
+      case Line.Plain plain when TableLines.belongToATable(plain.bytes()) ->
+          addTyped(plain.id(), withNames(plain.bytes()));
       case Line.Plain plain -> {
         LineReader.checkSize(lastLine, plain.bytes().length);
         Template.write(lastLine, plain.bytes(), templates);
@@ -174,6 +171,26 @@ final class Block {
       }
       case Line.End _ -> hasEnd = true;
     }
+  }
+
+  private void addTyped(String id, Document document) {
+    int offset = templates.size();
+    int reference = references.size();
+    ImportJournal.checkMayCopy(document);
+    TableLines.normalizeMark(document);
+    Template.write(lastLine, document, references::add, templates);
+    Name name = name(id);
+    define(name, Graph.kindOf(name.index, document), offset, reference);
+  }
+
+  /** Reads bytes as if they were a typed line, whose references hold ids of this file. */
+  private Document withNames(byte[] bytes) {
+    Document document = TableLines.losslessDocument(bytes);
+    if (document == null) {
+      throw reader.error(
+          "these bytes belong to a table, but hold CBOR that Keelson cannot write, so their ids cannot be changed. Give the object as \"type\" and \"value\"");
+    }
+    return Document.decode(document.encode(id -> name(Long.toString(id)).index));
   }
 
   private void define(Name name, Graph.Kind kind, int offset, int reference) {

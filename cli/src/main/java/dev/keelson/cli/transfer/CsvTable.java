@@ -1,7 +1,5 @@
 package dev.keelson.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,8 +9,6 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.objects.Document;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -42,11 +38,7 @@ final class CsvTable {
               "['\\t\\r\\n]",
               // A formula or an error, also after blanks or in full-width signs.
               "[\\p{Z}\\p{C}]*+[-=+@#\\uFF1D\\uFF0B\\uFF0D\\uFF20]",
-              "\\s*+(?:true|false)\\s*+\\z",
-              // A number, date or time: digits, with at most an exponent, a month or AM and PM.
-              "(?=\\D*+\\d)\\P{L}++(?:e|[ap]m)?\\P{L}*+\\z",
-              "(?=\\D*+\\d)\\P{L}*+(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
-                  + "(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?\\P{L}*+\\z"),
+              "\\s*+(?:true|false)\\s*+\\z"),
           Pattern.CASE_INSENSITIVE);
 
   /**
@@ -60,9 +52,8 @@ final class CsvTable {
   private CsvTable() {}
 
   /** Reads the objects twice, first for the columns. Returns the number of rows. */
-  static long write(SelectedObjects objects, OutputStream output) throws IOException {
+  static long write(SelectedObjects objects, Writer text) throws IOException {
     Set<String> fields = fieldsOf(objects);
-    Writer text = new OutputStreamWriter(output, UTF_8);
     text.write(BYTE_ORDER_MARK);
     try (JsonGenerator out = CSV.createGenerator(text)) {
       out.setSchema(CsvSchema.emptySchema().withLineSeparator("\r\n"));
@@ -122,7 +113,10 @@ final class CsvTable {
   }
 
   private static String asText(String text) {
-    return withInnerApostrophes(NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text);
+    return withInnerApostrophes(
+        NEEDS_APOSTROPHE.matcher(text).lookingAt() || NumberLikeText.matches(text)
+            ? "'" + text
+            : text);
   }
 
   private static String withInnerApostrophes(String cell) {

@@ -5,7 +5,9 @@ import dev.keelson.client.Snapshot;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /** Writes one snapshot, or a selection from it, as the lines that import reads or as CSV. */
@@ -15,9 +17,15 @@ public final class Exporter {
    *
    * @param plainObjects those written as bytes, in which import cannot find and change ids
    * @param leftOut the objects that are referred to and exist, but are of another type
+   * @param omissions a sentence for each thing that an import of the file will not bring back
    */
   public record Result(
-      long objects, long plainObjects, long leftOut, int roots, long commitNumber) {}
+      long objects,
+      long plainObjects,
+      long leftOut,
+      int roots,
+      long commitNumber,
+      List<String> omissions) {}
 
   private final Snapshot snapshot;
   private final Scratch scratch;
@@ -59,18 +67,14 @@ public final class Exporter {
 
   /** Exports a selection that names a type as CSV. */
   public static Result csv(
-      Database database,
-      Selection selection,
-      OutputStream output,
-      Path scratchFolder,
-      Reporter reporter)
+      Database database, Selection selection, Writer output, Path scratchFolder, Reporter reporter)
       throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = selection.open(database)) {
       long rows =
           CsvTable.write(
               new SelectedObjects(database, snapshot, selection, scratch, reporter), output);
-      return new Result(rows, 0, 0, 0, snapshot.commitNumber());
+      return new Result(rows, 0, 0, 0, snapshot.commitNumber(), List.of());
     }
   }
 
@@ -100,7 +104,13 @@ public final class Exporter {
       writeDeleted(writer, written, otherTypes, referenced);
       writer.end();
     }
-    return new Result(objects, plainObjects, leftOut, roots.size(), snapshot.commitNumber());
+    return new Result(
+        objects,
+        plainObjects,
+        leftOut,
+        roots.size(),
+        snapshot.commitNumber(),
+        selected.omissions());
   }
 
   /**

@@ -34,9 +34,14 @@ record Graph(
     ORDINARY,
     /** The top node of a {@code RefSet}. */
     SET,
-    /** The definition of a table, or a member of one. */
-    OF_A_TABLE,
-    DELETED
+    /** The definition of a table. */
+    TABLE,
+    MEMBER,
+    DELETED;
+
+    boolean isOfATable() {
+      return this == TABLE || this == MEMBER;
+    }
   }
 
   static final int ROW_BYTES = 3 * Long.BYTES;
@@ -44,7 +49,7 @@ record Graph(
   // A row's facts, from the lowest bit: length, count of references, kind, and start of a page.
   private static final int COUNT_BITS = 30;
   private static final long COUNT_MASK = (1L << COUNT_BITS) - 1;
-  private static final long BEGINS_PAGE = 1L << (2 * COUNT_BITS + 2);
+  private static final long BEGINS_PAGE = 1L << (2 * COUNT_BITS + 3);
   private static final Kind[] KINDS = Kind.values();
 
   /** Adds a block's row to a buffer in the machine's byte order. */
@@ -68,8 +73,10 @@ record Graph(
           "this "
               + type
               + " is not as an export writes it. An import builds a table's indexes itself");
-    } else if (type.equals(Membership.DEFINITION) || document.fields().has(Membership.FIELD)) {
-      return Kind.OF_A_TABLE;
+    } else if (type.equals(Membership.DEFINITION)) {
+      return Kind.TABLE;
+    } else if (!document.fields().path(Membership.FIELD).isEmpty()) {
+      return Kind.MEMBER;
     }
     return SetSorter.isRoot(object, document) ? Kind.SET : Kind.ORDINARY;
   }
@@ -81,6 +88,15 @@ record Graph(
       return table.equals(table.detached()) && table.ready().contains(IndexSpec.MEMBERS);
     } catch (WrongTypeException e) {
       return false;
+    }
+  }
+
+  /** Refuses a member of anything but a table. A member's first reference is its mark. */
+  void checkMembers() {
+    for (long object = 0; object < size(); object++) {
+      if (kind(object) == Kind.MEMBER && kind(targets(object)[0]) != Kind.TABLE) {
+        throw LineReader.error(line(object), TableLines.BAD_MARK);
+      }
     }
   }
 

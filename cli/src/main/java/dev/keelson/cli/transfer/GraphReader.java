@@ -61,13 +61,16 @@ final class GraphReader {
       MemorySegment targets = scratch.map(reader.references);
       names.resolve(targets, reporter);
       reader.roots.replaceAll((_, reference) -> targets.getAtIndex(JAVA_LONG, reference));
-      return new Graph(
-          scratch.map(reader.rows),
-          targets,
-          scratch.map(reader.templates),
-          reader.roots,
-          reader.isExport,
-          HexFormat.of().formatHex(reader.digest.digest()));
+      Graph graph =
+          new Graph(
+              scratch.map(reader.rows),
+              targets,
+              scratch.map(reader.templates),
+              reader.roots,
+              reader.isExport,
+              HexFormat.of().formatHex(reader.digest.digest()));
+      graph.checkMembers();
+      return graph;
     }
   }
 

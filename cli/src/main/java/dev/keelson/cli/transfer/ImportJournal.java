@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +149,17 @@ public final class ImportJournal {
               && head.isIn(State.LOADING)
               && head.fields.path("input").asText().equals(input)
               && !isComplete(head);
+        });
+  }
+
+  /** Whether it has set its roots, and its input begins so. */
+  boolean hasCompleted(String inputStart) {
+    return database.read(
+        view -> {
+          Entry head = head(view);
+          return head != null
+              && head.isIn(State.COMPLETE)
+              && head.fields.path("input").asText().startsWith(inputStart);
         });
   }
 
@@ -300,22 +312,38 @@ public final class ImportJournal {
         "Someone has discarded this import, or restored the database from a backup.");
   }
 
-  /** Removes the import of a run that has failed, or returns false if another run has it now. */
-  boolean abandon() {
-    boolean isOwn =
+  /**
+   * Removes the import of a run that has failed. Whoever has begun to discard it finishes that
+   * alone.
+   *
+   * @param isStored tells a finished import from a discarded one, once the journal is gone
+   * @return false if another run has it now, or has finished it
+   */
+  boolean abandon(Predicate<View> isStored) {
+    Fate fate =
         database.update(
             tx -> {
               Entry head = headToChange(tx);
-              if (head != null && head.fields.path("run").asLong() != run) {
-                return false;
+              if (head == null) {
+                return isStored.test(tx) ? Fate.TAKEN_OVER : Fate.DISCARDED;
+              } else if (head.fields.path("run").asLong() != run) {
+                return Fate.TAKEN_OVER;
+              } else if (head.isIn(State.DISCARDED)) {
+                return Fate.DISCARDED;
               }
               var _ = stop(tx);
-              return true;
+              return Fate.OWN;
             });
-    if (isOwn) {
+    if (fate == Fate.OWN) {
       remove(Reporter.SILENT);
     }
-    return isOwn;
+    return fate != Fate.TAKEN_OVER;
+  }
+
+  private enum Fate {
+    OWN,
+    TAKEN_OVER,
+    DISCARDED
   }
 
   /**

@@ -35,6 +35,9 @@ public final class Importer {
   /** One gateway takes only so much, so a large import opens a connection for so many batches. */
   private static final int BATCHES_PER_CONNECTION = 16;
 
+  /** The protocol tells a full disk from other overload only by these words. */
+  private static final String DISK_IS_FULL = "is out of disk space";
+
   private final Database database;
   private final @Nullable ClientOptions cluster;
   private final boolean replaceRoots;
@@ -49,7 +52,7 @@ public final class Importer {
   /**
    * One that may open more connections.
    *
-   * @param notes hears of unfinished imports
+   * @param notes hears of unfinished imports, and of what the file cannot bring back
    */
   public Importer(
       Database database,
@@ -71,12 +74,33 @@ public final class Importer {
   public Result run(InputStream input, Path scratchFolder) throws IOException {
     try (Scratch scratch = new Scratch(scratchFolder)) {
       Graph graph = GraphReader.read(input, scratch, reporter);
-      database.write(tx -> checkRootsAreFree(tx, graph));
-      checkRootsFit(graph);
       Layout layout = new Layout(graph, scratch, reporter);
-      removeAfterSuccess(store(graph, layout));
+      ImportJournal journal = findCompleted(graph);
+      if (journal == null) {
+        database.write(tx -> checkRootsAreFree(tx, graph));
+        checkRootsFit(graph);
+        journal = store(graph, layout);
+      }
+      removeAfterSuccess(journal);
+      Long directory = graph.roots().get(ReservedRoots.ALTERNATIVES);
+      if (directory != null) {
+        Omissions.ofAlternatives(graph.bytes(directory, target -> target)).forEach(notes);
+      }
       return new Result(layout.liveObjects(), graph.roots().size());
     }
+  }
+
+  /** A run that was killed after it set the roots, or never heard that it had, left its journal. */
+  private @Nullable ImportJournal findCompleted(Graph graph) {
+    for (ImportJournal journal : ImportJournal.all(database)) {
+      // An undo may have taken the roots away again.
+      if (journal.hasCompleted(graph.fingerprint())
+          && database.read(View::roots).keySet().containsAll(graph.roots().keySet())) {
+        notes.accept("An earlier run has imported this file, and only had to be cleaned up.");
+        return journal;
+      }
+    }
+    return null;
   }
 
   private ImportJournal store(Graph graph, Layout layout) {
@@ -87,12 +111,12 @@ public final class Importer {
         earlier == null
             ? Loader.allocate(database, layout, reporter)
             : database.read(earlier::pages);
+    Loader loader = new Loader(graph, layout, pages, journal, reporter);
     boolean complete = false;
     try {
       if (earlier == null) {
         journal.begin(input, pages);
       }
-      Loader loader = new Loader(graph, layout, pages, journal, reporter);
       int stored = journal.takeOver();
       if (earlier != null) {
         notes.accept(
@@ -121,9 +145,14 @@ public final class Importer {
         throw keep(journal, doubt, "The cluster did not confirm a commit in time.");
       }
     } catch (UnavailableException | OverloadedException failure) {
-      throw keep(journal, failure, String.valueOf(failure.getMessage()));
+      // An outage or a busy spell passes. A disk that the import has filled stays full for
+      // everyone.
+      String cause = String.valueOf(failure.getMessage());
+      throw cause.contains(DISK_IS_FULL)
+          ? undo(journal, loader, failure)
+          : keep(journal, failure, cause);
     } catch (RuntimeException failure) {
-      throw undo(journal, failure);
+      throw undo(journal, loader, failure);
     }
     return journal;
   }
@@ -192,10 +221,11 @@ public final class Importer {
         "No root was set. To go on, import the same file again. " + journal.advice());
   }
 
-  private static CommandException undo(ImportJournal journal, RuntimeException failure) {
+  private static CommandException undo(
+      ImportJournal journal, Loader loader, RuntimeException failure) {
     String cause = String.valueOf(failure.getMessage());
     try {
-      return journal.abandon()
+      return journal.abandon(loader::isStoredIn)
           ? error(failure, cause, "Nothing was imported.")
           : error(failure, "Another run has taken over this import.", "This one has stopped.");
     } catch (KeelsonException e) {

@@ -155,7 +155,7 @@ final class Layout {
     switch (graph.kind(object)) {
       case SET -> sets.add(object);
       case DELETED -> deleted++;
-      case ORDINARY, OF_A_TABLE -> {}
+      case ORDINARY, TABLE, MEMBER -> {}
     }
   }
 

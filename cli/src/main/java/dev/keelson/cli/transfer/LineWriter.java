@@ -5,13 +5,13 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.keelson.cli.console.EscapingWriter;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
@@ -19,9 +19,11 @@ import dev.keelson.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -33,7 +35,6 @@ public final class LineWriter implements Closeable {
   private static final JsonFactory JSON =
       new JsonFactoryBuilder()
           .rootValueSeparator("")
-          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .streamWriteConstraints(
@@ -54,7 +55,9 @@ public final class LineWriter implements Closeable {
 
   /** The consumer is told of each id that is referred to. */
   LineWriter(OutputStream output, LongConsumer references) throws IOException {
-    this.out = JSON.createGenerator(output);
+    this.out =
+        JSON.createGenerator(
+            new EscapingWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8)));
     this.references = references;
   }
 
@@ -99,6 +102,9 @@ public final class LineWriter implements Closeable {
     out.writeStartObject();
     out.writeNumberField("id", id);
     Document document = exactDocument(bytes);
+    if (document == null && TableLines.belongToATable(bytes)) {
+      document = TableLines.losslessDocument(bytes);
+    }
     if (document == null) {
       out.writeBinaryField("bytes", bytes);
     } else {

@@ -1,6 +1,9 @@
 package dev.keelson.cli.transfer;
 
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.ConstraintException;
 import dev.keelson.client.Database;
+import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.txn.Tx;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -33,6 +37,9 @@ final class Loader {
 
   private static final int MAX_UNSAVED = 256;
   private static final int SET_NODES_PER_BATCH = 2048;
+
+  /** An id as the library's messages give it: "Pipe#64" or "object 64". */
+  private static final Pattern NAMED_ID = Pattern.compile("(?:#|(?<=[Oo]bject) )(\\d{1,18})\\b");
 
   private final Graph graph;
   private final Layout layout;
@@ -103,11 +110,48 @@ final class Loader {
       batches.drain();
     }
     sortSets();
+    try {
+      buildIndexes(connections.getFirst());
+    } catch (ConstraintException | IllegalArgumentException e) {
+      var error = new CommandException(withLines(String.valueOf(e.getMessage())));
+      error.initCause(e);
+      throw error;
+    }
+  }
+
+  /** Replaces the new ids in a message, which the file's author has never seen, by their lines. */
+  private String withLines(String message) {
+    return NAMED_ID
+        .matcher(message)
+        .replaceAll(
+            match -> {
+              long id = Long.parseLong(match.group(1));
+              return LongStream.range(0, graph.size())
+                  .filter(object -> idOf(object) == id)
+                  .mapToObj(object -> " on line " + graph.line(object))
+                  .findFirst()
+                  .orElse("$0");
+            });
+  }
+
+  /**
+   * Whether a root leads to these ids, or the first object exists. Neither is so after a discard.
+   */
+  boolean isStoredIn(View view) {
+    return graph.roots().entrySet().stream()
+            .anyMatch(root -> view.root(root.getKey()).orElse(0) == idOf(root.getValue()))
+        || LongStream.range(0, graph.size())
+            .filter(object -> graph.kind(object) != Graph.Kind.DELETED)
+            .limit(1)
+            .anyMatch(object -> view.get(idOf(object)) != null);
+  }
+
+  private void buildIndexes(Database database) {
     IndexBuilder.complete(
-        connections.getFirst(),
+        database,
         LongStream.range(0, graph.size())
             .map(layout::objectAt)
-            .filter(object -> graph.kind(object) == Graph.Kind.OF_A_TABLE)
+            .filter(object -> graph.kind(object).isOfATable())
             .peek(_ -> reporter.report(() -> "Building the indexes of tables"))
             .map(this::idOf)
             .iterator(),

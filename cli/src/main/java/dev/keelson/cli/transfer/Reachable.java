@@ -11,17 +11,25 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.stream.LongStream;
 
-/** The objects that one object leads to. Their ids are kept in scratch files. */
+/**
+ * The objects that one object leads to. Their ids are kept in scratch files. A member brings the
+ * definition of its table along, but only a reference to a table brings all its members.
+ */
 final class Reachable {
   private static final int BATCH = 1024;
 
   private final Snapshot snapshot;
   private final IdSet found;
+
+  /** Those that have been put in the queue. A definition that only members name is not. */
+  private final IdSet followed;
+
   private final DiskLongs queue;
 
   Reachable(Snapshot snapshot, long start, Scratch scratch, Reporter reporter) throws IOException {
     this.snapshot = snapshot;
     found = new IdSet(scratch);
+    followed = new IdSet(scratch);
     queue = scratch.longs();
     add(start);
     for (long next = 0; next < queue.size(); ) {
@@ -35,6 +43,11 @@ final class Reachable {
             if (Membership.isDefinition(bytes)) {
               TableReader.of(snapshot).forEachMember(id, this::add);
             } else if (document != null) {
+              long table = Membership.tableOf(bytes);
+              if (Ids.isValid(table)) {
+                found.add(table);
+                document.fields().remove(Membership.FIELD);
+              }
               addTargets(document.fields());
             }
             reporter.report(() -> "Found %,d objects".formatted(queue.size()));
@@ -75,7 +88,8 @@ final class Reachable {
   }
 
   private void add(long id) {
-    if (Ids.isValid(id) && found.add(id)) {
+    if (Ids.isValid(id) && followed.add(id)) {
+      found.add(id);
       queue.add(id);
     }
   }

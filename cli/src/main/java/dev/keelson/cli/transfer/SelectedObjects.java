@@ -3,18 +3,24 @@ package dev.keelson.cli.transfer;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.work.ExportedAlternatives;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -28,16 +34,20 @@ final class SelectedObjects {
 
   private static final int TYPES_TO_SUGGEST = 20;
 
+  private final Snapshot snapshot;
   private final Selection selection;
   private final Reporter reporter;
   private final Consumer<Snapshot.Visitor> candidates;
   private final Map<String, Long> roots;
   private final TreeSet<String> otherTypes = new TreeSet<>();
+  private final Set<String> omissions = new LinkedHashSet<>();
   private long visited;
 
   SelectedObjects(
       Database database, Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
       throws IOException {
+    UnfinishedRestore.refuse(snapshot);
+    this.snapshot = snapshot;
     this.selection = selection;
     this.reporter = reporter;
     String root = selection.root();
@@ -94,17 +104,12 @@ final class SelectedObjects {
     visited = 0;
     candidates.accept(
         (id, bytes) -> {
-          boolean isDefinition = Membership.isDefinition(bytes);
-          if (Membership.isInternal(bytes) && !isDefinition) {
+          if (Membership.isInternal(bytes) && !Membership.isDefinition(bytes)) {
             return; // An import builds the indexes of tables anew.
           }
           if (hasWantedType(bytes)) {
             try {
-              visitor.visit(
-                  id,
-                  isDefinition
-                      ? TableForms.installed().definitions().decode(bytes).detached().encode()
-                      : bytes);
+              visitor.visit(id, asExported(id, bytes));
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -124,6 +129,24 @@ final class SelectedObjects {
                       ? ""
                       : " The types include " + String.join(", ", otherTypes) + "."));
     }
+  }
+
+  private byte[] asExported(long id, byte[] stored) {
+    if (Membership.isDefinition(stored)) {
+      TableDefinition table = TableForms.installed().definitions().decode(stored);
+      omissions.addAll(Omissions.ofTable(id, table));
+      return table.detached().encode();
+    } else if (id == roots.getOrDefault(ReservedRoots.ALTERNATIVES, 0L)) {
+      byte[] directory = ExportedAlternatives.withoutEnded(snapshot, id, stored);
+      omissions.addAll(Omissions.ofAlternatives(directory));
+      return directory;
+    }
+    return stored;
+  }
+
+  /** The {@link Omissions} among the objects that have been visited. */
+  List<String> omissions() {
+    return List.copyOf(omissions);
   }
 
   /** Visits the objects as they are stored, whatever their type. */

@@ -2,6 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,20 +17,32 @@ public final class Verifier {
   public static TableCheck.Totals run(
       Database database, Path scratchFolder, Reporter reporter, Consumer<String> faults)
       throws IOException {
+    UnfinishedRestore.refuse(database);
     try (Scratch scratch = new Scratch(scratchFolder);
         Snapshot snapshot = database.snapshot()) {
       var objects = new SelectedObjects(database, snapshot, Selection.ALL, scratch, reporter);
       AtomicLong read = new AtomicLong();
-      return TableCheck.run(
-          snapshot,
-          visitor ->
-              objects.forEachStored(
-                  (id, bytes) -> {
-                    visitor.visit(id, bytes);
-                    read.incrementAndGet();
-                    reporter.report(() -> "Read %,d objects".formatted(read.get()));
-                  }),
-          faults);
+      IdSet strays = new IdSet(scratch);
+      AtomicLong strayCount = new AtomicLong();
+      TableCheck.Totals totals =
+          TableCheck.run(
+              snapshot,
+              visitor ->
+                  objects.forEachStored(
+                      (id, bytes) -> {
+                        visitor.visit(id, bytes);
+                        if (TableLines.hasStrayMark(bytes) && strays.add(id)) {
+                          strayCount.incrementAndGet();
+                          faults.accept(
+                              "Object %d has the field \"%s\", but is in no table. Import its file again, or an export of this database"
+                                  .formatted(id, Membership.FIELD));
+                        }
+                        read.incrementAndGet();
+                        reporter.report(() -> "Read %,d objects".formatted(read.get()));
+                      }),
+              faults);
+      return new TableCheck.Totals(
+          totals.tables(), totals.members(), totals.entries(), totals.faults() + strayCount.get());
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.Root;
+import dev.keelson.objects.Shared;
 import dev.keelson.objects.Table;
 import dev.keelson.testkit.TestDatabase;
 import java.io.ByteArrayInputStream;
@@ -20,6 +21,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -131,7 +134,8 @@ class TableTransferTest {
                           n -> tx.delete(tx.root(FIRST).find(tx, TAG, "more" + n).orElseThrow())));
         };
     assertThatThrownBy(() -> load(file, whileBuilding(MOST, rival)))
-        .isInstanceOf(CommandException.class);
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("Another run");
     assertThat(check(to)).isEqualTo(new TableCheck.Totals(3, 804, 2404, 0));
   }
 
@@ -182,5 +186,158 @@ class TableTransferTest {
 
   private TableCheck.Totals check(Keelson db) throws IOException {
     return Verifier.run(db.raw(), scratch, Reporter.SILENT, _ -> {});
+  }
+
+  @Test
+  void aMemberNeedNotSayThatItsTableIsInAList() throws IOException {
+    load(
+        export(Selection.ALL)
+            .replace("\"arrays\":\"lists\",\"value\":{\"@table", "\"value\":{\"@table"));
+    assertThat(check(to)).isEqualTo(check(from));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'t'",
+        "null",
+        "{'$ref':'t'}",
+        "[{'$ref':'t'}]",
+        "[{'$ref':'gone'}]",
+        "[{'$ref':'t'},1]"
+      })
+  void aMemberOfWhatIsNoTableIsRefusedByLine(String table) throws IOException {
+    String file =
+        """
+        {'id':'t','type':'Valve','value':{}}
+        {'id':'a','type':'Valve','value':{'@table':%s}}
+        {'id':'gone','deleted':true}
+        """
+            .formatted(table)
+            .replace('\'', '"');
+    assertThatThrownBy(() -> load(file)).hasMessageContainingAll("line 2", "@table");
+    assertIsEmpty();
+  }
+
+  @Test
+  void checkFindsAnObjectThatNamesATableAndIsNoMember() throws IOException {
+    long id =
+        from.raw()
+            .update(
+                tx -> {
+                  // Format 1, in which an array does not say that it is a list.
+                  String stray =
+                      "d94b45830164"
+                          + hex("Pipe")
+                          + "a166"
+                          + hex("@table")
+                          + "81d8271b%016x".formatted(tx.root("first").orElseThrow());
+                  return tx.create(HexFormat.of().parseHex(stray));
+                });
+    List<String> faults = new ArrayList<>();
+    assertThat(Verifier.run(from.raw(), scratch, Reporter.SILENT, faults::add).faults()).isOne();
+    assertThat(faults.getFirst()).contains("Object " + id, "@table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberInAnotherSpellingOfCborStaysAMember(boolean asBytes) throws IOException {
+    long id = respell("66" + hex("first7"), "7806" + hex("first7"));
+    String file = export(Selection.ALL);
+    String bytes = from.raw().read(view -> Base64.getEncoder().encodeToString(view.get(id)));
+    load(
+        asBytes
+            ? file.replaceFirst("(\\{\"id\":" + id + ",).*", "$1\"bytes\":\"" + bytes + "\"}")
+            : file);
+    assertThat(check(to)).isEqualTo(check(from));
+  }
+
+  @Test
+  void aMemberWhoseIdsCannotBeChangedIsRefusedByLine() throws IOException {
+    respell("66" + hex("first7"), "d82066" + hex("first7"));
+    String file = export(Selection.ALL);
+    assertThatThrownBy(() -> load(file)).hasMessageContainingAll("line ", "table");
+    assertIsEmpty();
+  }
+
+  /** Replaces some bytes of one pipe, and returns its id. */
+  private long respell(String old, String next) {
+    long id = from.read(view -> view.root(FIRST).find(view, TAG, "first7").orElseThrow().id());
+    HexFormat hex = HexFormat.of();
+    from.raw().write(tx -> tx.put(id, hex.parseHex(hex.formatHex(tx.get(id)).replace(old, next))));
+    return id;
+  }
+
+  private static String hex(String text) {
+    return HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void aBrokenConstraintNamesItsLines() throws IOException {
+    List<String> lines =
+        export(Selection.ALL).replace("\"second399\"", "\"second1\"").lines().toList();
+    String[] twins =
+        IntStream.range(0, lines.size())
+            .filter(n -> lines.get(n).contains("\"second1\""))
+            .mapToObj(n -> "Pipe on line " + (n + 1) + " ")
+            .toArray(String[]::new);
+    assertThat(twins).hasSize(2);
+    assertThatThrownBy(() -> load(String.join("\n", lines))).hasMessageContainingAll(twins);
+  }
+
+  record Deck(List<Ref<Pipe>> pipes, List<Ref<Deck>> below, List<Table<Pipe>> tables) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherMembersAreExportedAndCopiedOnlyIfAFieldLeadsToTheirTable(boolean leads)
+      throws IOException {
+    Ref<Deck> top =
+        from.update(
+            tx -> {
+              Table<Pipe> pipes = tx.root(FIRST);
+              // The walk meets the table through its member before it comes to this field.
+              Ref<Deck> lowest =
+                  tx.create(new Deck(List.of(), List.of(), leads ? List.of(pipes) : List.of()));
+              Ref<Deck> lower = tx.create(new Deck(List.of(), List.of(lowest), List.of()));
+              var deck =
+                  new Deck(
+                      pipes.find(tx, TAG, "first7").stream().toList(), List.of(lower), List.of());
+              return tx.root(Root.of("deck", Deck.class), () -> tx.create(deck));
+            });
+    var taken = leads ? new TableCheck.Totals(2, 404, 1204, 0) : new TableCheck.Totals(2, 2, 4, 0);
+    load(export(new Selection("deck", null, null)));
+    assertThat(check(to)).isEqualTo(taken);
+
+    from.copy(top, Root.of("copy", Deck.class), Shared.NOTHING);
+    assertThat(check(from))
+        .isEqualTo(new TableCheck.Totals(5, 804 + taken.members(), 2404 + taken.entries(), 0));
+  }
+
+  @Test
+  void aCopyMayShareAMemberOfATableThatNoFieldLeadsTo() throws IOException {
+    Ref<Pipe> pipe = from.read(view -> view.root(FIRST).find(view, TAG, "first7").orElseThrow());
+    Ref<Pipe> copy = from.copy(pipe, Root.of("copy", Pipe.class), Shared.NOTHING.and(Valve.class));
+    assertThat(from.<Pipe>read(view -> view.get(copy)))
+        .isEqualTo(from.<Pipe>read(view -> view.get(pipe)));
+    assertThat(check(from)).isEqualTo(new TableCheck.Totals(4, 805, 2407, 0));
+  }
+
+  @Test
+  void aStoppedRunDoesNotRemoveBesideWhoeverDiscardsIt() throws IOException {
+    String file = largerExport();
+    Reporter pause =
+        _ -> {
+          throw new InternalError("paused");
+        };
+    Runnable beginDiscard =
+        () ->
+            assertThatThrownBy(() -> ImportJournal.all(to.raw()).getFirst().remove(pause))
+                .hasMessage("paused");
+    assertThatThrownBy(() -> load(file, whileBuilding(MOST, beginDiscard)))
+        .hasMessageContaining("Nothing was imported");
+
+    assertThat(ImportJournal.all(to.raw())).hasSize(1);
+    ImportJournal.all(to.raw()).getFirst().remove(Reporter.SILENT);
+    assertIsEmpty();
   }
 }

@@ -643,4 +643,33 @@ class TransferTest {
     assertThat(export(db, SILENT)).hasLineCount(4).contains("rival");
     assertThat(stored(db)).hasSize(1);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImportThatWasKilledAfterItsLastCommitIsNotRepeated(boolean replaceRoots)
+      throws IOException {
+    byte[] file = ring(5).getBytes(UTF_8);
+    Reporter killer =
+        status -> {
+          if (status.get().startsWith("Stored")) {
+            throw new InternalError("killed");
+          }
+        };
+    assertThatThrownBy(() -> load(db, file, killer)).hasMessage("killed");
+    long link =
+        stored(db).entrySet().stream()
+            .filter(object -> isOfType(object.getValue(), "Link"))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    ImportJournal journal = journalIn(db);
+    assertThat(journal.takeOver()).isOne();
+    journal.complete(tx -> tx.setRoot("first", link));
+
+    assertThat(
+            new Importer(db.raw(), replaceRoots, SILENT)
+                .run(new ByteArrayInputStream(file), scratch))
+        .isEqualTo(new Importer.Result(5, 1));
+    assertThat(stored(db)).hasSize(5).containsKey(link);
+  }
 }

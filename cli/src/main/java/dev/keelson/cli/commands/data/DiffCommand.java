@@ -7,6 +7,7 @@ import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.transfer.LineWriter;
+import dev.keelson.cli.transfer.UnfinishedRestore;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
 import dev.keelson.client.internal.table.Membership;
@@ -50,6 +51,7 @@ public final class DiffCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     try (Database database = connection.connect()) {
+      UnfinishedRestore.refuse(database);
       History history = database.history();
       Iterator<History.Change> changes =
           history

@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.data;
 
+import static dev.keelson.cli.console.Printable.printable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -7,16 +9,21 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.console.EscapingWriter;
 import dev.keelson.cli.console.FileOrStream;
+import dev.keelson.cli.console.StandardOutput;
 import dev.keelson.cli.deploy.PrivateFiles;
 import dev.keelson.cli.transfer.Exporter;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.cli.transfer.Selection;
+import dev.keelson.cli.transfer.UnfinishedRestore;
 import dev.keelson.client.Database;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -82,6 +89,7 @@ public final class ExportCommand extends Subcommand {
         .printf(
             "Exported %s as of commit %d.%n",
             TransferOptions.summary(result.objects(), result.roots()), result.commitNumber());
+    result.omissions().forEach(omission -> err().println(printable(omission)));
     if (result.plainObjects() > 0) {
       err()
           .printf(
@@ -133,11 +141,18 @@ public final class ExportCommand extends Subcommand {
 
   private Exporter.Result export(OutputStream output, Reporter reporter) throws IOException {
     try (Database database = connection.connect()) {
+      UnfinishedRestore.refuse(database);
       var selection =
           new Selection(root, type, at == null ? null : at.commitIn(database.history()));
       return csv
-          ? Exporter.csv(database, selection, output, transfer.scratch, reporter)
+          ? Exporter.csv(database, selection, csvWriter(output), transfer.scratch, reporter)
           : Exporter.run(database, selection, output, transfer.scratch, reporter);
     }
+  }
+
+  /** CSV has no escapes, so a file or a pipe gets the exact text, and only a terminal does not. */
+  private Writer csvWriter(OutputStream output) {
+    Writer exact = new OutputStreamWriter(output, UTF_8);
+    return target.file() == null && StandardOutput.isTerminal() ? new EscapingWriter(exact) : exact;
   }
 }

@@ -6,10 +6,12 @@ import dev.keelson.cli.commands.ObjectNames;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.transfer.LineWriter;
+import dev.keelson.cli.transfer.UnfinishedRestore;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public final class GetCommand extends Subcommand {
   public Integer call() throws IOException {
     try (Database database = connection.connect();
         LineWriter writer = new LineWriter(out(), !json)) {
+      if (!names.equals(List.of(ReservedRoots.UNFINISHED_RESTORE))) {
+        UnfinishedRestore.refuse(database);
+      }
       for (Found found : findAll(database)) {
         writer.object(found.id(), found.bytes());
       }

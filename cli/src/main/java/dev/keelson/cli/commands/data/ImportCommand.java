@@ -1,5 +1,7 @@
 package dev.keelson.cli.commands.data;
 
+import static dev.keelson.cli.console.Printable.printable;
+
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.CommandException;
@@ -50,7 +52,8 @@ public final class ImportCommand extends Subcommand {
         InputStream text = file != null && TransferOptions.isGzip(file) ? gunzip(input) : input;
         Database database = Database.connect(options())) {
       Importer.Result result =
-          new Importer(database, options(), replaceRoots, job, err()::println)
+          new Importer(
+                  database, options(), replaceRoots, job, note -> err().println(printable(note)))
               .run(text, transfer.scratch);
       out().printf("Imported %s.%n", TransferOptions.summary(result.objects(), result.roots()));
       if (result.roots() == 0 && result.objects() > 0) {

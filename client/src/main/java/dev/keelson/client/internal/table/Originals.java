@@ -10,12 +10,16 @@ import dev.keelson.client.internal.index.TreeScan;
 import dev.keelson.protocol.Ids;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
-/** The objects that a copy takes: all that one leads to, short of those that stay shared. */
+/**
+ * The objects that a copy takes: all that one leads to, short of those that stay shared. A member
+ * brings the definition of its table along, but only a reference to a table brings all its members.
+ */
 final class Originals {
   private static final int OBJECTS_A_FETCH = 8192;
 
@@ -31,6 +35,10 @@ final class Originals {
   private final View view;
   private final Copier.Shared shared;
   private final PageMasks met = new PageMasks();
+
+  /** By table, one of its members that stays shared although the table does not. */
+  private final Map<Long, Long> sharedMembers = new TreeMap<>();
+
   private LongStream.Builder next = LongStream.builder();
 
   Originals(View view, long start, Copier.Shared shared) {
@@ -44,6 +52,22 @@ final class Originals {
         view.prefetch(ids);
         LongStream.of(ids).forEach(this::visit);
       }
+    }
+    sharedMembers.forEach(this::checkIsNotCopiedWhole);
+  }
+
+  private void checkIsNotCopiedWhole(long table, long member) {
+    if (met.contains(table) && view.get(member) instanceof byte[] value) {
+      throw new IllegalArgumentException(
+          "%s#%d is to stay shared, but is in Table#%d. A table is copied or shared with all its members, so share the table."
+              .formatted(forms.typeOf(value), member, table));
+    }
+  }
+
+  private void take(long id, byte[] value) {
+    if (!objects.contains(id)) {
+      objects.add(id);
+      bytes.merge(Ids.page(id), (long) value.length, Long::sum);
     }
   }
 
@@ -67,21 +91,22 @@ final class Originals {
       return;
     } else if (shared.ids().contains(id) || shared.types().contains(forms.typeOf(value))) {
       if (table != 0) {
-        throw new IllegalArgumentException(
-            "%s#%d is to stay shared, but is in Table#%d. A table is copied or shared with all its members, so share the table."
-                .formatted(forms.typeOf(value), id, table));
+        sharedMembers.putIfAbsent(table, id);
       }
       return;
     }
-    objects.add(id);
-    bytes.merge(Ids.page(id), (long) value.length, Long::sum);
+    take(id, value);
+    if (table != 0 && !objects.contains(table) && view.get(table) instanceof byte[] definition) {
+      take(table, definition);
+    }
     if (Membership.isDefinition(value)) {
       TableReader.of(view).forEachMember(id, this::meet);
     } else if (forms.typeOf(value).equals(IndexId.SET)) {
       sets.add(id);
       membersOf(id).forEach(this::meet);
     } else {
-      LongStream.of(forms.references(value)).forEach(this::meet);
+      // A member's first reference is its mark.
+      LongStream.of(forms.references(value)).skip(table == 0 ? 0 : 1).forEach(this::meet);
     }
   }
 

@@ -1,0 +1,30 @@
+package dev.keelson.cli.transfer;
+
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableDefinition.State;
+import dev.keelson.client.internal.work.ExportedAlternatives;
+import java.util.List;
+
+/** Names what a database has and an import of its export will lack, in a sentence for each. */
+final class Omissions {
+  private Omissions() {}
+
+  static List<String> ofAlternatives(byte[] directory) {
+    return ExportedAlternatives.namesIn(directory).stream()
+        .map(
+            name ->
+                "Not carried over: the edits of the alternative \"%s\", which rest on the old ids. Merge it before the export, or use a backup."
+                    .formatted(name))
+        .toList();
+  }
+
+  static List<String> ofTable(long id, TableDefinition table) {
+    return table.indexes().stream()
+        .filter(index -> index.state() == State.BUILDING || index.state() == State.SWEEPING)
+        .map(
+            index ->
+                "Not carried over: the %s of Table#%d, which is still being built. Add it again after the import."
+                    .formatted(index.spec(), id))
+        .toList();
+  }
+}
