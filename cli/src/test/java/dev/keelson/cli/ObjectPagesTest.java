@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
+import dev.keelson.client.Database;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
@@ -19,8 +20,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -143,6 +146,35 @@ class ObjectPagesTest {
       assertThat(get(node, "/history.json?id=" + tank.id()).body()).contains("ada\\u009B");
       assertThat(browse("http://" + node + "/objects?id=+%23" + tank.id() + "+"))
           .contains("<q>first</q>");
+    }
+  }
+
+  @Test
+  void beforeTheHistoryBeginsOnlyBaselinesAreShown() throws Exception {
+    try (LocalCluster cluster =
+            Clusters.started(
+                scratch.resolve("cluster"), Clusters.small(1).withDiskLimitBytes(200 << 20));
+        Database db =
+            Database.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
+      long id = db.update(tx -> tx.create(new byte[] {1}));
+      long kept = db.history().keep("first").commit();
+      long expired = db.write(tx -> tx.put(id, new byte[] {2}));
+      long deletion = db.write(tx -> tx.delete(id));
+      long filler = db.update(tx -> tx.createApart(new byte[0]));
+      Random random = new Random(1);
+      while (db.history().oldest() <= deletion) {
+        byte[] value = new byte[1 << 20];
+        random.nextBytes(value);
+        db.write(tx -> tx.overwrite(filler, value));
+      }
+
+      String at = "/objects.json?ids=" + id + "&at=";
+      assertThat(get(cluster.address(1), at + kept).body()).contains("AQ==");
+      assertThat(get(cluster.address(1), at + expired).body())
+          .isEqualTo("The history no longer reaches back to commit " + expired);
+      assertThat(get(cluster.address(1), "/history.json?id=" + id).body())
+          .contains("expired", "\"commit\":" + deletion + ",")
+          .doesNotContain("\"commit\":" + expired + ",");
     }
   }
 
