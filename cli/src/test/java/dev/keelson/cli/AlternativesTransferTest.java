@@ -8,6 +8,7 @@ import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
@@ -123,5 +124,18 @@ class AlternativesTransferTest extends RestoreFixture {
     assertThat(connect(other.options()).alternatives())
         .extracting(Alternative::name)
         .containsExactly("trial");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KeelsonException.class)
+  void anImportedOneHasItsEdits() throws IOException {
+    Cluster original = cluster(1);
+    connect(original.options()).alternative("trial").write("create", tx -> tx.create(VALUE));
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, original.at()).succeeds();
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+
+    assertThat(connect(other.options()).viewAlternative("trial").edits()).hasSize(1);
   }
 }
