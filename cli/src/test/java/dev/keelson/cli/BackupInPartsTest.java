@@ -11,6 +11,7 @@ import dev.keelson.cli.backup.Meter;
 import dev.keelson.cli.backup.Restore;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.AdminClient;
@@ -125,6 +126,21 @@ class BackupInPartsTest extends RestoreFixture {
     keelson("restore", SOME, again, target.at()).succeeds();
     keelson("promote", GONE, target.at()).succeeds();
     assertThat(contentOf(connect(target.options()))).isEqualTo(expected);
+  }
+
+  @Test
+  void theCommitOfTheLatestBeginStaysPinnedForLateParts() {
+    try (Admin admin = Admin.connect(old.options())) {
+      for (int night = 0; night < 2; night++) {
+        change();
+        long commit = Long.parseLong(keelson("backup", "begin", old.at()).succeeds().strip());
+        assertThat(admin.pins())
+            .filteredOn(pins -> pins.client() == 1)
+            .extracting(Admin.Pins::oldest)
+            .containsExactly(commit);
+      }
+    }
+    keelson("pins", "--drop", "0000000000000001", old.at()).succeeds();
   }
 
   /** Takes the parts one by one, with commits between them. */

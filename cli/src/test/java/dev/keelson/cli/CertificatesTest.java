@@ -73,6 +73,26 @@ class CertificatesTest {
   }
 
   @Test
+  void aReadersUpdateThatKeepsConflictingIsDenied() {
+    Path reader = Clusters.issue(cluster, "rosa", "reader", scratch.resolve("rosa"));
+    try (Database admin = Database.connect(cluster.clientOptions());
+        Database db = Database.connect(cluster.clientOptions().withCredentials(reader))) {
+      long id = admin.update(tx -> tx.create(new byte[] {1}));
+      assertThatThrownBy(
+              () ->
+                  db.update(
+                      tx -> {
+                        byte[] next = {(byte) (tx.get(id)[0] + 1)};
+                        return CompletableFuture.supplyAsync(
+                                () -> admin.write(other -> other.put(id, next)))
+                            .join();
+                      }))
+          .isInstanceOf(AccessDeniedException.class)
+          .hasMessageContaining("must reserve");
+    }
+  }
+
+  @Test
   void aRevokedWatcherThatMakesNoCallHearsNothingMore() throws IOException {
     try (Database admin = Database.connect(cluster.clientOptions());
         RawClient reader = new RawClient(cluster.address(1), issue("rita", "rita", DAY))) {
@@ -85,7 +105,8 @@ class CertificatesTest {
 
       revoke("rita");
       admin.write(tx -> tx.put(id, new byte[] {3}));
-      assertThat(reader.read()).isEqualTo(new Answer(0, null, new Reply.Revoked()));
+      assertThat(reader.read())
+          .isEqualTo(new Answer(0, null, new Reply.Revoked(List.of(cluster.folder().database()))));
       Answer last = reader.read();
       assertThat(last.changes()).isNull();
       assertThat(((Reply.Refused) last.reply()).message()).contains("rita", "revoked");

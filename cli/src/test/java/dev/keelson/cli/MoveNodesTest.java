@@ -4,8 +4,6 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.console.Waiting;
-import dev.keelson.client.Admin;
-import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
@@ -62,9 +60,7 @@ class MoveNodesTest {
     List<String> next = newAddresses();
     start(next, 1, 2);
     move(next).failsWith(next.get(2));
-    try (Admin admin = Admin.connect(ClientOptions.of(next.getFirst()))) {
-      next.subList(0, 2).forEach(admin::vouch);
-    }
+    keelson("vouch", 1, 2, "--cluster", String.join(",", next)).succeeds();
     move(next.subList(0, 2)).succeeds();
 
     start(next, 3);

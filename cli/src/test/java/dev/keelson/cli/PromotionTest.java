@@ -300,6 +300,196 @@ class PromotionTest extends RestoreFixture {
     }
   }
 
+  @Test
+  void noNodeRetiresUnlessAllCan() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    for (int node : old.folder().nodes()) {
+      Path obstacle = Files.createDirectory(old.folder().config(node).data().resolve("retired"));
+      keelson("promote", ABANDON, target.at()).failsWith("Nothing was retired");
+      Files.delete(obstacle);
+      connect(old.options()).write(tx -> tx.create(VALUE));
+    }
+    restart(old);
+  }
+
+  @Test
+  void aSuspendedOriginalServesReadsAndCommitsOnlyOnceResumedOrRestarted() throws IOException {
+    Cluster live = cluster(3);
+    long identity = live.folder().database();
+    Database db = connect(live.options());
+    Database late = connect(live.options().withTimeout(BRIEF));
+    long number = db.write(tx -> tx.create(VALUE));
+    try (AdminClient admin = AdminClient.connect(live.options())) {
+      live.addresses().forEach(node -> admin.suspend(node, identity, 7));
+      live.addresses().forEach(node -> admin.resume(node, 8));
+      assertThatThrownBy(() -> admin.suspend(live.addresses().getFirst(), identity, 8))
+          .hasMessageContaining("another restore");
+      assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
+          .isInstanceOf(KeelsonException.class);
+      assertThat(db.<Long>read(View::commitNumber)).isEqualTo(number);
+      assertThat(admin.status(live.addresses().getFirst()).waiting())
+          .anyMatch(line -> line.contains("suspended"));
+
+      live.addresses().forEach(node -> admin.resume(node, 7));
+      db.write(tx -> tx.create(VALUE));
+      live.addresses().forEach(node -> admin.suspend(node, identity, 7));
+    }
+    restart(live);
+    db.write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void anInterruptedPromotionIsFinishedByTheNext() throws IOException {
+    Cluster old = cluster(3);
+    Database late = connect(old.options().withTimeout(BRIEF));
+    Cluster target = rehearsalOf(old, backup(old));
+    long identity = old.folder().database();
+    long successor = target.folder().database();
+    try (AdminClient admin = AdminClient.connect(old.options())) {
+      old.addresses().forEach(node -> admin.suspend(node, identity, successor));
+      admin.retire(old.addresses().getFirst(), identity, successor, 0);
+    }
+    assertRetired(old, 0);
+    assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
+        .isInstanceOf(KeelsonException.class);
+    keelson("promote", GONE, target.at()).succeeds();
+    assertRetired(old);
+  }
+
+  @Test
+  void noWordPassesOverANodeThatAcceptsAConnectionAndHangs() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    old.stop();
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(Addresses.resolve(old.addresses().getFirst()));
+      keelson("promote", GONE, ABANDON, target.at()).failsWith("These nodes run");
+    }
+  }
+
+  @Test
+  void aBaselineNamedAfterTheBackupIsNotGivenUpUnasked() throws IOException {
+    Cluster old = cluster(1);
+    Database original = connect(old.options());
+    original.write(tx -> tx.create(VALUE));
+    original.history().keep("approved");
+    Cluster target = rehearsalOf(old, backup(old));
+    original.history().keep("delivered");
+    keelson("promote", target.at()).failsWith("lacks: \"delivered\".");
+    keelson("baseline", "drop", "delivered", old.at()).succeeds();
+    keelson("promote", target.at()).succeeds();
+  }
+
+  @Test
+  void aRehearsalThatHasDroppedABaselineHasChanged() throws IOException {
+    Cluster old = cluster(1);
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    keelson("baseline", "keep", "approved", old.at()).succeeds();
+    Cluster target = rehearsalOf(old, backup(old));
+    old.stop();
+    keelson("baseline", "drop", "approved", "--rehearsal", target.at()).succeeds();
+    restart(target);
+    keelson("promote", GONE, target.at()).failsWith("--keep-changes");
+    keelson("promote", GONE, "--keep-changes", target.at()).succeeds();
+  }
+
+  @Test
+  void commitsThatRepeatTheBackupsNumbersAreNotGivenUpUnasked() throws IOException {
+    Cluster old = cluster(1);
+    Path data = old.folder().config(1).data();
+    Path earlier = scratch.resolve("earlier");
+    old.stop();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, earlier.resolve(data.relativize(file)));
+      }
+    }
+    restart(old);
+    try (Database lost = Database.connect(old.options())) {
+      IntStream.range(0, 5).forEach(_ -> lost.write(tx -> tx.create(VALUE)));
+    }
+    Cluster target = rehearsalOf(old, backup(old));
+    old.stop();
+    Files.move(data, scratch.resolve("lost"));
+    Files.move(earlier, data);
+    restart(old);
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    keelson("promote", target.at()).failsWith("commits that the backup lacks");
+  }
+
+  @Test
+  void aNameThatOnlyTheOriginalKnowsToBeRevokedStaysOut() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster target = rehearsalOf(old, backup(old));
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("ann");
+    }
+    keelson("promote", target.at()).succeeds();
+    assertDenied(target, ann);
+    assertThat(target.folder().revoked()).contains("ann");
+  }
+
+  @Test
+  void theKeyOfANodeThatIsLeftBehindOpensNothing() throws IOException {
+    Cluster old = cluster(1);
+    assertDenied(restored(old, backup(old)), old.folder().config(1).credentials());
+  }
+
+  @Test
+  void aSitesKeyOpensNothingUntilTheSiteIsAddedAgain() throws IOException {
+    Cluster old = cluster(1);
+    for (String site : List.of("busan", "ulsan")) {
+      keelson("site", "add", site, addresses(1), "--folder", old.folder().path(), old.at())
+          .succeeds();
+    }
+    Path key = old.folder().path().resolve("site-busan/credentials");
+    Cluster target = restored(old, backup(old));
+    assertDenied(target, key);
+
+    String folder = "--folder=" + target.folder().path();
+    keelson("site", "add", "busan", addresses(1), folder, target.at()).succeeds();
+    connect(target.options().withCredentials(key));
+    keelson("site", "remove", "ulsan", folder, target.at()).succeeds();
+  }
+
+  @Test
+  void onlyItsOwnDatabaseOrARestoreOfThatErasesACacheFile() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path file = scratch.resolve("ann.cache");
+    try (Database db = Database.connect(old.options().withCredentials(ann).withCacheFile(file))) {
+      db.write(tx -> tx.create(VALUE));
+    }
+    long saved = Files.size(file);
+    Cluster other = start(addresses(1), "--authority-from=" + old.folder().path(), "--empty");
+    visitOnceRevoked(other, ann, file);
+    assertThat(Files.size(file)).isGreaterThanOrEqualTo(saved);
+    visitOnceRevoked(restored(old, backup(old)), ann, file);
+    assertThat(Files.size(file)).isLessThan(saved);
+  }
+
+  private static void visitOnceRevoked(Cluster cluster, Path ann, Path cacheFile) {
+    try (Admin admin = Admin.connect(cluster.options())) {
+      admin.revoke("ann");
+    }
+    assertThatThrownBy(
+            () -> {
+              try (Database db =
+                  Database.connect(
+                      cluster.options().withCredentials(ann).withCacheFile(cacheFile))) {
+                db.write(tx -> tx.create(VALUE));
+              }
+            })
+        .isInstanceOf(AccessDeniedException.class);
+  }
+
+  private void assertDenied(Cluster cluster, Path credentials) {
+    assertThatThrownBy(() -> connect(cluster.options().withCredentials(credentials)))
+        .isInstanceOf(AccessDeniedException.class);
+  }
+
   private static void greetAll(ServerSocket server, byte[] preamble) {
     while (!server.isClosed()) {
       try (Socket caller = server.accept()) {

@@ -455,7 +455,7 @@ class RestoreTest extends RestoreFixture {
     old.stop();
     keelson("promote", GONE, folder, target.at()).succeeds();
     assertThatThrownBy(() -> connect(bob)).isInstanceOf(AccessDeniedException.class);
-    assertThat(target.folder().revoked()).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(target.folder().revoked()).containsExactlyInAnyOrder("ann", "bob", "node-1");
   }
 
   @Test
@@ -577,8 +577,8 @@ class RestoreTest extends RestoreFixture {
     issue(old, "ann", "ann");
     Cluster live = restored(old, backup(old));
     keelson("credentials", "revoke", "ann", "--folder", old.folder().path(), live.at()).succeeds();
-    assertThat(old.folder().revoked()).containsExactly("ann");
-    assertThat(live.folder().revoked()).containsExactly("ann");
+    assertThat(old.folder().revoked()).containsExactly("node-1", "ann");
+    assertThat(live.folder().revoked()).containsExactly("node-1", "ann");
   }
 
   @Test

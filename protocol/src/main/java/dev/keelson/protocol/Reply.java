@@ -151,6 +151,7 @@ public sealed interface Reply {
    * @param source names the backup that it came from, or is empty
    * @param restoredAt the last commit of its restore, or 0
    * @param nextPages by shard, the first page that was never handed out
+   * @param baselinesChanged whether it is a rehearsal that has named or dropped a baseline
    */
   @Tag(28)
   record Described(
@@ -163,7 +164,8 @@ public sealed interface Reply {
       List<String> gateways,
       List<Long> nextPages,
       List<String> revoked,
-      List<Epoch> epochs)
+      List<Epoch> epochs,
+      @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged)
       implements Reply {
     /** A leader's term, and the commit number that it started from. */
     public record Epoch(long epoch, long startNumber) {}
@@ -174,6 +176,7 @@ public sealed interface Reply {
    * node cannot tell which of its last entries were acknowledged, so all of them count.
    *
    * @param members also those that the last entries would remove
+   * @param details null from a node of 0.5.0, which cannot be suspended either
    */
   @Tag(30)
   record OwnLog(
@@ -183,9 +186,14 @@ public sealed interface Reply {
       boolean rehearsal,
       String source,
       long commitNumber,
-      List<Member> members)
+      List<Member> members,
+      @Since(value = FormatVersion.V0_6, droppable = true) @Nullable Details details)
       implements Reply {
     public record Member(int node, String address) {}
+
+    /** What the commit number does not show. */
+    public record Details(
+        List<Described.Epoch> epochs, List<Baselines.Entry> baselines, List<String> revoked) {}
   }
 
   /**
@@ -312,9 +320,20 @@ public sealed interface Reply {
   @Tag(71)
   record Crowded(int millis, int updates, boolean refuses) implements Reply {}
 
-  /** Sent unasked, before the refusal that ends the session: the client's name is revoked. */
+  /**
+   * Sent unasked, before the refusal that ends the session: the client's name is revoked.
+   *
+   * @param databases the one that says so, and those that it was restored from. A node of 0.5.0
+   *     names none.
+   */
   @Tag(73)
-  record Revoked() implements Reply {}
+  record Revoked(@Since(value = FormatVersion.V0_6, droppable = true) List<Long> databases)
+      implements Reply {
+    /** Whether a cache of this database, or of none yet, must be erased. */
+    public boolean concerns(long database) {
+      return database == 0 || databases.isEmpty() || databases.contains(database);
+    }
+  }
 
   /**
    * The site nodes. Also sent unasked, before a {@link Welcome} if there are any, and on a change.

@@ -562,6 +562,22 @@ public sealed interface Request {
     record DescribeOwn() implements Local {}
 
     /**
+     * Prepares this node to {@link Retire}. It proposes nothing as a leader until it is resumed or
+     * restarted, and serves reads as before.
+     *
+     * @param database it is refused if the node belongs to another
+     * @param successor it is refused while the node is suspended for another
+     */
+    @Tag(170)
+    @Since(FormatVersion.V0_6)
+    record Suspend(long database, long successor) implements Local {}
+
+    /** Takes back a {@link Suspend} for this successor, if there was one. */
+    @Tag(171)
+    @Since(FormatVersion.V0_6)
+    record Resume(long successor) implements Local {}
+
+    /**
      * Has this node note on its disk that its database is replaced. It takes no more entries into
      * its log, soon halts, and never starts on that disk again.
      *
@@ -673,8 +689,12 @@ public sealed interface Request {
      * Declares that a restored database replaces its original, so that it serves workstations.
      *
      * @param commitNumber it is refused if anything has been committed after this
+     * @param sameBaselines whether it is refused if the rehearsal has named or dropped a baseline
      */
     @Tag(76)
-    record Promote(long commitNumber) implements Change {}
+    record Promote(
+        long commitNumber,
+        @Since(value = FormatVersion.V0_6, droppable = true) boolean sameBaselines)
+        implements Change {}
   }
 }

@@ -162,7 +162,8 @@ public final class SiteNode implements Session.Participant {
   public void onNews(Answer answer) {
     if (answer.reply() instanceof Reply.RevokedNames(List<String> names)) {
       sessions.onRevoked(names);
-    } else if (answer.reply() instanceof Reply.Revoked) {
+    } else if (answer.reply() instanceof Reply.Revoked notice
+        && notice.concerns(cache.place().identity())) {
       onLost();
       erase(cache.place());
       onRemoved.run();

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * deletions included, carries its commit number. So each baseline is copied as an increment too.
  */
 public final class Backup {
+  /** Holds the commit of the latest backup in parts, as a silent client would. */
+  private static final long PIN_HOLDER = 1;
+
   private final ClientOptions cluster;
   private final AdminClient admin;
   private final BackupWriter writer;
@@ -71,6 +74,15 @@ public final class Backup {
           return backup.start(snapshot);
         }
       }
+    }
+  }
+
+  /** Returns the newest commit, and pins it until the next call, for parts that start late. */
+  public static long begin(ClientOptions cluster) {
+    try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
+      long newest = admin.database().history().newest();
+      admin.pinFor(PIN_HOLDER, System.currentTimeMillis(), newest);
+      return newest;
     }
   }
 

@@ -32,6 +32,18 @@ public final class NameClashes {
   }
 
   /**
+   * Those of the running original's revoked names that the target has yet to revoke, with the same
+   * refusal.
+   */
+  public static List<String> toRevokeAmong(
+      Collection<String> revoked, Reply.Described target, Path credentials) throws IOException {
+    List<String> names = new ArrayList<>(revoked);
+    names.removeAll(target.revoked());
+    check("The original", names, List.of(), 0, target, credentials);
+    return names;
+  }
+
+  /**
    * Refuses a target that goes by a name which the original has ruled out.
    *
    * @param source where the names come from, as the start of a sentence

@@ -102,10 +102,12 @@ public final class Restore {
       Database database = admin.database();
       Reply.Described target = admin.describe();
       if (!database.read(view -> isLoaded(view, target))) {
+        boolean sameAuthority = hasSameAuthority(target, cluster.credentials());
         Set<String> revocations =
-            new LinkedHashSet<>(revocationsFor(target, cluster.credentials()));
+            new LinkedHashSet<>(
+                sameAuthority ? revocationsFor(target, cluster.credentials()) : List.of());
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
-        begin(admin);
+        begin(admin, Original.sourceOf(contents().preamble(), sameAuthority));
         revocations.forEach(admin::revoke);
         if (database.read(view -> !RestoreMark.isIn(view))) {
           provision(admin);
@@ -188,7 +190,7 @@ public final class Restore {
   }
 
   /** The first run words the source, and the target takes no other after that. */
-  private void begin(AdminClient admin) {
+  private void begin(AdminClient admin, String source) {
     long commitNumber = admin.database().read(this::checkTarget);
     if (admin.describe().identity() == contents().header().database()) {
       throw new IllegalArgumentException(
@@ -196,18 +198,14 @@ public final class Restore {
               + " taken for it. Restore into a new one, from `keelson init --authority-from`.");
     }
     try {
-      admin.beginRestore(commitNumber, source());
+      admin.beginRestore(commitNumber, source);
     } catch (IllegalArgumentException refusal) {
       String first = admin.describe().source();
-      if (!Original.isSameBackup(first, source())) {
+      if (!Original.isSameBackup(first, contents().preamble())) {
         throw refusal;
       }
       admin.beginRestore(commitNumber, first);
     }
-  }
-
-  private String source() {
-    return Original.sourceOf(contents().preamble());
   }
 
   /**
@@ -229,14 +227,16 @@ public final class Restore {
   }
 
   /** The backup's names mean nothing to another authority. Only a new one starts with node 1. */
+  private boolean hasSameAuthority(Reply.Described target, @Nullable Path credentials)
+      throws IOException {
+    return Collections.min(target.nodes()) != 1
+        && List.of("", Section.Members.authorityOf(credentials))
+            .contains(contents().preamble().members().authority());
+  }
+
   private List<String> revocationsFor(Reply.Described target, @Nullable Path credentials)
       throws IOException {
-    int firstNode = Collections.min(target.nodes());
     Section.Members members = contents().preamble().members();
-    if (firstNode == 1
-        || !List.of("", Section.Members.authorityOf(credentials)).contains(members.authority())) {
-      return List.of();
-    }
     List<String> names = new ArrayList<>(contents().revoked());
     names.removeAll(target.revoked());
     List<Integer> taken = credentials == null ? List.of() : members.nodes();
@@ -260,7 +260,7 @@ public final class Restore {
    * leap comes after the mark is set, so it tells a mark that is gone from one that never was.
    */
   private boolean isLoaded(View view, Reply.Described target) {
-    return Original.isSameBackup(target.source(), source())
+    return Original.isSameBackup(target.source(), contents().preamble())
         && (target.restoring()
             ? view.commitNumber() >= lowestLeap() && !RestoreMark.isIn(view)
             : view.commitNumber() == target.restoredAt());

@@ -33,6 +33,16 @@ class PreambleTest {
 
   private static Described withEpochs(Epoch... epochs) {
     return new Described(
-        DATABASE, false, false, "", 0, List.of(), List.of(), List.of(), List.of(), List.of(epochs));
+        DATABASE,
+        false,
+        false,
+        "",
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(epochs),
+        false);
   }
 }

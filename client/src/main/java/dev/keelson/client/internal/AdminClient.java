@@ -286,6 +286,16 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.MoveNodes(nodes));
   }
 
+  /** See {@link Request.Admin.Suspend}. It needs no quorum. */
+  public void suspend(String address, long database, long successor) {
+    Caller.expect(ask(address, new Request.Admin.Suspend(database, successor)), Reply.Done.class);
+  }
+
+  /** See {@link Request.Admin.Resume}. It needs no quorum. */
+  public void resume(String address, long successor) {
+    Caller.expect(ask(address, new Request.Admin.Resume(successor)), Reply.Done.class);
+  }
+
   /** Stops one node for good, as in {@link Request.Admin.Retire}. It needs no quorum. */
   public void retire(String address, long database, long successor, long throughCommit) {
     Caller.expect(
@@ -332,6 +342,13 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.SkipTo(commitNumber));
   }
 
+  /**
+   * Pins a commit beyond this client's life, in place of what the holder pinned at a lower turn.
+   */
+  public void pinFor(long holder, long turn, long commit) {
+    call(new Request.Pin(commit, new long[] {commit}, holder, turn), Reply.Done.class);
+  }
+
   /** The ledger's baselines, confirmed or not. */
   public List<Reply.Baselines.Entry> baselines() {
     client.history().newest(); // The gateway then knows every one that was logged.
@@ -351,9 +368,9 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.EndRestore());
   }
 
-  /** Makes a rehearsal live, provided that nothing has been committed after this number. */
-  public void promote(long commitNumber) {
-    change(new Request.Admin.Promote(commitNumber));
+  /** Makes a rehearsal live, on the terms of {@link Request.Admin.Promote}. */
+  public void promote(long commitNumber, boolean sameBaselines) {
+    change(new Request.Admin.Promote(commitNumber, sameBaselines));
   }
 
   @Override

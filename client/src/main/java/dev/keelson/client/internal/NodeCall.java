@@ -18,8 +18,13 @@ final class NodeCall implements AutoCloseable {
   private final Platform.Signal done;
   private final Platform.Link link;
   private final long endNanos;
+  private final Runnable onNode;
+  private volatile boolean accepted;
 
-  /** Sends the call. {@code onNode} runs, on any thread, if a node is found to run there. */
+  /**
+   * Sends the call. {@code onNode} runs, on any thread, if a node is found to run there. Whatever
+   * accepts the connection and then stays silent counts as one, since a paused node does just that.
+   */
   NodeCall(
       Platform platform,
       Hello.Client hello,
@@ -57,7 +62,8 @@ final class NodeCall implements AutoCloseable {
     this.address = address;
     done = platform.newSignal();
     endNanos = platform.nanoTime() + timeoutNanos;
-    link = dial.apply(new Listener(onNode));
+    this.onNode = onNode;
+    link = dial.apply(new Listener());
     link.send(new Call(1, request));
     link.flush();
   }
@@ -66,8 +72,11 @@ final class NodeCall implements AutoCloseable {
   Reply reply() {
     if (!result.isDone()) {
       done.await(endNanos);
-      result.complete(
-          new Reply.Refused(Reply.Reason.UNAVAILABLE, address + " did not answer in time"));
+      Reply silence =
+          new Reply.Refused(Reply.Reason.UNAVAILABLE, address + " did not answer in time");
+      if (result.complete(silence) && accepted) {
+        onNode.run();
+      }
     }
     return result.join();
   }
@@ -78,10 +87,9 @@ final class NodeCall implements AutoCloseable {
   }
 
   private final class Listener implements Platform.Listener {
-    private final Runnable onNode;
-
-    Listener(Runnable onNode) {
-      this.onNode = onNode;
+    @Override
+    public void onAccepted() {
+      accepted = true;
     }
 
     @Override

@@ -256,6 +256,9 @@ final class Gateways implements LedgerView.Listener {
             answer(call, localAdmin.introduce(admin, request));
         case ToCore.Vouch(long call, String admin) -> answer(call, localAdmin.vouch(admin));
         case ToCore.DescribeOwn(long call) -> answer(call, localAdmin.describe());
+        case ToCore.Suspend(long call, String admin, Request.Admin.Suspend request) ->
+            answer(call, localAdmin.suspend(admin, request));
+        case ToCore.Resume(long call, long successor) -> answer(call, localAdmin.resume(successor));
         case ToCore.Retire(long call, String admin, Request.Admin.Retire request) -> {
           Reply reply = localAdmin.retire(admin, request);
           if (localAdmin.isRetired()) {

@@ -7,6 +7,7 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * its last entries count. So all of them do.
  */
 final class LocalAdmin {
+  private static final String CANNOT_WRITE = "cannot write that it is retired. Its log says why";
+
   private final CoreContext context;
   private final Raft raft;
   private final Feed feed;
@@ -23,8 +26,10 @@ final class LocalAdmin {
   /** Names this process, once somebody has asked. */
   private long run;
 
-  /** The database that this node has retired for, if it has. */
+  /** The database that this node is suspended or has retired for, if any. */
   private OptionalLong successor = OptionalLong.empty();
+
+  private boolean retired;
 
   LocalAdmin(CoreContext context, Raft raft, Feed feed, AddressBook addresses) {
     this.context = context;
@@ -38,6 +43,11 @@ final class LocalAdmin {
    * either made without the retired nodes, or one of them saw it and refused to retire.
    */
   boolean isRetired() {
+    return retired;
+  }
+
+  /** Whether it must propose nothing. Once all nodes are suspended, nothing new is decided. */
+  boolean isSuspended() {
     return successor.isPresent();
   }
 
@@ -49,29 +59,55 @@ final class LocalAdmin {
         whole.identity(),
         whole.isRehearsal(),
         whole.source(),
-        whole.commitNumber(),
+        lastCommitOf(whole),
         Stream.of(whole, feed.ledger())
             .flatMap(ledger -> ledger.topology().nodes().stream())
             .map(node -> new Reply.OwnLog.Member(node.id(), node.address()))
             .distinct()
-            .toList());
+            .toList(),
+        new Reply.OwnLog.Details(
+            whole.describeEpochs(),
+            List.copyOf(whole.history().baselines()),
+            List.copyOf(whole.revoked())));
   }
 
-  Reply retire(String admin, Request.Admin.Retire request) {
+  Reply suspend(String admin, Request.Admin.Suspend request) {
     Ledger whole = ledgerOfWholeLog();
     if (whole.isRevoked(admin)) {
       return Ledger.refusalOfRevoked(admin);
     } else if (request.database() == 0 || request.database() != whole.identity()) {
       return refusal("belongs to another database");
     } else if (successor.orElse(request.successor()) != request.successor()) {
-      return refusal("has just retired for another restore");
-    } else if (whole.commitNumber() > request.throughCommit()) {
-      return refusal("has commits after " + request.throughCommit());
-    } else if (!context.host().retire(request.successor())) {
-      return refusal("cannot write that it is retired. Its log says why");
+      return refusal(
+          "is retiring for another restore. If that promotion was given up, restart the node");
+    } else if (successor.isEmpty() && !context.host().prepareToRetire(request.successor())) {
+      return refusal(CANNOT_WRITE);
     }
     successor = OptionalLong.of(request.successor());
     return Reply.DONE;
+  }
+
+  Reply resume(long abandoned) {
+    if (!retired && successor.equals(OptionalLong.of(abandoned))) {
+      successor = OptionalLong.empty();
+    }
+    return Reply.DONE;
+  }
+
+  Reply retire(String admin, Request.Admin.Retire request) {
+    if (lastCommitOf(ledgerOfWholeLog()) > request.throughCommit()) {
+      return refusal("has commits after " + request.throughCommit());
+    } else if (suspend(admin, new Request.Admin.Suspend(request.database(), request.successor()))
+        instanceof Reply.Refused refusal) {
+      return refusal;
+    }
+    retired = retired || context.host().retire();
+    return retired ? Reply.DONE : refusal(CANNOT_WRITE);
+  }
+
+  /** A deferred commit is certain to get a number. */
+  private static long lastCommitOf(Ledger ledger) {
+    return ledger.commitNumber() + ledger.deferred().size();
   }
 
   Reply identify() {

@@ -128,7 +128,7 @@ public final class NodeCore implements NodeLogic {
     rescueRecord = shards::rescue;
     AddressBook addresses = new AddressBook(context);
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
-    proposals = new Proposals(context, raft, feed, routing);
+    proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
     gateways =
         new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
@@ -413,6 +413,9 @@ public final class NodeCore implements NodeLogic {
       waiting.add("waits for nodes " + raft.voters() + " to elect the sequencer's leader");
     } else if (raft.isRejoining()) {
       waiting.add("is catching up with the sequencer's log");
+    }
+    if (localAdmin.isSuspended()) {
+      waiting.add("is suspended by `keelson promote`. Run that to its end, or restart the node");
     }
     if (context.host().diskIsFull()) {
       waiting.add("is out of disk space. Delete objects, free some space there, or add a node");

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * The core's end of the sequencer's mailboxes. It says when a term begins and ends, appends that
@@ -44,6 +45,10 @@ final class Proposals {
   private final Mailbox<LogEvent> mailbox;
   private final ArrayDeque<Appended> uncommitted = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
+  private final BooleanSupplier isSuspended;
+
+  /** What the sequencer has asked for in this term while the node was suspended, in order. */
+  private final ArrayDeque<LogRequest> held = new ArrayDeque<>();
 
   /** The term that the sequencer has been told it leads in, or 0. */
   private long term;
@@ -55,7 +60,9 @@ final class Proposals {
   private long lastBatch;
   private long changesHandled;
 
-  Proposals(CoreContext context, Raft raft, Feed feed, Routing routing) {
+  Proposals(
+      CoreContext context, Raft raft, Feed feed, Routing routing, BooleanSupplier isSuspended) {
+    this.isSuspended = isSuspended;
     this.context = context;
     this.raft = raft;
     this.feed = feed;
@@ -91,6 +98,9 @@ final class Proposals {
   /** Call it after committed entries have been applied. */
   void step() {
     followRole();
+    while (!held.isEmpty() && !isSuspended.getAsBoolean()) {
+      handle(held.removeFirst());
+    }
     long committedBatch = 0;
     while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= raft.appliedIndex()) {
       Appended committed = uncommitted.removeFirst();
@@ -112,6 +122,14 @@ final class Proposals {
     if (request.term() != term) {
       return;
     }
+    if (isSuspended.getAsBoolean() || !held.isEmpty()) {
+      held.add(request);
+    } else {
+      handle(request);
+    }
+  }
+
+  private void handle(LogRequest request) {
     switch (request) {
       case LogRequest.Propose proposal -> {
         check(proposal.batch() == ++lastBatch, "every batch that was validated is logged (I2)");
@@ -155,6 +173,7 @@ final class Proposals {
       lastBatch = 0;
       context.setSequencerLag(0);
       changesHandled = 0;
+      held.clear();
       uncommitted.clear();
       unacknowledged.clear();
       if (term != 0) {

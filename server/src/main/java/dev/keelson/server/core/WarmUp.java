@@ -94,7 +94,7 @@ public final class WarmUp {
       raft = new Raft(context, feed);
       raft.replay(genesis);
       routing = new Routing(context, feed, this);
-      proposals = new Proposals(context, raft, feed, routing);
+      proposals = new Proposals(context, raft, feed, routing, () -> false);
     }
 
     void tick() {

@@ -124,7 +124,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     this.reservationWaits = new ReservationWaits(hot);
     this.releases = new ClientReleases(feed, sessions);
     this.openings = new Openings(context, feed, sessions, readIndex, revocations, releases);
-    this.siteFeeds = new SiteFeeds(context, feed, sessions);
+    this.siteFeeds = new SiteFeeds(context, feed, sessions, releases);
     this.earlyCalls = new EarlyCalls(feed, sessions, this::takeUp);
     feed.subscribe(this);
     feed.subscribe(openings);
@@ -345,6 +345,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
               Reason.DENIED,
               "%s has %s rights, and this needs %s"
                   .formatted(session.name, session.link.principal().role(), roleFor(request)));
+        } else if (request instanceof Admin.Local
+            && !(request instanceof Admin.RevokedNodes)
+            && SiteFeeds.checkCertificate(feed.ledger(), session)
+                instanceof Reply.Refused refusal) {
+          sessions.answer(session, call, refusal);
         } else if (releases.refuses(session, request)) {
           sessions.answer(session, call, releases.refusalOf(session));
         } else {
@@ -391,6 +396,14 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
       case Admin.Introduce introduce ->
           core.ask(
               asked -> new ToCore.Introduce(asked, session.name, introduce),
+              reply -> sessions.answer(session, call, reply));
+      case Admin.Suspend suspend ->
+          core.ask(
+              asked -> new ToCore.Suspend(asked, session.name, suspend),
+              reply -> sessions.answer(session, call, reply));
+      case Admin.Resume(long successor) ->
+          core.ask(
+              asked -> new ToCore.Resume(asked, successor),
               reply -> sessions.answer(session, call, reply));
       case Admin.Retire retire ->
           core.ask(

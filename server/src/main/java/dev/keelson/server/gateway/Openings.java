@@ -8,6 +8,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.gateway.session.ClientReleases;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
+import dev.keelson.server.gateway.session.SiteFeeds;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.limits.GatewayLimits;
@@ -73,9 +74,8 @@ final class Openings implements LedgerView.Listener {
         gateways(),
         ledger.nextPages(),
         List.copyOf(ledger.revoked()),
-        ledger.epochs().stream()
-            .map(epoch -> new Reply.Described.Epoch(epoch.epoch(), epoch.startNumber()))
-            .toList());
+        ledger.describeEpochs(),
+        ledger.rehearsalChangedBaselines());
   }
 
   @Override
@@ -116,6 +116,9 @@ final class Openings implements LedgerView.Listener {
     session.wanted = request.wanted();
     if (objection(session) instanceof String why) {
       turnAway(session, call, Reason.UNAVAILABLE, why);
+      return;
+    } else if (SiteFeeds.checkCertificate(ledger, session) instanceof Reply.Refused refusal) {
+      turnAway(session, call, refusal.reason(), refusal.message());
       return;
     } else if (releases.isOutdated(session)) {
       turnAway(session, call, Reason.OUTDATED, releases.refusalOf(session).message());

@@ -6,11 +6,15 @@ import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  private static final Answer REVOKED = new Answer(0, null, new Reply.Revoked());
+  /** How a restored database's source names each that it came from. */
+  private static final Pattern ORIGINAL = Pattern.compile("database (\\p{XDigit}{16})");
 
   private final LedgerView feed;
   private final Sessions sessions;
@@ -77,7 +81,13 @@ final class Revocations {
   /** What a rehearsal revokes says nothing of the live database, which a cache file is of. */
   private void tellToErase(Session session) {
     if (!feed.ledger().isRehearsal()) {
-      session.link.send(REVOKED);
+      Stream<Long> originals =
+          ORIGINAL
+              .matcher(feed.ledger().source())
+              .results()
+              .map(found -> HexFormat.fromHexDigitsToLong(found.group(1)));
+      List<Long> databases = Stream.concat(Stream.of(feed.identity()), originals).toList();
+      session.link.send(new Answer(0, null, new Reply.Revoked(databases)));
     }
   }
 

@@ -37,6 +37,12 @@ public sealed interface ToCore {
   record Introduce(long call, String admin, Request.Admin.Introduce request) implements ToCore {}
 
   /** Answered {@link PeerMessage.CommitResult}. */
+  record Suspend(long call, String admin, Request.Admin.Suspend request) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
+  record Resume(long call, long successor) implements ToCore {}
+
+  /** Answered {@link PeerMessage.CommitResult}. */
   record Retire(long call, String admin, Request.Admin.Retire request) implements ToCore {}
 
   /**

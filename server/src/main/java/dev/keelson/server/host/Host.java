@@ -100,12 +100,20 @@ public interface Host {
   default void useVersion(FormatVersion cluster) {}
 
   /**
-   * Makes sure that no node starts on this disk again, and soon halts this one. It waits for the
-   * disk, and returns false if that has failed.
+   * Writes all that {@link #retire} needs room for, with no effect yet. It waits for the disk, and
+   * returns false if that has failed.
    *
    * @param successor the database that replaces this node's
    */
-  default boolean retire(long successor) {
+  default boolean prepareToRetire(long successor) {
+    return false;
+  }
+
+  /**
+   * Once prepared, makes sure that no node starts on this disk again, and soon halts this one. It
+   * waits for the disk, and returns false if that has failed.
+   */
+  default boolean retire() {
     return false;
   }
 

@@ -82,7 +82,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_4) List<Command.Silent> silent,
       @Since(FormatVersion.V0_5) Releases releases,
       @Since(FormatVersion.V0_5) KeptHistory.Image history,
-      @Since(FormatVersion.V0_5) List<SiteAddress> sites) {
+      @Since(FormatVersion.V0_5) List<SiteAddress> sites,
+      @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines) {
 
     public FormatVersion version() {
       return releases.version();
@@ -107,7 +108,8 @@ public final class Ledger {
           List.of(),
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
-          List.of());
+          List.of(),
+          false);
     }
   }
 
@@ -132,6 +134,7 @@ public final class Ledger {
   private long restoredAt;
   private String source = "";
   private boolean unpromoted;
+  private boolean rehearsalChangedBaselines;
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
@@ -150,6 +153,7 @@ public final class Ledger {
     revoked = new TreeSet<>(image.revoked);
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
+    rehearsalChangedBaselines = image.rehearsalChangedBaselines;
     releases = image.releases;
     sites = List.copyOf(image.sites);
     history = new KeptHistory(image.history);
@@ -228,7 +232,8 @@ public final class Ledger {
         List.copyOf(silent.values()),
         releases,
         history.image(),
-        sites);
+        sites,
+        rehearsalChangedBaselines);
   }
 
   private List<String> revokedAndMarks() {
@@ -290,6 +295,13 @@ public final class Ledger {
 
   public List<Epoch> epochs() {
     return Collections.unmodifiableList(epochs);
+  }
+
+  /** The epochs, as clients are told of them. */
+  public List<Reply.Described.Epoch> describeEpochs() {
+    return epochs.stream()
+        .map(one -> new Reply.Described.Epoch(one.epoch, one.startNumber))
+        .toList();
   }
 
   public long epoch() {
@@ -422,6 +434,11 @@ public final class Ledger {
     return restoring || unpromoted;
   }
 
+  /** Whether it is a rehearsal that has named or dropped a baseline since its restore. */
+  public boolean rehearsalChangedBaselines() {
+    return rehearsalChangedBaselines;
+  }
+
   /** Names the backup that the database came from. Empty if there is none, or before 0.3.0. */
   public String source() {
     return source;
@@ -494,7 +511,12 @@ public final class Ledger {
         deferred.put(defer.commit().stageKey(), defer);
       }
       case Command.Writes _, Command.Message _ -> {}
-      case Command.OfHistory change -> history.apply(change, timeMillis);
+      case Command.OfHistory change -> {
+        if (unpromoted && !restoring && version().includes(FormatVersion.V0_6)) {
+          rehearsalChangedBaselines |= namesOrDropsBaseline(change);
+        }
+        history.apply(change, timeMillis);
+      }
       case Command.Timestamp stamp -> times.onLogged(stamp.millis(), commitNumber);
       case Command.Undated _ -> times.onUndated(commitNumber);
       case Command.TimeAsked first -> times.onAsked(first);
@@ -566,6 +588,7 @@ public final class Ledger {
       }
       case Command.Promote _ -> {
         unpromoted = false;
+        rehearsalChangedBaselines = false;
         forgetClients();
       }
       case Command.SkipTo skip -> {
@@ -586,6 +609,12 @@ public final class Ledger {
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
+  }
+
+  private boolean namesOrDropsBaseline(Command.OfHistory change) {
+    return change instanceof Command.DropBaseline
+        || (change instanceof Command.KeepBaseline keep
+            && keep.baseline().serial() > history.lastSerial());
   }
 
   private Stream<SiteAddress> sitesBut(String name) {

@@ -178,9 +178,20 @@ final class RealHost implements Host, Closeable {
   }
 
   @Override
-  public boolean retire(long successor) {
+  public boolean prepareToRetire(long successor) {
     try {
-      UnusableFolderException reason = disk.retire(successor);
+      disk.prepareToRetire(successor);
+      return true;
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RealHost.class).error("Cannot prepare to retire: {}", e.toString());
+      return false;
+    }
+  }
+
+  @Override
+  public boolean retire() {
+    try {
+      UnusableFolderException reason = disk.retire();
       core.schedule(() -> halt.accept(reason), LAST_ANSWER_NANOS);
       return true;
     } catch (IOException e) {

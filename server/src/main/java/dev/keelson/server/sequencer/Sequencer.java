@@ -397,7 +397,7 @@ final class Sequencer {
       case Admin.DrainNode drain -> placer.drainNode(drain.node());
       case Admin.Provision provision -> placer.provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin);
-      case Admin.Promote promote -> promote(promote.commitNumber());
+      case Admin.Promote promote -> promote(promote);
       case Admin.SkipTo skip -> skipTo(skip.commitNumber());
       case Admin.EndRestore _ -> {
         speculative.log(new Command.Restoring(false));
@@ -460,12 +460,13 @@ final class Sequencer {
     return Reply.DONE;
   }
 
-  private Reply promote(long commitNumber) {
+  private Reply promote(Admin.Promote request) {
     Ledger ledger = speculative.ledger();
     if (ledger.isRestoring()) {
       return new Refused(Reason.INVALID, "The restore is unfinished. Run `keelson restore` first");
     } else if (ledger.isRehearsal()) {
-      if (ledger.commitNumber() != commitNumber) {
+      if (ledger.commitNumber() != request.commitNumber()
+          || (request.sameBaselines() && ledger.rehearsalChangedBaselines())) {
         return new Refused(
             Reason.INVALID,
             "The rehearsal has changed since its restore. Restore into a new cluster, or run"

@@ -1,7 +1,20 @@
 package dev.keelson.server.wire;
 
-/** Who a client is, and what it may do. Without TLS, every client is an admin. */
-public record Principal(String name, Role role) {
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Since;
+
+/**
+ * Who a client is, and what it may do. Without TLS, every client is an admin.
+ *
+ * @param isSite whether it has a site node's certificate, which counts only while the database
+ *     lists that site
+ */
+public record Principal(
+    String name, Role role, @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite) {
+  public Principal(String name, Role role) {
+    this(name, role, false);
+  }
+
   /** Each role may do what those before it may. */
   public enum Role {
     READER,

@@ -32,6 +32,9 @@ final class Client implements ClientLink {
   /** The changes that answers have carried so far. */
   final List<Version> changes = new ArrayList<>();
 
+  /** What has come unasked so far. */
+  final List<Reply> unasked = new ArrayList<>();
+
   long id;
   long epoch;
   long through;
@@ -177,6 +180,9 @@ final class Client implements ClientLink {
 
   @Override
   public void send(Answer answer) {
+    if (answer.id() == 0) {
+      unasked.add(answer.reply());
+    }
     if (answer.changes() instanceof Answer.Changes news) {
       epoch = news.epoch();
       through = news.through();

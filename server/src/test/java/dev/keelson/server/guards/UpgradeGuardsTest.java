@@ -12,6 +12,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Request.Admin;
+import dev.keelson.protocol.SiteAddress;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
 import dev.keelson.server.wire.LogEntry;
@@ -73,6 +74,25 @@ class UpgradeGuardsTest {
     assertRefused(openAsEarlier(3), Reason.OUTDATED);
     admin.ask(new Admin.SetOldestClient(ReleaseNumber.NONE));
     assertThat(openAsEarlier(3)).isInstanceOf(Reply.Welcome.class);
+  }
+
+  @Test
+  void anOutdatedClientLosesItsSiteNodeThoughACommitIsInFlight() {
+    admin.ask(new Admin.AddSite(new SiteAddress("site-busan", "localhost:7500")));
+    Client old = new Client(cluster, 2, "bob");
+    old.release = EARLIER;
+    old.open();
+    var _ = cluster.hold(Decide.class, 2, ANY);
+    CompletableFuture<Reply> inFlight = old.send(old.transaction(put(cluster.a, "1")));
+
+    admin.ask(new Admin.SetOldestClient(ReleaseNumber.CURRENT));
+    admin.ask(new Admin.AddSite(new SiteAddress("site-ulsan", "localhost:7501")));
+    cluster.run(100);
+    assertThat(inFlight).isNotDone();
+    assertThat(old.unasked)
+        .filteredOn(Reply.Sites.class::isInstance)
+        .last()
+        .isEqualTo(new Reply.Sites(List.of()));
   }
 
   @Test

@@ -144,7 +144,9 @@ public final class SiteCommand {
       String site = fullName(name);
       ClientOptions options = connection.clientOptions();
       try (AdminClient admin = AdminClient.connect(options)) {
-        if (!has(admin, site) && !admin.describe().revoked().contains(site)) {
+        if (!has(admin, site)
+            && !admin.describe().revoked().contains(site)
+            && !folder.get().knowsSite(site)) {
           throw new CommandException("There is no " + site + ". `keelson status` lists the sites.");
         }
       }

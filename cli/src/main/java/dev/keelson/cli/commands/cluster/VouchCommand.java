@@ -4,11 +4,18 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.commands.status.StatusCommand;
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.health.Survey;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.server.node.health.Health;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,13 +46,22 @@ public final class VouchCommand extends Subcommand {
       out().println("The cluster is healthy. Nothing needs vouching for.");
       return 0;
     }
-    List<Health.Member> vouched = nodes.stream().map(node -> running(before, node)).toList();
-    requireMajorityUp(before);
-    try (Admin admin = Admin.connect(cluster)) {
-      for (Health.Member member : vouched) {
-        admin.vouch(member.address());
-        out().println("Vouched for node " + member.node() + ".");
+    Map<Integer, String> running = running(before, cluster);
+    for (int node : nodes) {
+      if (!running.containsKey(node)) {
+        throw new CommandException("Node " + node + " is no running member. Nothing was done.");
       }
+    }
+    requireMajority(before, running.keySet());
+    try (Admin admin = Admin.connect(cluster)) {
+      for (int node : nodes) {
+        admin.vouch(Objects.requireNonNull(running.get(node)));
+        out().println("Vouched for node " + node + ".");
+      }
+    }
+    if (before.nodes().stream().anyMatch(one -> !one.up() && running.containsKey(one.node()))) {
+      out().println("Some nodes have new addresses. Now run `keelson move-nodes` with those.");
+      return 0;
     }
     Health after =
         progress()
@@ -62,18 +78,31 @@ public final class VouchCommand extends Subcommand {
     return StatusCommand.exitCode(after);
   }
 
-  private static Health.Member running(Health health, int node) {
-    return health
-        .node(node)
+  /** By member, where it answers: at its own address, or else at one that the command was given. */
+  private static Map<Integer, String> running(Health health, ClientOptions cluster) {
+    Map<Integer, String> running = new HashMap<>();
+    health.nodes().stream()
         .filter(Health.Member::up)
-        .orElseThrow(
-            () ->
-                new CommandException("Node " + node + " is no running member. Nothing was done."));
+        .forEach(member -> running.put(member.node(), member.address()));
+    try (Admin admin = Admin.connect(Survey.impatient(cluster))) {
+      for (String address : cluster.addresses()) {
+        try {
+          NodeStatus status = admin.status(address);
+          if (status.identity() == HexFormat.fromHexDigitsToLong(health.database())
+              && health.node(status.node()).isPresent()) {
+            running.putIfAbsent(status.node(), address);
+          }
+        } catch (KeelsonException silent) {
+          // No member runs there.
+        }
+      }
+    }
+    return running;
   }
 
-  private static void requireMajorityUp(Health health) {
+  private static void requireMajority(Health health, Set<Integer> running) {
     List<Health.Member> voters = health.nodes().stream().filter(Health.Member::voter).toList();
-    long up = voters.stream().filter(Health.Member::up).count();
+    long up = voters.stream().filter(voter -> running.contains(voter.node())).count();
     if (2 * up <= voters.size()) {
       throw new CommandException(
           "Only %d of %d voters run, which is no majority. Start more, or see `keelson salvage`."

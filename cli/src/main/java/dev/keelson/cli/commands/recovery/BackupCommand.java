@@ -13,8 +13,6 @@ import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.Moment;
 import dev.keelson.cli.commands.Subcommand;
 import dev.keelson.cli.console.Units;
-import dev.keelson.client.Database;
-import dev.keelson.client.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,11 +43,12 @@ import picocli.CommandLine.TypeConversionException;
         An incremental backup may build on any earlier backup of the same database, however
         old, except one from `salvage` or from 0.1.0.
 
-        A backup may have 2 to 1,000 parts, which need an admin's credentials. Each holds
-        every N-th shard and all the roots. A part can be started, or taken again, while the
-        history has its commit. A baseline that is named or dropped between the starts of two
-        parts is restored only if every part has its commit. Otherwise `verify` and `restore` name
-        it. A part taken again after that fits only a restore that has not begun to load that part.""")
+        A backup may have 2 to 1,000 parts. Each holds every N-th shard and all the roots. A
+        part can be started, or taken again, while its commit is pinned or in the history.
+
+        A baseline that is named or dropped between the starts of two parts is restored only if
+        every part has its commit. Otherwise `verify` and `restore` name it. A part taken again
+        after that fits only a restore that has not begun to load that part.""")
 public final class BackupCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
 
@@ -144,16 +143,18 @@ public final class BackupCommand extends Subcommand {
 
   @Command(
       name = "begin",
-      description = "Print the newest commit's number, for the parts of a backup.")
+      description = "Print the newest commit's number, for the parts of a backup.",
+      footer =
+          """
+
+          The commit is pinned like a silent client's snapshot, until the next `backup begin`.
+          To release it sooner, run `keelson pins --drop 0000000000000001`.""")
   static final class Begin extends Subcommand {
     @Mixin ConnectionOptions connection;
 
     @Override
     public Integer call() {
-      try (Database database = connection.connect()) {
-        long newest = database.read(View::commitNumber);
-        out().println(newest);
-      }
+      out().println(Backup.begin(connection.clientOptions()));
       return 0;
     }
   }

@@ -42,9 +42,13 @@ import picocli.CommandLine.Option;
         A node cannot identify itself if it runs 0.4.0 or earlier, has revoked your name, or
         hangs. Stop it for good, and it counts as out of reach.
 
-        Each node checks again for later commits as it retires. If one has arrived, or the
-        command is interrupted, the nodes retired so far stay retired, and the next run finds
-        them out of reach.""")
+        It takes over the names that the nodes reached have revoked, and revokes the original's
+        nodes.
+
+        It suspends the original's commits, checks again, and only then retires any node. A
+        refusal resumes them. If the command is interrupted, run it again: the nodes retired so
+        far then count as out of reach. If none is retired yet, restarting the original's nodes
+        resumes it. Nodes of 0.5.0 cannot be suspended, so stop their writers first.""")
 public final class PromoteCommand extends Subcommand {
   @Mixin ConnectionOptions connection;
   @Mixin FolderOption folder;
@@ -106,21 +110,25 @@ public final class PromoteCommand extends Subcommand {
       if (target.restoring()) {
         throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
       } else if (target.rehearsal()) {
-        if (!keepChanges && admin.database().read(View::commitNumber) != target.restoredAt()) {
+        if (!keepChanges
+            && (admin.database().read(View::commitNumber) != target.restoredAt()
+                || admin.describe().baselinesChanged())) {
           throw new CommandException(
               "The rehearsal has changed since its restore. Restore into a new cluster, or run"
                   + " `keelson promote --keep-changes` while nothing writes.");
         }
-        try (Retirement retirement = new Retirement(cluster, target)) {
-          retirement.carryOut(addressesIn(folder, cluster), declared, out);
-        }
+        new Retirement(cluster, admin, declared, out)
+            .carryOut(addressesIn(folder, cluster), folder);
       }
-      admin.promote(keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt());
+      admin.promote(
+          keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt(),
+          !keepChanges);
       out.printf(
           "Database %016x %s serves workstations, in place of %s.%n",
           target.identity(),
           target.rehearsal() ? "now" : "was promoted earlier and",
-          target.source());
+          Original.inWords(target.source()));
+      RestoredNames.share(cluster, folder, 0);
     }
   }
 

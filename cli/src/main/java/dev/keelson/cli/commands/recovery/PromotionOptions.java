@@ -12,6 +12,7 @@ final class PromotionOptions {
 
   @Option(
       names = "--abandon-later-commits",
-      description = "Retire the original even though it has commits that the backup lacks.")
+      description =
+          "Retire the original even though it has commits or baselines that the backup lacks.")
   boolean abandonLaterCommits;
 }

@@ -1,78 +1,98 @@
 package dev.keelson.cli.commands.recovery;
 
-import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.backup.NameClashes;
+import dev.keelson.cli.commands.recovery.Rivals.Reached;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.console.Printable;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Retires the databases that a rehearsal is to replace: those that it came from, and their other
- * promoted restores. Each of their nodes is either retired or declared gone by the operator.
- * Nothing is inferred from why an address is silent, and no word passes over a node that runs.
+ * Retires a rehearsal's {@link Rivals}. Each of their nodes is either retired or declared gone by
+ * the operator, and no word passes over a node that runs.
+ *
+ * <p>Retiring cannot be undone. So all nodes are first suspended, which can, and the checks are
+ * made again on logs that no longer change.
  */
-final class Retirement implements AutoCloseable {
-  private static final int ASKED_AT_ONCE = 64;
+final class Retirement {
+  private static final String REFUSED = "Nothing was retired or promoted. ";
 
-  private sealed interface Finding {
-    String address();
-  }
+  /** Nodes that could not be suspended may yet refuse, above all their leader, so they go first. */
+  private static final Comparator<Reached> ORDER =
+      Comparator.comparing(Retirement::canBeSuspended).thenComparing(node -> !node.log().leads());
 
-  /** A node that answered, with what its own log says. */
-  private record Reached(String address, Reply.OwnLog log) implements Finding {}
-
-  /**
-   * No answer came.
-   *
-   * @param runs whether a node is there all the same, which may be a rival
-   */
-  private record Unreached(String address, String reason, boolean runs) implements Finding {}
-
-  private final AdminClient admin;
   private final ClientOptions cluster;
-  private final long successor;
-  private final List<String> successorsAddresses;
-  private final List<Original> originals;
-  private final Map<String, Finding> findings = new LinkedHashMap<>();
+  private final AdminClient rehearsal;
+  private final Reply.Described successor;
+  private final PromotionOptions declared;
+  private final PrintWriter out;
 
-  /** The nodes to retire. */
-  private final List<Reached> rivals = new ArrayList<>();
+  /** The addresses at which a failure resumes a node. None, once any node may have retired. */
+  private final Set<String> toResume = new LinkedHashSet<>();
 
-  Retirement(ClientOptions cluster, Reply.Described rehearsal) {
-    admin = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE));
-    this.cluster = cluster;
-    successor = rehearsal.identity();
-    successorsAddresses = rehearsal.gateways();
-    originals = Original.in(rehearsal.source());
+  Retirement(
+      ClientOptions cluster, AdminClient rehearsal, PromotionOptions declared, PrintWriter out) {
+    // A rehearsal's client would refuse the original's nodes once the rehearsal has revoked them.
+    this.cluster = cluster.withRehearsal(false);
+    this.rehearsal = rehearsal;
+    this.declared = declared;
+    this.out = out;
+    successor = rehearsal.describe();
   }
 
   /**
    * Retires every node that it reaches, or none if the operator has not declared enough.
    *
    * @param hints addresses to ask besides those that the backup and the nodes themselves name
+   * @param folder if it is an original's, its nodes are revoked too
    */
-  void carryOut(Collection<String> hints, PromotionOptions declared, PrintWriter out) {
-    search(
-        Stream.concat(originals.stream().flatMap(one -> one.addresses().stream()), hints.stream()));
-    List<String> ahead = rivals.stream().filter(this::isAhead).map(Reached::address).toList();
-    Set<String> missing = missing();
-    List<String> running = runningUnanswered();
+  void carryOut(Collection<String> hints, ClusterFolder folder) throws IOException {
+    try (AdminClient brief = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE));
+        AdminClient patient = AdminClient.connect(cluster)) {
+      Rivals rivals;
+      try {
+        do {
+          rivals =
+              new Rivals(
+                  brief,
+                  cluster,
+                  successor,
+                  Stream.concat(hints.stream(), toResume.stream()).toList());
+          check(rivals);
+        } while (suspendAny(rivals, patient));
+        shutOut(rivals, folder);
+        retireAll(rivals, patient);
+      } finally {
+        toResume.forEach(address -> resume(address, brief));
+      }
+      rivals.reached().forEach(node -> awaitStop(node.address(), brief));
+      report(rivals);
+    }
+  }
+
+  private void check(Rivals rivals) {
+    List<String> ahead = rivals.ahead();
+    List<String> baselines = rivals.baselinesBeyond(rehearsal.baselines());
+    Set<String> missing = rivals.missing();
+    List<String> running = rivals.runningUnanswered();
+    Set<String> vanished = new LinkedHashSet<>(toResume);
+    rivals.reached().forEach(node -> vanished.remove(node.address()));
     List<String> objections = new ArrayList<>();
     if (!running.isEmpty()) {
       objections.add(
@@ -84,153 +104,121 @@ final class Retirement implements AutoCloseable {
           "The original, or a promoted restore of it, still runs at %s, with commits that the backup lacks. Restore a newer backup, or give --abandon-later-commits to stop it for good."
               .formatted(String.join(", ", ahead)));
     }
+    if (!baselines.isEmpty() && !declared.abandonLaterCommits) {
+      objections.add(
+          "The original has baselines that the restored database lacks: \"%s\". Restore a newer backup, or give them up with --abandon-later-commits."
+              .formatted(String.join("\", \"", baselines)));
+    }
+    if (!vanished.isEmpty()) {
+      objections.add(
+          "These nodes have just stopped answering: %s. Run the command again."
+              .formatted(String.join(", ", vanished)));
+    }
     if (running.isEmpty() && !missing.isEmpty() && !declared.unreachedAreGone) {
       objections.add(
           "These nodes of the original cannot be retired: %s. If they came back, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
               .formatted(String.join("; ", missing)));
     }
     if (!objections.isEmpty()) {
-      throw new CommandException(
-          "Nothing was retired or promoted. " + String.join(" ", objections));
+      throw new CommandException(REFUSED + String.join(" ", objections));
     }
-    retireAll(declared, out);
-    missing.forEach(node -> out.println("Gone, by your word: " + Printable.printable(node) + "."));
   }
 
-  /** Asks these addresses, and then those of the members that the rivals there name. */
-  private void search(Stream<String> addresses) {
-    List<String> unasked = addresses.distinct().filter(one -> !findings.containsKey(one)).toList();
-    if (unasked.isEmpty()) {
+  private static boolean canBeSuspended(Reached node) {
+    return node.log().details() != null;
+  }
+
+  /** Returns false if all that can be suspended already were. */
+  private boolean suspendAny(Rivals rivals, AdminClient admin) {
+    boolean any = false;
+    for (Reached node : rivals.reached()) {
+      if (canBeSuspended(node) && toResume.add(node.address())) {
+        any = true;
+        try {
+          admin.suspend(node.address(), node.log().identity(), successor.identity());
+        } catch (KeelsonException | IllegalArgumentException e) {
+          throw new CommandException(REFUSED + e.getMessage() + ".");
+        }
+      }
+    }
+    return any;
+  }
+
+  private void resume(String address, AdminClient admin) {
+    try {
+      admin.resume(address, successor.identity());
+    } catch (KeelsonException e) {
+      out.printf(
+          "The node at %s may still be suspended. Restart it if `keelson status` says so.%n",
+          Printable.printable(address));
+    }
+  }
+
+  /** Revokes what the rivals have revoked, and their nodes, whose keys have an admin's rights. */
+  private void shutOut(Rivals rivals, ClusterFolder folder) throws IOException {
+    Path own = cluster.credentials();
+    if (own == null) {
       return;
     }
-    for (Finding finding :
-        unasked.stream().gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::ask)).toList()) {
-      findings.put(finding.address(), finding);
-      // One node may answer under several spellings of its address.
-      if (finding instanceof Reached node
-          && isRival(node.log())
-          && !hasRival(node.log().identity(), node.log().node())) {
-        rivals.add(node);
-      }
-    }
-    search(
-        rivals.stream()
-            .flatMap(rival -> rival.log().members().stream())
-            .map(Reply.OwnLog.Member::address));
+    NameClashes.toRevokeAmong(rivals.revoked(), successor, own).forEach(rehearsal::revoke);
+    List<Integer> inFolder =
+        folder.hasIssued(own) && rivals.isOriginal(folder.database()) ? folder.nodes() : List.of();
+    Stream.concat(rivals.nodeNumbers(), inFolder.stream())
+        .distinct()
+        .filter(node -> !successor.nodes().contains(node))
+        .forEach(node -> rehearsal.revoke(Credentials.Subject.ofNode(node).name()));
   }
 
-  private Finding ask(String address) {
-    AtomicBoolean runs = new AtomicBoolean();
+  private void retireAll(Rivals rivals, AdminClient admin) {
+    for (Reached node : rivals.reached().stream().sorted(ORDER).toList()) {
+      long through = declared.abandonLaterCommits ? Long.MAX_VALUE : rivals.lastCommitKept(node);
+      try {
+        admin.retire(node.address(), node.log().identity(), successor.identity(), through);
+        toResume.clear();
+      } catch (IllegalArgumentException refusal) {
+        throw didNotRetire(node, refusal);
+      } catch (KeelsonException inDoubt) {
+        toResume.clear();
+        throw didNotRetire(node, inDoubt);
+      }
+      out.printf(
+          "Retired node %d of database %016x, at %s.%n",
+          node.log().node(), node.log().identity(), Printable.printable(node.address()));
+    }
+  }
+
+  private static CommandException didNotRetire(Reached node, RuntimeException cause) {
+    return new CommandException(
+        "Nothing was promoted, since %s did not retire: %s. Run `keelson promote` again."
+            .formatted(node.address(), cause.getMessage()));
+  }
+
+  private void awaitStop(String address, AdminClient admin) {
+    if (!Waiting.until(cluster.timeout(), () -> !answers(address, admin))) {
+      throw new CommandException(address + " is retired, but has not stopped yet.");
+    }
+  }
+
+  private static boolean answers(String address, AdminClient admin) {
     try {
-      return new Reached(address, admin.describe(address, () -> runs.set(true)));
+      var _ = admin.identify(address);
+      return true;
     } catch (KeelsonException e) {
-      String reason = String.valueOf(e.getMessage()).replace(address + ": ", "");
-      return new Unreached(address, reason, runs.get());
+      return false;
     }
   }
 
-  private List<String> runningUnanswered() {
-    return findings.values().stream()
-        .filter(finding -> finding instanceof Unreached silent && silent.runs())
-        .map(Finding::address)
-        .filter(address -> !successorsAddresses.contains(address))
-        .map(this::describeMissing)
-        .toList();
-  }
-
-  private boolean isRival(Reply.OwnLog database) {
-    return isOriginal(database.identity())
-        || (database.identity() != successor
-            && !database.rehearsal()
-            && Original.in(database.source()).stream().anyMatch(one -> isOriginal(one.database())));
-  }
-
-  private boolean isOriginal(long database) {
-    return originals.stream().anyMatch(original -> original.database() == database);
-  }
-
-  private Stream<Reached> rivalsOf(long database) {
-    return rivals.stream().filter(rival -> rival.log().identity() == database);
-  }
-
-  private boolean hasRival(long database, int node) {
-    return rivalsOf(database).anyMatch(rival -> rival.log().node() == node);
-  }
-
-  private boolean isAhead(Reached node) {
-    return node.log().commitNumber() > lastCommitKept(node);
-  }
-
-  /** The last commit of the node's database that came down to the backup, or -1 for a sibling. */
-  private long lastCommitKept(Reached node) {
-    return originals.stream()
-        .filter(original -> original.database() == node.log().identity())
-        .mapToLong(Original::commitNumber)
-        .max()
-        .orElse(-1);
-  }
-
-  /** The nodes that were not reached, in words. A database's own nodes know its members best. */
-  private Set<String> missing() {
-    Set<String> missing = new LinkedHashSet<>();
-    for (Reached rival : rivals) {
-      rival.log().members().stream()
-          .filter(member -> !hasRival(rival.log().identity(), member.node()))
-          .forEach(member -> missing.add(describeMissing(member.address())));
+  private void report(Rivals rivals) {
+    rivals
+        .missing()
+        .forEach(node -> out.println("Gone, by your word: " + Printable.printable(node) + "."));
+    if (!rivals.withoutDetails().isEmpty()) {
+      out.printf(
+          "The nodes at %s ran 0.5.0 with no quorum, so their baselines and revoked names were not compared.%n",
+          Printable.printable(String.join(", ", rivals.withoutDetails())));
+    } else if (!rivals.missing().isEmpty() && cluster.credentials() != null) {
+      out.println(
+          "If only those nodes knew that a name was revoked after the backup, revoke it again.");
     }
-    for (Original original : originals) {
-      List<Reached> reached = rivalsOf(original.database()).toList();
-      if (reached.isEmpty() && original.addresses().isEmpty()) {
-        missing.add(
-            "those of database %016x, which the backup does not name"
-                .formatted(original.database()));
-      } else if (reached.isEmpty()) {
-        original.addresses().forEach(address -> missing.add(describeMissing(address)));
-      } else if (reached.stream().anyMatch(node -> !node.log().rehearsal())) {
-        break; // Its own promotion has dealt with the earlier ones.
-      }
-    }
-    return missing;
-  }
-
-  private String describeMissing(String address) {
-    String why =
-        findings.get(address) instanceof Unreached unreached
-            ? unreached.reason()
-            : "another node answers there";
-    return "%s (%s)".formatted(address, why);
-  }
-
-  /**
-   * Each node checks again for later commits, as it stops taking any. Leaders have them first, so
-   * they go first, and a refusal nearly always comes before anything is retired.
-   */
-  private void retireAll(PromotionOptions declared, PrintWriter out) {
-    rivals.sort(Comparator.comparing(node -> !node.log().leads()));
-    try (AdminClient patient = AdminClient.connect(cluster)) {
-      for (Reached node : rivals) {
-        long through = declared.abandonLaterCommits ? Long.MAX_VALUE : lastCommitKept(node);
-        try {
-          patient.retire(node.address(), node.log().identity(), successor, through);
-        } catch (KeelsonException e) {
-          throw new CommandException(
-              "Nothing was promoted, since %s did not retire: %s. Run `keelson promote` again."
-                  .formatted(node.address(), e.getMessage()));
-        }
-        out.printf(
-            "Retired node %d of database %016x, at %s.%n",
-            node.log().node(), node.log().identity(), Printable.printable(node.address()));
-      }
-    }
-    for (Reached node : rivals) {
-      if (!Waiting.until(cluster.timeout(), () -> ask(node.address()) instanceof Unreached)) {
-        throw new CommandException(node.address() + " is retired, but has not stopped yet.");
-      }
-    }
-  }
-
-  @Override
-  public void close() {
-    admin.close();
   }
 }

@@ -98,7 +98,9 @@ public final class CacheFile implements Session.Participant {
 
   @Override
   public void onNews(Answer answer) {
-    if (answer.reply() instanceof Reply.Revoked && !revoked) {
+    if (answer.reply() instanceof Reply.Revoked notice
+        && notice.concerns(session.cache().identity())
+        && !revoked) {
       revoked = true;
       session.platform.schedule(0, () -> session.platform.startPreemptible(THREAD, this::erase));
     }

@@ -91,6 +91,9 @@ public interface Platform {
     /** Part of a large message has moved, so the gateway is not silent. */
     default void onProgress() {}
 
+    /** The other side has accepted the connection. */
+    default void onAccepted() {}
+
     /** The other side has shown itself to be a node, whether or not it goes on to answer. */
     default void onNode() {}
 

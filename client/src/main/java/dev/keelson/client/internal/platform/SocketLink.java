@@ -269,6 +269,7 @@ final class SocketLink implements Platform.Link {
         listener.onProgress();
       }
     }
+    listener.onAccepted();
     if (security == null) {
       return socket;
     }

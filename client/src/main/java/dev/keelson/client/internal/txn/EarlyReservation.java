@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.protocol.ObjectSet;
@@ -24,7 +25,12 @@ public final class EarlyReservation {
   public static @Nullable EarlyReservation await(
       Transactions shared, Cache cache, ObjectSet reads, long nanos, Deadline deadline) {
     Reservation.Terms terms = Reserver.termsForReading(shared, reads, nanos);
-    Reservation held = Reservation.await(shared, cache, terms, reads, deadline);
+    Reservation held;
+    try {
+      held = Reservation.await(shared, cache, terms, reads, deadline);
+    } catch (AccessDeniedException e) {
+      return null; // A reader may edit, though not save.
+    }
     if (held == null) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
@@ -54,6 +55,7 @@ final class Reservation {
    * Waits for the grant, after which the cache has reached it. Null if it is refused.
    *
    * @param wanted the objects whose newest values should come with the grant
+   * @throws AccessDeniedException if the client may not reserve, as a reader may not
    */
   static @Nullable Reservation await(
       Transactions shared, Cache cache, Terms terms, ObjectSet wanted, Deadline deadline) {
@@ -80,6 +82,10 @@ final class Reservation {
     boolean granted = false;
     try {
       Reply reply = fetcher.move(cache, wanted, held -> terms.request(id, held), deadline);
+      if (reply instanceof Reply.Refused refusal && refusal.reason() == Reply.Reason.DENIED) {
+        throw new AccessDeniedException(
+            "An update that keeps conflicting must reserve its objects. " + refusal.message());
+      }
       granted = reply instanceof Reply.Moved;
       reservation.grant = reply instanceof Reply.Granted withValues ? withValues : null;
       return granted ? reservation : null;

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Reserver {
+  /** How often an update that may not reserve runs without, as it may not conflict again. */
+  private static final int MAX_DENIALS = 4;
 
   /** More pages than this are not reserved just in case. */
   private static final int MODEST_PAGES = 1024;
@@ -97,6 +100,8 @@ final class Reserver {
 
   /** How many attempts have outlasted their reservations, for whatever cause. */
   private int timesLate;
+
+  private int denials;
 
   private boolean wasVeryLate;
   private boolean writesHotObject;
@@ -382,9 +387,16 @@ final class Reserver {
   }
 
   private void await(Reservation.Terms terms, ObjectSet wanted, Deadline deadline) {
-    reservation =
-        permit.<@Nullable Reservation>awaitReservation(
-            () -> Reservation.await(shared, cache, terms, wanted, deadline));
+    try {
+      reservation =
+          permit.<@Nullable Reservation>awaitReservation(
+              () -> Reservation.await(shared, cache, terms, wanted, deadline));
+    } catch (AccessDeniedException e) {
+      reservation = null;
+      if (++denials > MAX_DENIALS) {
+        throw e;
+      }
+    }
   }
 
   private long now() {

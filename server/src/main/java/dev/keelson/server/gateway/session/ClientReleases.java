@@ -1,10 +1,12 @@
 package dev.keelson.server.gateway.session;
 
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.Counter;
+import java.util.List;
 
 /** Turns away the clients that are older than the operator allows. */
 public final class ClientReleases {
@@ -13,6 +15,9 @@ public final class ClientReleases {
 
   /** No open session is older than this. */
   private ReleaseNumber enforced = ReleaseNumber.NONE;
+
+  /** Every session older than this has been told that there are no site nodes. */
+  private ReleaseNumber announced = ReleaseNumber.NONE;
 
   public ClientReleases(LedgerView feed, Sessions sessions) {
     this.feed = feed;
@@ -38,11 +43,19 @@ public final class ClientReleases {
   }
 
   /**
-   * Acts as soon as the floor has changed, since a client may read through a site node for as long
-   * as its session is open. Waits for calls in flight, whose outcomes could not be asked for later.
+   * Acts as soon as the floor has changed. A session with calls in flight stays open for them,
+   * since their outcomes could not be asked for later, but loses its site node at once.
    */
   public void endOutdatedSessions() {
     ReleaseNumber floor = feed.ledger().releases().oldestClient();
+    if (!floor.equals(announced)) {
+      announced = floor;
+      for (Session session : List.copyOf(sessions.all())) {
+        if (session.open && isOutdated(session) && !feed.ledger().sites().isEmpty()) {
+          session.link.send(new Answer(0, null, new Reply.Sites(List.of())));
+        }
+      }
+    }
     if (floor.equals(enforced)) {
       return;
     }

@@ -5,11 +5,13 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells workstations which site nodes there are, and keeps the sessions of site nodes up with the
@@ -22,6 +24,7 @@ public final class SiteFeeds {
   private final AgentContext context;
   private final LedgerView feed;
   private final Sessions sessions;
+  private final ClientReleases releases;
   private final Set<Session> followers = new LinkedHashSet<>();
 
   // What the sessions were last told.
@@ -31,17 +34,32 @@ public final class SiteFeeds {
 
   private long nextPushMicros = Long.MIN_VALUE;
 
-  public SiteFeeds(AgentContext context, LedgerView feed, Sessions sessions) {
+  public SiteFeeds(
+      AgentContext context, LedgerView feed, Sessions sessions, ClientReleases releases) {
+    this.releases = releases;
     this.context = context;
     this.feed = feed;
     this.sessions = sessions;
   }
 
+  /**
+   * The refusal of a site node's certificate that is not for this database, or null. A restore
+   * forgets all sites.
+   */
+  public static Reply.@Nullable Refused checkCertificate(Ledger ledger, Session session) {
+    return session.link.principal().isSite() ? checkListed(ledger, session.name) : null;
+  }
+
+  private static Reply.@Nullable Refused checkListed(Ledger ledger, String name) {
+    return ledger.sites().stream().anyMatch(site -> site.name().equals(name))
+        ? null
+        : new Reply.Refused(Reason.DENIED, name + " is unknown here. Run `keelson site add`");
+  }
+
   /** Serves a {@link Request.Follow}. */
   public void follow(Session session, long call) {
-    if (feed.ledger().sites().stream().noneMatch(site -> site.name().equals(session.name))) {
-      sessions.refuse(
-          session, call, Reason.DENIED, session.name + " is unknown here. Run `keelson site add`");
+    if (checkListed(feed.ledger(), session.name) instanceof Reply.Refused refusal) {
+      sessions.answer(session, call, refusal);
       return;
     }
     followers.add(session);
@@ -60,7 +78,8 @@ public final class SiteFeeds {
     if (!feed.ledger().sites().equals(sites)) {
       sites = feed.ledger().sites();
       Answer news = new Answer(0, null, new Reply.Sites(sites));
-      for (Session session : sessions.all().stream().filter(one -> one.open).toList()) {
+      for (Session session :
+          sessions.all().stream().filter(one -> one.open && !releases.isOutdated(one)).toList()) {
         session.link.send(news);
       }
     }

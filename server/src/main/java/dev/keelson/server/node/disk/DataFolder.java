@@ -12,9 +12,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
@@ -144,13 +146,24 @@ final class DataFolder implements Closeable {
     }
   }
 
+  /** Writes the note of its retirement under a name that has no effect. */
+  void prepareToRetire(long successor) throws IOException {
+    if (Files.isDirectory(retiredNote())) {
+      throw new FileAlreadyExistsException(retiredNote().toString());
+    }
+    DurableFiles.replace(
+        preparedNote(),
+        "replaced by database %016x\n".formatted(successor).getBytes(StandardCharsets.ISO_8859_1));
+  }
+
   /**
    * Keeps nodes from opening the folder again, and returns what they are told. Salvage still can.
    */
-  UnusableFolderException retire(long successor) throws IOException {
-    DurableFiles.replace(
-        retiredNote(),
-        "replaced by database %016x\n".formatted(successor).getBytes(StandardCharsets.ISO_8859_1));
+  UnusableFolderException retire() throws IOException {
+    if (!Files.isRegularFile(retiredNote())) {
+      Files.move(preparedNote(), retiredNote(), StandardCopyOption.ATOMIC_MOVE);
+    }
+    DurableFiles.syncFolderOf(retiredNote());
     return retired();
   }
 
@@ -161,6 +174,10 @@ final class DataFolder implements Closeable {
 
   private Path quarantineNote() {
     return path.resolve("quarantined");
+  }
+
+  private Path preparedNote() {
+    return path.resolve("retired.prepared");
   }
 
   private Path retiredNote() {

@@ -233,9 +233,14 @@ public final class Disk implements Closeable {
     joinedDatabase = database;
   }
 
+  /** Writes the note that {@link #retire} puts in force. It waits. */
+  public void prepareToRetire(long successor) throws IOException {
+    folder.prepareToRetire(successor);
+  }
+
   /** Keeps the folder from being opened again, durably, and returns the refusal. It waits. */
-  public UnusableFolderException retire(long successor) throws IOException {
-    return folder.retire(successor);
+  public UnusableFolderException retire() throws IOException {
+    return folder.retire();
   }
 
   /** Keeps the folder from being opened again, for this reason. It waits. */

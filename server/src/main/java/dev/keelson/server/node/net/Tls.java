@@ -146,7 +146,7 @@ public final class Tls {
     if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
       throw new SSLPeerUnverifiedException("the certificate has no usable name");
     }
-    return new Principal(subject.name(), role);
+    return new Principal(subject.name(), role, subject.role().equals("site"));
   }
 
   /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */

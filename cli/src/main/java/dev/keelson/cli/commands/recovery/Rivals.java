@@ -1,0 +1,256 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.backup.Original;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * One search for the databases that a rehearsal is to replace: those that it came from, and their
+ * other promoted restores. Nothing is inferred from why an address is out of reach.
+ */
+final class Rivals {
+  private static final int ASKED_AT_ONCE = 64;
+
+  sealed interface Finding {
+    String address();
+  }
+
+  /** A node that answered, with what its own log says. */
+  record Reached(String address, Reply.OwnLog log) implements Finding {}
+
+  /**
+   * No answer came.
+   *
+   * @param runs whether a node is there all the same, which may be a rival
+   */
+  private record Unreached(String address, String reason, boolean runs) implements Finding {}
+
+  private final AdminClient admin;
+  private final ClientOptions cluster;
+  private final long successor;
+  private final List<String> successorsAddresses;
+  private final List<Original> originals;
+  private final Map<String, Finding> findings = new LinkedHashMap<>();
+
+  /** The nodes to retire. */
+  private final List<Reached> rivals = new ArrayList<>();
+
+  /** By database, what a session has shown in place of its nodes of 0.5.0, if one opened. */
+  private final Map<Long, Optional<Reply.OwnLog.Details>> fromSessions = new HashMap<>();
+
+  /**
+   * Searches.
+   *
+   * @param admin asks the nodes, and should not wait long for one
+   * @param hints addresses to ask besides those that the backup and the nodes themselves name
+   */
+  Rivals(
+      AdminClient admin,
+      ClientOptions cluster,
+      Reply.Described rehearsal,
+      Collection<String> hints) {
+    this.admin = admin;
+    this.cluster = cluster;
+    successor = rehearsal.identity();
+    successorsAddresses = rehearsal.gateways();
+    originals = Original.in(rehearsal.source());
+    search(
+        Stream.concat(originals.stream().flatMap(one -> one.addresses().stream()), hints.stream()));
+  }
+
+  List<Reached> reached() {
+    return List.copyOf(rivals);
+  }
+
+  /** The addresses of the nodes with commits that the backup lacks. A sibling's all count. */
+  List<String> ahead() {
+    return rivals.stream().filter(this::isAhead).map(Reached::address).toList();
+  }
+
+  /** The names of their baselines that are not among these. */
+  List<String> baselinesBeyond(List<Reply.Baselines.Entry> restored) {
+    // What a restore leaves unchanged.
+    record Naming(String name, String author, long millis) {
+      Naming(Reply.Baselines.Entry baseline) {
+        this(baseline.name(), baseline.author(), baseline.millis());
+      }
+    }
+    Set<Naming> kept = restored.stream().map(Naming::new).collect(Collectors.toSet());
+    return rivals.stream()
+        .flatMap(node -> detailsOf(node).stream())
+        .flatMap(details -> details.baselines().stream())
+        .filter(baseline -> !kept.contains(new Naming(baseline)))
+        .map(Reply.Baselines.Entry::name)
+        .distinct()
+        .toList();
+  }
+
+  /** The names that they have revoked. What a rehearsal revokes is only a trial. */
+  List<String> revoked() {
+    return rivals.stream()
+        .filter(node -> !node.log().rehearsal())
+        .flatMap(node -> detailsOf(node).stream())
+        .flatMap(details -> details.revoked().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** The numbers of their nodes, reached or not. */
+  Stream<Integer> nodeNumbers() {
+    return Stream.concat(
+        originals.stream().flatMap(original -> original.nodes().stream()),
+        rivals.stream()
+            .flatMap(node -> node.log().members().stream())
+            .map(Reply.OwnLog.Member::node));
+  }
+
+  /** The addresses of the nodes of which only a commit number is known. */
+  List<String> withoutDetails() {
+    return rivals.stream().filter(node -> detailsOf(node).isEmpty()).map(Reached::address).toList();
+  }
+
+  private Optional<Reply.OwnLog.Details> detailsOf(Reached node) {
+    return Optional.ofNullable(node.log().details())
+        .or(() -> fromSessions.computeIfAbsent(node.log().identity(), this::askInSession));
+  }
+
+  /** A node of 0.5.0 tells these only in a session, which needs a quorum. */
+  private Optional<Reply.OwnLog.Details> askInSession(long database) {
+    ClientOptions options =
+        ClientOptions.of(rivalsOf(database).map(Reached::address).toArray(String[]::new))
+            .withCredentials(cluster.credentials())
+            .withTimeout(StatusPoll.PATIENCE);
+    try (AdminClient session = AdminClient.connect(options).ofEitherKind()) {
+      List<Reply.Baselines.Entry> baselines = session.baselines();
+      Reply.Described ledger = session.describe();
+      return Optional.of(new Reply.OwnLog.Details(ledger.epochs(), baselines, ledger.revoked()));
+    } catch (KeelsonException noQuorum) {
+      return Optional.empty();
+    }
+  }
+
+  /** Asks these addresses, and then those of the members that the rivals there name. */
+  private void search(Stream<String> addresses) {
+    List<String> unasked = addresses.distinct().filter(one -> !findings.containsKey(one)).toList();
+    if (unasked.isEmpty()) {
+      return;
+    }
+    for (Finding finding :
+        unasked.stream().gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, this::ask)).toList()) {
+      findings.put(finding.address(), finding);
+      // One node may answer under several spellings of its address.
+      if (finding instanceof Reached node
+          && isRival(node.log())
+          && !hasRival(node.log().identity(), node.log().node())) {
+        rivals.add(node);
+      }
+    }
+    search(
+        rivals.stream()
+            .flatMap(rival -> rival.log().members().stream())
+            .map(Reply.OwnLog.Member::address));
+  }
+
+  private Finding ask(String address) {
+    AtomicBoolean runs = new AtomicBoolean();
+    try {
+      return new Reached(address, admin.describe(address, () -> runs.set(true)));
+    } catch (KeelsonException e) {
+      String reason = String.valueOf(e.getMessage()).replace(address + ": ", "");
+      return new Unreached(address, reason, runs.get());
+    }
+  }
+
+  /** The nodes that run and did not say whose they are, in words. */
+  List<String> runningUnanswered() {
+    return findings.values().stream()
+        .filter(finding -> finding instanceof Unreached silent && silent.runs())
+        .map(Finding::address)
+        .filter(address -> !successorsAddresses.contains(address))
+        .map(this::describeMissing)
+        .toList();
+  }
+
+  private boolean isRival(Reply.OwnLog database) {
+    return isOriginal(database.identity())
+        || (database.identity() != successor
+            && !database.rehearsal()
+            && Original.in(database.source()).stream().anyMatch(one -> isOriginal(one.database())));
+  }
+
+  boolean isOriginal(long database) {
+    return originals.stream().anyMatch(original -> original.database() == database);
+  }
+
+  private Stream<Reached> rivalsOf(long database) {
+    return rivals.stream().filter(rival -> rival.log().identity() == database);
+  }
+
+  private boolean hasRival(long database, int node) {
+    return rivalsOf(database).anyMatch(rival -> rival.log().node() == node);
+  }
+
+  private boolean isAhead(Reached node) {
+    List<Reply.Described.Epoch> epochs =
+        detailsOf(node).map(Reply.OwnLog.Details::epochs).orElse(List.of());
+    return originals.stream()
+        .filter(original -> original.database() == node.log().identity())
+        .noneMatch(original -> original.covers(node.log().commitNumber(), epochs));
+  }
+
+  /** The last commit of the node's database that came down to the backup, or -1 for a sibling. */
+  long lastCommitKept(Reached node) {
+    return originals.stream()
+        .filter(original -> original.database() == node.log().identity())
+        .mapToLong(Original::commitNumber)
+        .max()
+        .orElse(-1);
+  }
+
+  /** The nodes that were not reached, in words. A database's own nodes know its members best. */
+  Set<String> missing() {
+    Set<String> missing = new LinkedHashSet<>();
+    for (Reached rival : rivals) {
+      rival.log().members().stream()
+          .filter(member -> !hasRival(rival.log().identity(), member.node()))
+          .forEach(member -> missing.add(describeMissing(member.address())));
+    }
+    for (Original original : originals) {
+      List<Reached> reached = rivalsOf(original.database()).toList();
+      if (reached.isEmpty() && original.addresses().isEmpty()) {
+        missing.add(
+            "those of database %016x, which the backup does not name"
+                .formatted(original.database()));
+      } else if (reached.isEmpty()) {
+        original.addresses().forEach(address -> missing.add(describeMissing(address)));
+      } else if (reached.stream().anyMatch(node -> !node.log().rehearsal())) {
+        break; // Its own promotion has dealt with the earlier ones.
+      }
+    }
+    return missing;
+  }
+
+  private String describeMissing(String address) {
+    String why =
+        findings.get(address) instanceof Unreached unreached
+            ? unreached.reason()
+            : "another node answers there";
+    return "%s (%s)".formatted(address, why);
+  }
+}
