@@ -28,6 +28,8 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -569,6 +571,26 @@ class RestoreTest extends RestoreFixture {
     assertThat(first.folder().nodes()).containsExactly(2, 4);
     assertThat(second.folder().nodes()).containsExactly(3, 5);
     assertThat(live.folder().nodes()).containsExactly(1, 6);
+  }
+
+  @Test
+  void aStandbyThatCannotSeeTheLiveFolderGivesOutOtherNumbers() throws IOException {
+    Cluster live = cluster(1);
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+    Path authority = live.folder().path().resolve("authority");
+    Path away = Files.move(authority, scratch.resolve("away"));
+    String own = "--folder=" + standby.folder().path();
+    List<String> added = addresses(1);
+    keelson("add-node", added, "--no-wait", "--rehearsal", own, standby.at()).succeeds();
+    Files.move(away, authority);
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder().path(), live.at())
+        .succeeds();
+    assertThat(standby.folder().nodes()).doesNotContainAnyElementsOf(live.folder().nodes());
+
+    int node = standby.folder().nodes().getLast();
+    standby.nodes().add(Node.start(standby.folder().config(node), Tuning.forHeap(256 << 20)));
+    keelson("add-node", added, "--rehearsal", own, standby.at()).succeeds();
   }
 
   @Test

@@ -99,6 +99,12 @@ public record ClusterFolder(Path path) {
     return Stream.concat(Stream.of(this), forerunners.filter(ClusterFolder::isWritable)).toList();
   }
 
+  /** Whether it knows the folders that its authority came through, and can leave notes in all. */
+  public boolean reachesForerunners() throws IOException {
+    int known = lines(forerunnersFile()).size();
+    return known > 0 && withForerunners().size() == 1 + known;
+  }
+
   /** Whether it has an authority, and can take notes. */
   public boolean isWritable() {
     return Files.isWritable(authorityFolder());

@@ -18,6 +18,7 @@ import dev.keelson.server.node.health.Health;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.IntSummaryStatistics;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * command that is interrupted loses nothing, and can be run again to go on waiting.
  */
 final class MembershipChanges {
+  // How many node numbers a standby skips if it cannot agree on one with its live cluster.
+  private static final int SHORTEST_LEAP = 10_000;
+  private static final int LONGEST_LEAP = 1_000_000;
+
   /** Where zones keep the nodes uneven, this long without a move shows that no more will come. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
@@ -127,6 +132,10 @@ final class MembershipChanges {
             + Stream.concat(
                     health.nodes().stream().map(Health.Member::node), revokedNodes().stream())
                 .reduce(folder.highestNode(), Math::max);
+    if (cluster.rehearsal() && folder.isSecured() && !folder.reachesForerunners()) {
+      // The live cluster's folder will not hear of this number, and gives out the next ones.
+      node += new SecureRandom().nextInt(SHORTEST_LEAP, LONGEST_LEAP);
+    }
     folder.noteNodesTaken(node);
     folder.addNode(
         location.config(node, folder.dataSetting(), database).withHistory(historyOf(health)));
