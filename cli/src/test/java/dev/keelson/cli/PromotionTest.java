@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion retires the nodes of the original that it reaches, and asks about the rest. */
 @Timeout(180)
@@ -468,6 +469,19 @@ class PromotionTest extends RestoreFixture {
     assertThat(Files.size(file)).isGreaterThanOrEqualTo(saved);
     visitOnceRevoked(restored(old, backup(old)), ann, file);
     assertThat(Files.size(file)).isLessThan(saved);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rehearsal hears nothing from its original",
+      withExceptions = AssertionError.class)
+  void aNameThatTheOriginalRevokesLosesTheRehearsalToo() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster target = rehearsalOf(old, backup(old));
+    keelson("credentials", "revoke", "ann", old.at()).succeeds();
+    assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
+        .isInstanceOf(AccessDeniedException.class);
   }
 
   private static void visitOnceRevoked(Cluster cluster, Path ann, Path cacheFile) {

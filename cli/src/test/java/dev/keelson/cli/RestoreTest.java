@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What references, running clients and revocations become across a restore. */
 @Timeout(180)
@@ -591,6 +592,21 @@ class RestoreTest extends RestoreFixture {
     int node = standby.folder().nodes().getLast();
     standby.nodes().add(Node.start(standby.folder().config(node), Tuning.forHeap(256 << 20)));
     keelson("add-node", added, "--rehearsal", own, standby.at()).succeeds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A revoked node hears of no later revocation",
+      withExceptions = AssertionError.class)
+  void aRevokedNodeShowsNoStatusToANameThatIsRevokedLater() throws IOException {
+    Cluster live = cluster(3);
+    try (Admin admin = Admin.connect(live.options());
+        Admin ann = Admin.connect(live.options().withCredentials(issue(live, "ann", "ann")))) {
+      admin.revoke("node-3");
+      admin.revoke("ann");
+      assertThatThrownBy(() -> ann.status(live.addresses().getLast()))
+          .isInstanceOf(AccessDeniedException.class);
+    }
   }
 
   @Test
