@@ -33,6 +33,8 @@ import dev.keelson.objects.Shared;
 import dev.keelson.objects.Table;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Write;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +60,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What references, running clients and revocations become across a restore. */
 @Timeout(180)
@@ -509,7 +512,7 @@ class RestoreTest extends RestoreFixture {
     old.stop();
     keelson("promote", GONE, folder, target.at()).succeeds();
     assertThatThrownBy(() -> connect(bob)).isInstanceOf(AccessDeniedException.class);
-    assertThat(target.folder().revoked()).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(target.folder().revoked()).containsExactlyInAnyOrder("ann", "bob", "node-1");
   }
 
   @Test
@@ -626,13 +629,48 @@ class RestoreTest extends RestoreFixture {
   }
 
   @Test
+  void aStandbyThatCannotSeeTheLiveFolderGivesOutOtherNumbers() throws IOException {
+    Cluster live = cluster(1);
+    Cluster standby = successor(live, addresses(1));
+    keelson("restore", backup(live), standby.at()).succeeds();
+    Path authority = live.folder().path().resolve("authority");
+    Path away = Files.move(authority, scratch.resolve("away"));
+    String own = "--folder=" + standby.folder().path();
+    List<String> added = addresses(1);
+    keelson("add-node", added, "--no-wait", "--rehearsal", own, standby.at()).succeeds();
+    Files.move(away, authority);
+    keelson("add-node", addresses(1), "--no-wait", "--folder", live.folder().path(), live.at())
+        .succeeds();
+    assertThat(standby.folder().nodes()).doesNotContainAnyElementsOf(live.folder().nodes());
+
+    int node = standby.folder().nodes().getLast();
+    standby.nodes().add(Node.start(standby.folder().config(node), Tuning.forHeap(256 << 20)));
+    keelson("add-node", added, "--rehearsal", own, standby.at()).succeeds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A revoked node hears of no later revocation",
+      withExceptions = AssertionError.class)
+  void aRevokedNodeShowsNoStatusToANameThatIsRevokedLater() throws IOException {
+    Cluster live = cluster(3);
+    try (Admin admin = Admin.connect(live.options());
+        Admin ann = Admin.connect(live.options().withCredentials(issue(live, "ann", "ann")))) {
+      admin.revoke("node-3");
+      admin.revoke("ann");
+      assertThatThrownBy(() -> ann.status(live.addresses().getLast()))
+          .isInstanceOf(AccessDeniedException.class);
+    }
+  }
+
+  @Test
   void aRevocationIsNotedInTheFolderThatTheAdminsCredentialsLieIn() throws IOException {
     Cluster old = cluster(1);
     issue(old, "ann", "ann");
     Cluster live = restored(old, backup(old));
     keelson("credentials", "revoke", "ann", "--folder", old.folder().path(), live.at()).succeeds();
-    assertThat(old.folder().revoked()).containsExactly("ann");
-    assertThat(live.folder().revoked()).containsExactly("ann");
+    assertThat(old.folder().revoked()).containsExactly("node-1", "ann");
+    assertThat(live.folder().revoked()).containsExactly("node-1", "ann");
   }
 
   @Test
