@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.Admin;
+import dev.keelson.client.Database;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.Ref;
@@ -19,8 +20,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -114,6 +117,72 @@ class ObjectPagesTest {
         db.write(tx -> tx.create(new Tank("later")));
         assertThat(paths).map(get).containsOnly(403);
       }
+    }
+  }
+
+  @Test
+  void anOutageIsNoDenial() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start(3)) {
+      cluster.stopNode(2);
+      cluster.stopNode(3);
+      // The first request may wait, until the gateway has noticed that it is cut off.
+      HttpResponse<String> answer;
+      do {
+        answer = get(cluster.addresses().getFirst(), "/objects.json?ids=64");
+      } while (answer.statusCode() == 200 || answer.body().contains("in time"));
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void mistakesAreExplainedAndPastedIdsAreTaken() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect(cluster.options().withName("ada" + (char) 0x9B)));
+      Ref<Tank> tank = db.update(tx -> tx.create(new Tank("first")));
+      String node = cluster.addresses().getFirst();
+      assertThat(get(node, "/objects.json?ids=0").body()).isEqualTo("0 is not an object id");
+      assertThat(get(node, "/objects.json?ids=64&at=99999").body())
+          .isEqualTo("There is no commit 99999. The newest is " + db.raw().history().newest());
+      assertThat(get(node, "/history.json?id=" + tank.id()).body()).contains("ada\\u009B");
+      assertThat(browse("http://" + node + "/objects?id=+%23" + tank.id() + "+"))
+          .contains("<q>first</q>");
+    }
+  }
+
+  @Test
+  void beforeTheHistoryBeginsOnlyBaselinesAreShown() throws Exception {
+    try (LocalCluster cluster =
+            Clusters.started(
+                scratch.resolve("cluster"), Clusters.small(1).withDiskLimitBytes(200 << 20));
+        Database db =
+            Database.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
+      long id = db.update(tx -> tx.create(new byte[] {1}));
+      long kept = db.history().keep("first").commit();
+      long expired = db.write(tx -> tx.put(id, new byte[] {2}));
+      long deletion = db.write(tx -> tx.delete(id));
+      long filler = db.update(tx -> tx.createApart(new byte[0]));
+      Random random = new Random(1);
+      while (db.history().oldest() <= deletion) {
+        byte[] value = new byte[1 << 20];
+        random.nextBytes(value);
+        db.write(tx -> tx.overwrite(filler, value));
+      }
+
+      String at = "/objects.json?ids=" + id + "&at=";
+      assertThat(get(cluster.address(1), at + kept).body()).contains("AQ==");
+      assertThat(get(cluster.address(1), at + expired).body())
+          .isEqualTo("The history no longer reaches back to commit " + expired);
+      assertThat(get(cluster.address(1), "/history.json?id=" + id).body())
+          .contains("expired", "\"commit\":" + deletion + ",")
+          .doesNotContain("\"commit\":" + expired + ",");
+    }
+  }
+
+  private static HttpResponse<String> get(String node, String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create("http://" + node + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 

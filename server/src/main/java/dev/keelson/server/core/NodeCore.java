@@ -128,7 +128,7 @@ public final class NodeCore implements NodeLogic {
     rescueRecord = shards::rescue;
     AddressBook addresses = new AddressBook(context);
     localAdmin = new LocalAdmin(context, raft, feed, addresses);
-    proposals = new Proposals(context, raft, feed, routing);
+    proposals = new Proposals(context, raft, feed, routing, localAdmin::isSuspended);
     gateways =
         new Gateways(context, routing, raft, quorumRead, feed, shards, localAdmin, this::status);
     checkpointer = new Checkpointer(context, raft, feed, shards);
@@ -414,6 +414,9 @@ public final class NodeCore implements NodeLogic {
     } else if (raft.isRejoining()) {
       waiting.add("is catching up with the sequencer's log");
     }
+    if (localAdmin.isSuspended()) {
+      waiting.add("is suspended by `keelson promote`. Run that to its end, or restart the node");
+    }
     if (context.host().diskIsFull()) {
       waiting.add("is out of disk space. Delete objects, free some space there, or add a node");
     }
@@ -423,9 +426,11 @@ public final class NodeCore implements NodeLogic {
       waiting.add("has damaged pages on its disk, and waits for another replica's copies");
     }
     waiting.addAll(shards.waiting());
-    for (String name : shards.history().unobtainableBaselines()) {
+    for (long commit : shards.history().unobtainableBaselines().toArray()) {
       waiting.add(
-          "lacks the baseline \"%s\", which no node that answers can supply.".formatted(name)
+          "lacks the baseline of commit "
+              + commit
+              + ", which no node that answers can supply."
               + " Bring back any node that is down or full. Otherwise it is lost, so drop it");
     }
     if (waiting.isEmpty() && !feed.ledger().history().hasHorizon()) {
