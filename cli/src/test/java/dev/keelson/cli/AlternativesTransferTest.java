@@ -8,6 +8,7 @@ import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
@@ -101,5 +102,40 @@ class AlternativesTransferTest extends RestoreFixture {
     keelson("import", "--replace-roots", export, cluster.at()).succeeds();
 
     assertThat(db.viewAlternative("trial").edits()).hasSize(1);
+  }
+
+  @Test
+  void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
+    Cluster cluster = cluster(1);
+    Database db = connect(cluster.options());
+    db.alternative("trial").write("create", tx -> tx.create(VALUE));
+    EditingSession merged = db.alternative("merged");
+    merged.write("create", tx -> tx.create(VALUE));
+    merged.save();
+    Path export = scratch.resolve("export.jsonl");
+    for (String command : List.of("export", "import")) {
+      Run run = keelson(command, export, cluster.at());
+      run.succeeds();
+      assertThat(run.err()).contains("alternative \"trial\"").doesNotContain("\"merged\"");
+    }
+
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+    assertThat(connect(other.options()).alternatives())
+        .extracting(Alternative::name)
+        .containsExactly("trial");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KeelsonException.class)
+  void anImportedOneHasItsEdits() throws IOException {
+    Cluster original = cluster(1);
+    connect(original.options()).alternative("trial").write("create", tx -> tx.create(VALUE));
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, original.at()).succeeds();
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+
+    assertThat(connect(other.options()).viewAlternative("trial").edits()).hasSize(1);
   }
 }
