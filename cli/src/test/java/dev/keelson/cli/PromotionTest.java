@@ -331,6 +331,7 @@ class PromotionTest extends RestoreFixture {
       assertThat(db.<Long>read(View::commitNumber)).isEqualTo(number);
       assertThat(admin.status(live.addresses().getFirst()).waiting())
           .anyMatch(line -> line.contains("suspended"));
+      keelson("status", live.at()).exitsWith(4);
 
       live.addresses().forEach(node -> admin.resume(node, 7));
       db.write(tx -> tx.create(VALUE));
@@ -367,6 +368,30 @@ class PromotionTest extends RestoreFixture {
       paused.bind(Addresses.resolve(old.addresses().getFirst()));
       keelson("promote", GONE, ABANDON, target.at()).failsWith("These nodes run");
     }
+  }
+
+  @Test
+  void noWordPassesOverANodeThatTheCredentialsRefuse() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    try (AdminClient rehearsal = AdminClient.connect(target.options()).ofEitherKind()) {
+      rehearsal.revoke("node-1");
+    }
+    target.folder().noteRevoked(List.of("node-1"));
+    Path chief = scratch.resolve("chief");
+    keelson(
+            "credentials",
+            "issue",
+            "--folder",
+            target.folder().path(),
+            "--name=chief",
+            "--role=admin",
+            "--out",
+            chief)
+        .succeeds();
+
+    keelson("promote", GONE, target.at().getFirst(), "--credentials", chief)
+        .failsWith("These nodes run");
   }
 
   @Test

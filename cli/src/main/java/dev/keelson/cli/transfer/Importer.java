@@ -75,7 +75,7 @@ public final class Importer {
     try (Scratch scratch = new Scratch(scratchFolder)) {
       Graph graph = GraphReader.read(input, scratch, reporter);
       Layout layout = new Layout(graph, scratch, reporter);
-      ImportJournal journal = findCompleted(graph);
+      ImportJournal journal = findCompleted(graph, layout);
       if (journal == null) {
         database.write(tx -> checkRootsAreFree(tx, graph));
         checkRootsFit(graph);
@@ -91,16 +91,27 @@ public final class Importer {
   }
 
   /** A run that was killed after it set the roots, or never heard that it had, left its journal. */
-  private @Nullable ImportJournal findCompleted(Graph graph) {
+  private @Nullable ImportJournal findCompleted(Graph graph, Layout layout) {
     for (ImportJournal journal : ImportJournal.all(database)) {
-      // An undo may have taken the roots away again.
       if (journal.hasCompleted(graph.fingerprint())
-          && database.read(View::roots).keySet().containsAll(graph.roots().keySet())) {
+          && database.read(view -> rootsStand(view, journal, graph, layout))) {
         notes.accept("An earlier run has imported this file, and only had to be cleaned up.");
         return journal;
       }
     }
     return null;
+  }
+
+  /** Whether each root still leads to the object that this import gave it. */
+  private boolean rootsStand(View view, ImportJournal journal, Graph graph, Layout layout) {
+    PageRuns pages = journal.pages(view);
+    if (pages.size() != layout.batches()) {
+      return false;
+    }
+    Loader loader = new Loader(graph, layout, pages, journal, reporter);
+    return graph.roots().entrySet().stream()
+        .filter(root -> !root.getKey().equals(ReservedRoots.ALTERNATIVES))
+        .allMatch(root -> view.root(root.getKey()).orElse(0) == loader.idOf(root.getValue()));
   }
 
   private ImportJournal store(Graph graph, Layout layout) {

@@ -649,6 +649,29 @@ class TransferTest {
   void anImportThatWasKilledAfterItsLastCommitIsNotRepeated(boolean replaceRoots)
       throws IOException {
     byte[] file = ring(5).getBytes(UTF_8);
+    long link = importAndDieBeforeCleaningUp(file);
+
+    assertThat(
+            new Importer(db.raw(), replaceRoots, SILENT)
+                .run(new ByteArrayInputStream(file), scratch))
+        .isEqualTo(new Importer.Result(5, 1));
+    assertThat(stored(db)).hasSize(5).containsKey(link);
+  }
+
+  @Test
+  void suchAnImportIsRepeatedOnceItsRootLeadsElsewhere() throws IOException {
+    byte[] file = ring(5).getBytes(UTF_8);
+    importAndDieBeforeCleaningUp(file);
+    db.raw().write(tx -> tx.setRoot("first", tx.create(new byte[1])));
+
+    var _ = new Importer(db.raw(), true, SILENT).run(new ByteArrayInputStream(file), scratch);
+
+    long first = db.raw().read(view -> view.root("first").orElseThrow());
+    assertThat(isOfType(stored(db).get(first), "Link")).isTrue();
+  }
+
+  /** Returns the object that it made the root. */
+  private long importAndDieBeforeCleaningUp(byte[] file) {
     Reporter killer =
         status -> {
           if (status.get().startsWith("Stored")) {
@@ -666,10 +689,6 @@ class TransferTest {
     assertThat(journal.takeOver()).isOne();
     journal.complete(tx -> tx.setRoot("first", link));
 
-    assertThat(
-            new Importer(db.raw(), replaceRoots, SILENT)
-                .run(new ByteArrayInputStream(file), scratch))
-        .isEqualTo(new Importer.Result(5, 1));
-    assertThat(stored(db)).hasSize(5).containsKey(link);
+    return link;
   }
 }

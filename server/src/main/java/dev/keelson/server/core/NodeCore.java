@@ -319,6 +319,7 @@ public final class NodeCore implements NodeLogic {
     gauges.addAll(shards.history().gauges());
     gauges.add(Gauge.RESTORING.of(ledger.isRestoring() ? 1 : 0));
     gauges.add(Gauge.REHEARSAL.of(ledger.isRehearsal() ? 1 : 0));
+    gauges.add(Gauge.SUSPENDED.of(localAdmin.isSuspended() ? 1 : 0));
     gauges.add(Gauge.UNSETTLED_BATCHES.of(feed.unsettledBatches()));
     gauges.add(Gauge.CORE_LAG_MICROS.of(context.ticker.lagMicros()));
     gauges.add(Gauge.DISK_HUNG.of(outliers.isDiskHung() ? 1 : 0));

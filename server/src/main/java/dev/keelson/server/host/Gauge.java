@@ -38,6 +38,7 @@ public enum Gauge implements Metric {
       "Decided commits that this node's replicas have yet to apply, summed over replicas."),
   RESTORING("1 while a restore into this database is unfinished, and otherwise 0."),
   REHEARSAL("1 if this is a restored database that has not been promoted, and otherwise 0."),
+  SUSPENDED("1 while `keelson promote` keeps this node from taking commits, and otherwise 0."),
   UNSETTLED_BATCHES(
       "Batches of the sequencer's decisions that this node holds and that are not yet "
           + "settled."),

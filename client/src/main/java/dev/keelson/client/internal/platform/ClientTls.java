@@ -178,7 +178,10 @@ final class ClientTls {
       if (known.revoked.isRefused(node)) {
         String why = "the certificate of " + node + " has been revoked";
         // Other nodes may only be away for a moment, which is no reason to fail calls.
-        throw addresses(known).size() == 1 ? new SocketLink.Denied(why) : new IOException(why);
+        IOException refusal =
+            addresses(known).size() == 1 ? new SocketLink.Denied(why) : new IOException(why);
+        refusal.initCause(new SocketLink.RevokedNode());
+        throw refusal;
       }
     }
 

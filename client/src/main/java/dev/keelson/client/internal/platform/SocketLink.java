@@ -281,7 +281,17 @@ final class SocketLink implements Platform.Link {
     } catch (SSLException e) {
       // In TLS 1.3 a node judges the client's certificate only after this.
       throw isDenial(e) ? new Stranger(e) : e;
+    } catch (IOException e) {
+      if (e.getCause() instanceof RevokedNode) {
+        listener.onNode();
+      }
+      throw e;
     }
+  }
+
+  /** The cause of a refusal to speak with a node that runs, and has proved who it is. */
+  static final class RevokedNode extends Exception {
+    private static final long serialVersionUID = 1;
   }
 
   private InetAddress[] lookUp(String host) throws IOException {

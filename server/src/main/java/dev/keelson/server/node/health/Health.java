@@ -257,8 +257,9 @@ public record Health(
       problems.addAll(Margin.weaknesses(view));
     }
     nodes.stream().filter(Member::isThrottling).map(Health::throttling).forEach(problems::add);
+    boolean isSuspended = view.leader() == view.node() && measure(view, "suspended") > 0;
     State state =
-        !led || !stranded.isEmpty() || !full.isEmpty()
+        !led || isSuspended || !stranded.isEmpty() || !full.isEmpty()
             ? State.UNAVAILABLE
             : problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
     return new Health(
