@@ -12,6 +12,10 @@ The earlier entry argued that a lost source can never be forgiven. It overlooked
 One guess stays, since the manual promised it: the last key of an index may differ, for a body that numbers its objects from it. A body that takes that key for something else keeps its ids by position too.
 The first version hashed a sum's parts, and `SessionPropertyTest` found a redo that lost its ids with the total unchanged.
 
+**A second independent model tester** found two faults in that. Hangers that differ only in a serial number kept their ids, though their frames, as keys, root names or neighbours in a list, had shifted. Such places now count as fields.
+And a body that made two tables lost their ids with nothing changed, since their empty nodes are all alike. Objects that are unchanged position by position now keep theirs.
+What an object stands for is still invisible if it is stored only in a parallel list, or nowhere.
+
 **Cost.** More redos are refused, where a later edit holds the reference: a route that takes other tags *and* meets another obstacle, or reads its last tag from an object or a table, and a copy whose original has changed. Each has the calls and the values of a case that was wrong.
 Each edit hashes what its body reads.
 

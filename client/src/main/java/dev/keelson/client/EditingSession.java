@@ -104,8 +104,10 @@ public interface EditingSession extends AutoCloseable {
      * The value to save.
      *
      * @param base what the session's value was made from: the value that the edit read before it
-     *     wrote, or else the one that was last displayed, or else the one that it replaced. It is
-     *     also null if no longer known.
+     *     wrote, or else the one that was last displayed, or else the one that it replaced. If the
+     *     edit read a later value than was displayed, but has the fields that differ as they were
+     *     displayed, it is the displayed one. It is also null if that holds for only some of those
+     *     fields, or if it is no longer known.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */

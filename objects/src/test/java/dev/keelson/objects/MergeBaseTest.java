@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +18,18 @@ class MergeBaseTest {
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
+
+  @Test
+  void aBodyThatOnlyChecksTheObjectStillWritesWhatWasShown() {
+    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
+    ObjectEditingSession session = ann.edit();
+    Pipe shown = session.read(view -> view.get(pipe));
+    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
+    session.write(
+        "widen", tx -> tx.find(pipe).ifPresent(_ -> tx.put(pipe, new Pipe(80, shown.length))));
+    session.resolve(session.clashes().getFirst(), Pipe.class, (base, _, _) -> base);
+    assertThat(session.<Pipe>read(view -> view.get(pipe))).isEqualTo(shown);
+  }
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})

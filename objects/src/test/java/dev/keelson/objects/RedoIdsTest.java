@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a redo, a reference to a new object leads to the same thing, or to nothing. */
 class RedoIdsTest {
@@ -88,6 +90,55 @@ class RedoIdsTest {
     assertThat(bob.<Leg>read(view -> view.get(second)))
         .isEqualTo(new Leg(2, 1, before.grams, before.previous));
     assertThat(bob.read(before.grams::get)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"index", "list", "root"})
+  void aHangerIsAlsoKnownByTheFrameUnderWhichItIsFiled(String place) {
+    record Spot(int frame, Ref<Hanger> hanger) {}
+    record Plan(List<Spot> spots) {}
+    var byFrame = bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+    Ref<Hanger> at20 =
+        session.update(
+            "hang",
+            tx -> {
+              List<Spot> spots = new ArrayList<>();
+              tx.get(route)
+                  .frames
+                  .forEach(
+                      frame -> spots.add(new Spot(frame, tx.create(new Hanger(spots.size(), 0)))));
+              switch (place) {
+                case "index" -> spots.forEach(spot -> byFrame.put(tx, spot.frame, spot.hanger));
+                case "root" ->
+                    spots.forEach(
+                        spot -> tx.raw().setRoot("frame " + spot.frame, spot.hanger.id()));
+                default -> tx.create(new Plan(spots));
+              }
+              return spots.getLast().hanger;
+            });
+    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
+    bob.write(tx -> tx.put(route, new Route("R", List.of(20, 30))));
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void equalObjectsKeepTheirIdsIfTheBodyCreatesTheSameAgain() {
+    Table<Route> first =
+        session.update(
+            "tables",
+            tx -> {
+              tx.get(route);
+              return List.of(tx.createTable(Route.class, BY_TAG), tx.createTable(Route.class))
+                  .getFirst();
+            });
+    session.write("use", tx -> first.create(tx, new Route("S", List.of())));
+    bob.write(tx -> tx.put(route, new Route("R", List.of())));
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<Long>read(view -> first.all(view).count())).isOne();
   }
 
   private List<Integer> frames(ObjectTransaction tx, Way way) {

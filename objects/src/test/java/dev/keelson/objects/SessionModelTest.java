@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +57,9 @@ class SessionModelTest {
 
     @Nullable Item resolves;
     boolean hasBody;
+
+    /** Whether the display may have shown an earlier value of what it wrote. */
+    boolean wasContested;
   }
 
   private static final int SEEDS = Integer.getInteger("keelson.seeds", 4);
@@ -199,6 +201,7 @@ class SessionModelTest {
     Made made = new Made();
     made.hasBody = true;
     Item written = writable();
+    made.wasContested = contested.contains(written);
     Object value = YARD.newValue(written, random);
     List<Item> items = new ArrayList<>(someItems());
     items.add(written);
@@ -289,7 +292,7 @@ class SessionModelTest {
           Part.class,
           (base, own, other) -> {
             assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
-            baseOf(item).ifPresent(right -> assertThat(base).isEqualTo(right));
+            checkBase(item, base, (Part) mine);
             return part;
           });
     } else if (item.kind() == Kind.FOUND || merged.equals(mine)) {
@@ -369,12 +372,20 @@ class SessionModelTest {
     return items;
   }
 
-  /** The committed value from which the session's own was made, if it has one. */
-  private Optional<Object> baseOf(Item item) {
-    return edits.stream()
+  /** Every body reads what it writes, so the base is what the first of them read. */
+  private void checkBase(Item item, @Nullable Part base, Part mine) {
+    edits.stream()
         .filter(made -> made.writes.containsKey(item))
         .reduce((first, later) -> later.resolves == null ? first : later)
-        .map(made -> made.reads.get(item));
+        .ifPresent(
+            first -> {
+              Part read = (Part) SessionYard.valueIn(first.reads, item);
+              // Moving a part back to where it was displayed looks like a write from the display.
+              boolean mayBeUnknown = first.wasContested && !mine.span().equals(read.span());
+              if (base != null || !mayBeUnknown) {
+                assertThat(base).isEqualTo(read);
+              }
+            });
   }
 
   /** The database with the first so many edits laid over it. */

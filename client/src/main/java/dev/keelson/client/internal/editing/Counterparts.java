@@ -1,5 +1,8 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.editing.log.Creations;
+import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,19 +21,22 @@ import org.jspecify.annotations.Nullable;
  * Tells by their values which objects of two runs of a body are the same thing.
  *
  * <p>An object is known by whatever tells it from the others of its type: each field in which those
- * differ, in either run. A field that all share may change. Each field that refers to the object
- * counts as one of its own, which tells two empty sums apart.
+ * differ, in either run. A field that all share may change. Each place that refers to the object
+ * counts as one of its fields, since a hanger's frame may be its key in an index.
  */
 final class Counterparts {
-  /** A field of another object. */
-  private record Referrer(long id, Object path) {}
+  /** A place in another object, or a key of an index, or the name of a root. */
+  private record Referrer(long id, Object place) {}
 
   /** By id, the fields of each object that a run wrote. */
   private final Map<Long, Map<Object, Object>> before;
 
   private final Map<Long, Map<Object, Object>> after;
 
-  Counterparts(List<Write> before, List<Write> after) {
+  /** What a run has written. */
+  record Output(Creations creations, List<Write> writes, Map<IndexId, IndexUse> indexes) {}
+
+  Counterparts(Output before, Output after) {
     this.before = fieldsOf(before);
     this.after = fieldsOf(after);
   }
@@ -38,6 +45,14 @@ final class Counterparts {
   List<Long> of(List<Long> earlier, List<Long> later) {
     Set<Object> telling = differing(before, earlier);
     telling.addAll(differing(after, later));
+    if (earlier.size() == later.size()
+        && IntStream.range(0, later.size())
+            .allMatch(
+                n ->
+                    only(telling, before.get(earlier.get(n)))
+                        .equals(only(telling, after.get(later.get(n)))))) {
+      return earlier; // Even those that nothing tells apart.
+    }
     Map<Object, Long> old = owners(earlier, id -> only(telling, before.get(id)));
     Map<Object, Long> fresh = owners(later, id -> only(telling, after.get(id)));
     return later.stream()
@@ -82,20 +97,35 @@ final class Counterparts {
     return kept;
   }
 
-  private static Map<Long, Map<Object, Object>> fieldsOf(List<Write> writes) {
+  private static Map<Long, Map<Object, Object>> fieldsOf(Output run) {
     Map<Long, Map<Object, Object>> all = new HashMap<>();
-    for (Write write : writes) {
-      StoredForms.installed()
-          .fieldsByPath(write.value())
-          .forEach(
-              (path, value) -> {
-                all.computeIfAbsent(write.id(), id -> new HashMap<>()).put(path, value);
-                if (value instanceof Long target) {
-                  all.computeIfAbsent(target, id -> new HashMap<>())
-                      .put(new Referrer(write.id(), path), true);
-                }
-              });
+    run.creations.objects().forEach(created -> all.put(created.id(), new HashMap<>()));
+    BiConsumer<Long, Referrer> note =
+        (target, referrer) -> {
+          if (all.get(target) instanceof Map<Object, Object> fields) {
+            fields.put(referrer, true);
+          }
+        };
+    StoredForms forms = StoredForms.installed();
+    for (Write write : run.writes) {
+      if (all.get(write.id()) instanceof Map<Object, Object> fields) {
+        fields.putAll(forms.fieldsByPath(write.value()));
+      }
+      forms.forEachPlace(
+          write.value(),
+          all::containsKey,
+          (target, place) -> note.accept(target, new Referrer(write.id(), place)));
     }
+    run.indexes.forEach(
+        (index, use) ->
+            use.changed()
+                .forEach(
+                    (key, target) ->
+                        // The key of a set is the id itself.
+                        note.accept(
+                            target,
+                            new Referrer(
+                                index.root(), index.type().equals(IndexId.SET) ? "" : key))));
     return all;
   }
 }

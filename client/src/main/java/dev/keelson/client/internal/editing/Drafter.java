@@ -110,11 +110,15 @@ final class Drafter {
           try (Draft draft = host.draft) {
             Creations creations =
                 state.shared.fetcher.outsideCall(() -> host.run(body, redone == null));
+            Map<IndexId, IndexUse> uses = host.uses();
             NewIds corrected =
-                redone == null ? null : next.corrected(creations, draft.writesInOrder());
+                redone == null
+                    ? null
+                    : next.corrected(
+                        new Counterparts.Output(creations, draft.writesInOrder(), uses));
             if (corrected == null) {
               RecordedEdit edit =
-                  state.shared.fetcher.outsideCall(() -> record(host, creations, past));
+                  state.shared.fetcher.outsideCall(() -> record(host, uses, creations, past));
               add(edit);
               draft.keep();
               return edit;
@@ -138,9 +142,9 @@ final class Drafter {
       }
     }
 
-    private RecordedEdit record(DraftHost host, Creations creations, Past past) {
+    private RecordedEdit record(
+        DraftHost host, Map<IndexId, IndexUse> uses, Creations creations, Past past) {
       Draft draft = host.draft;
-      Map<IndexId, IndexUse> uses = host.uses();
       if (redone != null) {
         creations.objects().forEach(created -> gone.remove(created.id()));
       }

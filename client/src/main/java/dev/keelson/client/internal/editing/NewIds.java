@@ -3,7 +3,6 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.StoredForms;
-import dev.keelson.protocol.Write;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,16 +63,16 @@ final class NewIds {
     }
   }
 
-  /**
-   * The ids for another run, or null if this one had the right ones.
-   *
-   * @param writes those of this run, in ascending order of id
-   */
-  @Nullable NewIds corrected(Creations now, List<Write> writes) {
+  /** The ids for another run, or null if this one had the right ones. */
+  @Nullable NewIds corrected(Counterparts.Output run) {
     if (former == null || offered.isEmpty()) {
       return null;
     }
-    Counterparts counterparts = new Counterparts(former.objects.writes(), writes);
+    Creations now = run.creations();
+    var counterparts =
+        new Counterparts(
+            new Counterparts.Output(former.creations, former.objects.writes(), former.indexes),
+            run);
     Map<String, List<Long>> before = former.creations.byType();
     boolean isRepeat = former.creations.isRepeatedBy(now);
     Map<String, List<Long>> next = new HashMap<>(offered);

@@ -21,6 +21,7 @@ import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Attempt;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,9 +216,32 @@ final class Resolver {
   /** The committed value that the session's own was made from, or null if that is not known. */
   private byte @Nullable [] base(UnsavedObjects.@Nullable State unsaved) {
     RecordedEdit first = firstWriter(unsaved);
-    return unsaved == null || first.versionMadeFrom(id) == RecordedEdit.REPLACED
-        ? replacedValue()
-        : valueOf(first, first.versionMadeFrom(id));
+    if (unsaved != null && first.versionMadeFrom(id) != RecordedEdit.REPLACED) {
+      return valueOf(first, first.versionMadeFrom(id));
+    }
+    byte[] replaced = replacedValue();
+    // A body may read an object only to check it, and then write a value from the display.
+    if (unsaved != null
+        && replaced != null
+        && versionRead(first) < first.versionReplaced(id)
+        && StoredForms.ifInstalled().orElse(null) instanceof StoredForms forms
+        && valueOf(first, versionRead(first)) instanceof byte[] shown) {
+      Set<List<String>> unseen = differingFields(forms, shown, replaced);
+      Set<List<String>> own = differingFields(forms, shown, unsaved.value());
+      if (!own.containsAll(unseen)) {
+        // With only some of those fields as they were shown, it may have been made from either.
+        return Collections.disjoint(own, unseen) ? shown : null;
+      }
+    }
+    return replaced;
+  }
+
+  private static Set<List<String>> differingFields(StoredForms forms, byte[] before, byte[] after) {
+    var old = forms.fieldsByPath(before);
+    var fresh = forms.fieldsByPath(after);
+    return Stream.concat(old.keySet().stream(), fresh.keySet().stream())
+        .filter(path -> !Objects.equals(old.get(path), fresh.get(path)))
+        .collect(Collectors.toSet());
   }
 
   /** The committed value that the edits replaced or else read, or null if that is not known. */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * How the typed layer stores things. It is a service, because an undo must understand indexes and
@@ -38,10 +40,16 @@ public interface StoredForms {
   String typeOf(byte[] value);
 
   /**
-   * A value's fields and those of its nested records, by path. A reference is a {@link Long}, and
-   * anything else can only be compared. Plain bytes have none.
+   * A value's fields and those of its nested records, by path. They can only be compared. Plain
+   * bytes have none.
    */
   Map<List<String>, Object> fieldsByPath(byte[] value);
+
+  /**
+   * Tells of each reference in a value to one of some objects, with a place that can be compared:
+   * its path and, in a list, what its element holds beside such references.
+   */
+  void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told);
 
   /** For the stored type of an index's nodes. */
   Nodes nodes(String type);

@@ -1,6 +1,5 @@
 package dev.keelson.objects.internal.structures;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.table.Membership;
@@ -13,15 +12,14 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Tells the client library how indexes and sums are stored. */
 public final class TypedForms implements TableForms {
@@ -58,32 +56,12 @@ public final class TypedForms implements TableForms {
   /** Plain bytes may hold anything. */
   @Override
   public Map<List<String>, Object> fieldsByPath(byte[] value) {
-    Map<List<String>, Object> fields = new HashMap<>();
-    try {
-      if (Document.isDocument(value)) {
-        addFields(List.of(), Document.decode(value).fields(), fields);
-      }
-    } catch (WrongTypeException e) {
-      fields.put(List.of(), ByteBuffer.wrap(value));
-    }
-    return fields;
+    return DocumentPaths.fields(value);
   }
 
-  private static void addFields(
-      List<String> path, JsonNode node, Map<List<String>, Object> fields) {
-    if (Document.isReference(node)) {
-      fields.put(path, Document.target(node));
-    } else if (node.isObject() && !node.isEmpty()) {
-      node.properties()
-          .forEach(
-              field ->
-                  addFields(
-                      Stream.concat(path.stream(), Stream.of(field.getKey())).toList(),
-                      field.getValue(),
-                      fields));
-    } else {
-      fields.put(path, node);
-    }
+  @Override
+  public void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told) {
+    DocumentPaths.forEachPlace(value, isTarget, told);
   }
 
   @Override
