@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.protocol.ObjectSet;
@@ -32,7 +33,12 @@ public final class EarlyReservation {
       long nanos,
       Deadline deadline) {
     Reservation.Terms terms = Reserver.termsForHotObjects(shared, reads, written, nanos);
-    Reservation held = Reservation.await(shared, cache, terms, reads, deadline);
+    Reservation held;
+    try {
+      held = Reservation.await(shared, cache, terms, reads, deadline);
+    } catch (AccessDeniedException e) {
+      return null; // A reader may edit, though not save.
+    }
     if (held == null) {
       return null;
     }
