@@ -11,11 +11,8 @@ import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.site.host.SiteServer;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -40,10 +37,7 @@ import picocli.CommandLine.Option;
         the rest, and writes why it halted to halt_pidN.log beside its settings. The JVM
         reports a crash in hs_err_pidN.log there, or else in the working folder or /tmp.""")
 final class NodeCommand extends Subcommand {
-  private static final Duration LAST_MESSAGE_PATIENCE = Duration.ofSeconds(2);
-
-  /** EX_CONFIG. It tells a supervisor not to start the node again. */
-  private static final int NEEDS_OPERATOR = 78;
+  private final Halt halt = new Halt();
 
   @Option(
       names = "--config",
@@ -61,6 +55,9 @@ final class NodeCommand extends Subcommand {
     if (parent != 0) {
       Thread.ofPlatform().daemon().name("parent-watch").start(this::followParent);
     }
+    if (Main.ownsProcess()) {
+      halt.arm(file.resolveSibling("halt_pid" + ProcessHandle.current().pid() + ".log"));
+    }
     if (SiteConfig.isIn(file)) {
       return runSite(SiteConfig.read(file));
     }
@@ -69,7 +66,7 @@ final class NodeCommand extends Subcommand {
     Runnable endLog = Main.ownsProcess() ? Logging.queue() : () -> {};
     Node node;
     try {
-      node = Node.start(config, file);
+      node = Node.start(config, file, halt::onFailure);
     } catch (RuntimeException | Error e) {
       prepareToFail(e, endLog);
       throw e;
@@ -113,7 +110,7 @@ final class NodeCommand extends Subcommand {
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
     site.awaitRemoval();
     stop.run();
-    failWith(NEEDS_OPERATOR);
+    failWith(Halt.NEEDS_OPERATOR);
     throw new CommandException(config.site() + " has been removed, and has erased its cache.");
   }
 
@@ -122,33 +119,9 @@ final class NodeCommand extends Subcommand {
    * it, it goes to a file, and the process ends all the same so that it can be restarted.
    */
   private void prepareToFail(Throwable cause, Runnable endLog) {
-    int exitCode = Node.needsOperator(cause) ? NEEDS_OPERATOR : 1;
-    failWith(exitCode);
+    halt.onFailure(cause);
+    failWith(Halt.exitCodeOf(cause));
     endLog.run();
-    if (!Main.ownsProcess()) {
-      return;
-    }
-    Path report = file.resolveSibling("halt_pid" + ProcessHandle.current().pid() + ".log");
-    after(LAST_MESSAGE_PATIENCE, () -> writeReport(report, cause));
-    after(LAST_MESSAGE_PATIENCE.multipliedBy(2), () -> Runtime.getRuntime().halt(exitCode));
-  }
-
-  private static void writeReport(Path report, Throwable cause) {
-    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(report))) {
-      cause.printStackTrace(out);
-    } catch (IOException e) {
-      // There is nowhere left to say it but the exit code.
-    }
-  }
-
-  private static void after(Duration delay, Runnable task) {
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              Waiting.until(delay, () -> false);
-              task.run();
-            });
   }
 
   private void followParent() {

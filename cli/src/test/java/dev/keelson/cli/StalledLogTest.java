@@ -57,7 +57,7 @@ class StalledLogTest {
 
   @Test
   void loggingDoesNotWait() throws Exception {
-    start(Chatter.class);
+    process = start(Chatter.class);
     assertThat(process.waitFor(90, TimeUnit.SECONDS)).isTrue();
     assertThat(new String(process.getErrorStream().readNBytes(200), StandardCharsets.UTF_8))
         .contains("WARN", " - Message 0");
@@ -70,7 +70,7 @@ class StalledLogTest {
         Files.writeString(
             folder.resolve("keelson.toml"),
             "node = 1\nlisten = '%s'\ndata = '%s'\n".formatted(LoopbackPorts.reserve(), data));
-    start(Clogged.class, "node", "--config", config.toString());
+    process = start(Clogged.class, "node", "--config", config.toString());
     assertThat(process.waitFor(90, TimeUnit.SECONDS)).isTrue();
     assertThat(process.exitValue()).isEqualTo(1);
     assertThat(folder.resolve("halt_pid" + process.pid() + ".log"))
@@ -78,12 +78,12 @@ class StalledLogTest {
         .contains(data.toString());
   }
 
-  private void start(Class<?> main, String... arguments) throws IOException {
+  static Process start(Class<?> main, String... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(NodeProcess.options("jvm.options"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     command.addAll(List.of(arguments));
-    process = new ProcessBuilder(command).start();
+    return new ProcessBuilder(command).start();
   }
 }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeConfig config;
   private final @Nullable VoterNoteFile noteFile;
+  private final Consumer<Throwable> onFailure;
   private final Thread thread;
   private final Scheduler scheduler;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -59,8 +61,10 @@ public final class Node implements AutoCloseable {
   private Node(
       NodeConfig config,
       @Nullable VoterNoteFile noteFile,
+      Consumer<Throwable> onFailure,
       Threading threading,
       BiFunction<Host, Recovered, NodeLogic> logic) {
+    this.onFailure = onFailure;
     this.config = config;
     this.noteFile = noteFile;
     Network.Settings port = portOf(config);
@@ -106,17 +110,20 @@ public final class Node implements AutoCloseable {
    *
    * @param settings the file that the settings came from, beside which the node keeps its note of
    *     the voters
+   * @param onFailure hears why the node halts or cannot start, before the node closes, which may
+   *     hang. It must not wait
    * @throws StartupException if its settings, credentials, folder or port do not allow that
    */
-  public static Node start(NodeConfig config, Path settings) {
+  public static Node start(NodeConfig config, Path settings, Consumer<Throwable> onFailure) {
     return start(
         config,
         VoterNoteFile.beside(settings, config.node()),
+        onFailure,
         Threading.ofThisProcess(),
         core(config, tuningOfMachine()));
   }
 
-  /** Like {@link #start(NodeConfig, Path)}, for a node that has no file of settings. */
+  /** Like {@link #start(NodeConfig, Path, Consumer)}, for a node that has no file of settings. */
   public static Node start(NodeConfig config) {
     return start(config, tuningOfMachine());
   }
@@ -128,15 +135,16 @@ public final class Node implements AutoCloseable {
 
   static Node start(
       NodeConfig config, Threading threading, BiFunction<Host, Recovered, NodeLogic> logic) {
-    return start(config, null, threading, logic);
+    return start(config, null, _ -> {}, threading, logic);
   }
 
   private static Node start(
       NodeConfig config,
       @Nullable VoterNoteFile noteFile,
+      Consumer<Throwable> onFailure,
       Threading threading,
       BiFunction<Host, Recovered, NodeLogic> logic) {
-    Node node = new Node(config, noteFile, threading, logic);
+    Node node = new Node(config, noteFile, onFailure, threading, logic);
     node.thread.start();
     if (!node.started.join()) {
       throw cannotStart(config, node.awaitStop().orElseThrow());
@@ -175,6 +183,19 @@ public final class Node implements AutoCloseable {
 
   private void live(Network.Settings port, BiFunction<Host, Recovered, NodeLogic> logic) {
     try (RealHost host = new RealHost(folderOf(config), noteFile, port, scheduler, this::halt)) {
+      serve(host, logic);
+    } catch (Throwable e) {
+      halt(e);
+    } finally {
+      started.complete(false);
+      stopped.complete(stopping.getNow(Optional.empty()));
+      scheduler.stop();
+    }
+  }
+
+  /** Reports its own failure, so that this comes before the host is closed. */
+  private void serve(RealHost host, BiFunction<Host, Recovered, NodeLogic> logic) {
+    try {
       host.start(logic);
       LOG.info("Node {} is listening on {}", config.node(), config.listen());
       started.complete(true);
@@ -182,10 +203,6 @@ public final class Node implements AutoCloseable {
           () -> !stopping.isDone() && !hasHandedOver(host), host::isLeader, host::commitNumber);
     } catch (Throwable e) {
       halt(e);
-    } finally {
-      started.complete(false);
-      stopped.complete(stopping.getNow(Optional.empty()));
-      scheduler.stop();
     }
   }
 
@@ -196,7 +213,11 @@ public final class Node implements AutoCloseable {
   }
 
   private void halt(Throwable failure) {
-    if (stop(Optional.of(failure)) && started.isDone()) {
+    if (!stop(Optional.of(failure))) {
+      return;
+    }
+    onFailure.accept(failure);
+    if (started.isDone()) {
       Throwable cause = unwrap(failure);
       if (cause instanceof UnusableFolderException || cause instanceof NewerFormatException) {
         LOG.error("Node {} halts: {}", config.node(), cause.getMessage());

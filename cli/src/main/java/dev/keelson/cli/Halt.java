@@ -1,0 +1,75 @@
+package dev.keelson.cli;
+
+import dev.keelson.cli.console.Waiting;
+import dev.keelson.server.node.Node;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a server's process some seconds after a failure, unless it has ended in order by then, so
+ * that it can be restarted. Its threads start with the server, since the failure may be that no
+ * thread can start.
+ */
+final class Halt {
+  /** EX_CONFIG. It tells a supervisor not to start the server again. */
+  static final int NEEDS_OPERATOR = 78;
+
+  /** Time to close the node, drain the log and print the last message. */
+  private static final Duration UNTIL_REPORT = Duration.ofSeconds(8);
+
+  private static final Duration UNTIL_HALT = UNTIL_REPORT.plusSeconds(2);
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  static int exitCodeOf(Throwable cause) {
+    return Node.needsOperator(cause) ? NEEDS_OPERATOR : 1;
+  }
+
+  /** From now on a failure ends the process, and so does an {@link Error} that nothing catches. */
+  void arm(Path report) {
+    after(UNTIL_REPORT, "halt-report", cause -> writeReport(report, cause));
+    after(UNTIL_HALT, "halt", cause -> Runtime.getRuntime().halt(exitCodeOf(cause)));
+    Thread.setDefaultUncaughtExceptionHandler(this::onUncaught);
+  }
+
+  /** Waits for nothing. The first cause counts. */
+  void onFailure(Throwable cause) {
+    failure.complete(cause);
+  }
+
+  private void onUncaught(Thread thread, Throwable thrown) {
+    if (thrown instanceof Error) {
+      onFailure(thrown);
+    }
+    String outcome = failure.isDone() ? ", and the process halts" : "";
+    LoggerFactory.getLogger(Halt.class)
+        .error("Thread {} has failed{}", thread.getName(), outcome, thrown);
+  }
+
+  private void after(Duration delay, String name, Consumer<Throwable> task) {
+    Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .start(
+            () -> {
+              Throwable cause = failure.join();
+              Waiting.until(delay, () -> false);
+              task.accept(cause);
+            });
+  }
+
+  /** Standard error may be what is stuck. */
+  private static void writeReport(Path report, Throwable cause) {
+    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(report))) {
+      cause.printStackTrace(out);
+    } catch (IOException e) {
+      // There is nowhere left to say it but the exit code.
+    }
+  }
+}
