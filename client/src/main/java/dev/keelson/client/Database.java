@@ -223,7 +223,9 @@ public interface Database extends AutoCloseable {
    *       fetches. So does an open snapshot or {@code begin} after each fetch and when it closes,
    *       and a watch before it calls its listener. If the fetches take longer, the view can lack
    *       those objects. A commit in doubt counts once it is resolved.
-   *   <li>After a crash, the view is that of the file's last successful save.
+   *   <li>After a crash, the view is that of the file's last successful save. If that lacks one of
+   *       the client's commits, it refuses every object until the client has been online again. A
+   *       power cut can leave that unnoticed.
    * </ul>
    *
    * <p>Keelson cannot detect other ways in which an old value reaches a write: one read before the

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * For a client with a cache file, the last commit at which the cache is <i>whole</i>: it has the
@@ -54,6 +55,7 @@ public final class OfflinePicture {
   private long overdue;
 
   private long lastReported;
+  private LongConsumer ownCommitListener = number -> {};
 
   OfflinePicture(Cache cache) {
     this.cache = cache;
@@ -152,6 +154,12 @@ public final class OfflinePicture {
   public void onOwnCommit(long number) {
     ownCommit = Math.max(ownCommit, number);
     onOwnWork(number);
+    ownCommitListener.accept(ownCommit);
+  }
+
+  /** The listener hears the number of the last own commit, before the application does. */
+  public void reportOwnCommitsTo(LongConsumer listener) {
+    ownCommitListener = listener;
   }
 
   /** The workstation has done something that rests on this commit, such as an unsaved edit. */

@@ -42,6 +42,7 @@ public final class CacheFile implements Session.Participant {
   private final Session session;
   private final FileClaim claim;
   private final PageLog log;
+  private final OwnCommitNote ownCommit;
 
   /** Guards the file and all below. The client's lock is taken inside it. */
   private final ClientLock fileLock = new ClientLock();
@@ -71,6 +72,7 @@ public final class CacheFile implements Session.Participant {
     this.saving = session.cache();
     this.log = new PageLog(path, saving.budget);
     this.savedEarliestView = log.earliestView();
+    this.ownCommit = new OwnCommitNote(path);
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -94,6 +96,13 @@ public final class CacheFile implements Session.Participant {
 
   public boolean wasLoadedAtOnce() {
     return loadedAtOnce;
+  }
+
+  /** The session may have replaced its cache. */
+  @Override
+  public void onOpened() {
+    Cache cache = session.cache();
+    cache.picture.reportOwnCommitsTo(number -> ownCommit.write(cache.identity(), number));
   }
 
   @Override
@@ -121,12 +130,20 @@ public final class CacheFile implements Session.Participant {
           } else {
             saveLast();
           }
+        } finally {
+          closeNote();
         }
       }
     } catch (IOException e) {
       String verb = revoked ? "erase" : "close";
       throw new KeelsonException("Cannot " + verb + " the cache file " + path + ": " + e, e);
     }
+  }
+
+  private void closeNote() {
+    long database = log.stamp().identity();
+    session.runInOrder(
+        () -> ownCommit.close(!revoked && ownCommit.numberIn(database) > savedEarliestView));
   }
 
   private void erase() {
@@ -172,13 +189,15 @@ public final class CacheFile implements Session.Participant {
   private void abandon() throws IOException {
     try (var held = fileLock.acquire()) {
       closed = true;
+      closeNote();
       log.close();
     }
   }
 
   private void load() {
     saving.picture.keepFrom(log.picture());
-    saving.picture.onOwnCommit(log.earliestView());
+    saving.picture.onOwnCommit(
+        Math.max(log.earliestView(), ownCommit.numberIn(log.stamp().identity())));
     for (SavedPages.Branch branch : log.branches()) {
       List<Long> children = Arrays.stream(branch.children()).boxed().toList();
       saving.picture.indexes.compareLater(
@@ -268,6 +287,7 @@ public final class CacheFile implements Session.Participant {
     if (cache != saving) {
       log.clear();
       saving = cache;
+      session.runInOrder(() -> ownCommit.write(cache.identity(), cache.picture.earliestView()));
     }
     if (clearingsSeen != log.clearings()) {
       session.runInOrder(() -> cache.pages().forEach(page -> page.saved = false));
