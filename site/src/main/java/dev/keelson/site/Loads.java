@@ -7,14 +7,8 @@ import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
-import dev.keelson.site.PageStore.SavedPage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a site node's cache from its disk and from the cluster, and reads nothing twice at once.
@@ -23,21 +17,19 @@ final class Loads {
   private final SiteCache cache;
   private final PageStore store;
   private final Uplink uplink;
-  private final Executor inOrder;
   private final NextPages nextPages = new NextPages();
-  private final Map<Long, List<Runnable>> diskReads = new HashMap<>();
+  private final DiskReads disk;
 
-  /** {@code inOrder} runs a task as one event of the site node. */
-  Loads(SiteCache cache, PageStore store, Uplink uplink, Executor inOrder) {
+  Loads(SiteCache cache, PageStore store, Uplink uplink, Timers timers) {
     this.cache = cache;
     this.store = store;
     this.uplink = uplink;
-    this.inOrder = inOrder;
+    this.disk = new DiskReads(store, timers);
   }
 
   /** Brings back what the disk has of a page, which stays pinned until the task runs. */
   void readBack(CachedPage page, Runnable then) {
-    read(page.id, saved -> cache.restore(page, saved), then);
+    disk.read(page.id, saved -> cache.restore(page, saved), then);
   }
 
   /** Whether the disk has a large value of this slot, and the memory has none. */
@@ -48,26 +40,10 @@ final class Loads {
 
   /** Like {@link #readBack}, for one large value. */
   void readLargeBack(CachedPage page, int slot, Runnable then) {
-    read(
+    disk.read(
         PageStore.keyOfLarge(Ids.of(page.id, slot)),
         saved -> cache.restoreLarge(page, saved),
         then);
-  }
-
-  private void read(long key, Consumer<@Nullable SavedPage> restore, Runnable then) {
-    List<Runnable> waiters = diskReads.computeIfAbsent(key, _ -> new ArrayList<>());
-    waiters.add(then);
-    if (waiters.size() == 1) {
-      store.read(
-          key,
-          saved ->
-              inOrder.execute(
-                  () -> {
-                    diskReads.remove(key);
-                    restore.accept(saved);
-                    waiters.forEach(Runnable::run);
-                  }));
-    }
   }
 
   /** Asks for the values that changes came without, unless that would delay what is waited for. */

@@ -230,8 +230,7 @@ public final class SiteNode implements Session.Participant {
 
   private void startCache(Place place) {
     cache = new SiteCache(store, memoryBytes, place);
-    fetches =
-        new SiteFetches(cache, new Loads(cache, store, uplink, this::run), uplink, memoryBytes);
+    fetches = new SiteFetches(cache, new Loads(cache, store, uplink, timers), uplink, memoryBytes);
   }
 
   private void erase(Place place) {

@@ -24,15 +24,18 @@ import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.SiteMachine;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -358,13 +361,48 @@ final class SitesTest {
     assertThat(ann.read(counter)).isZero();
   }
 
+  @Test
+  void anIdleLaptopsOfflineViewStaysCurrent(@TempDir Path folder) {
+    User ann = engineer(scene.leader(), options -> options.withCacheFile(folder.resolve("cache")));
+    assertThat(ann.read(counter)).isZero();
+    world.run(5 * SECONDS);
+
+    headOffice.increment(counter);
+    world.run(5 * SECONDS);
+
+    assertThat(ann.<byte[]>call(db -> db.offline().get(counter))).containsExactly(1);
+    assertThat(site.report().workstations()).isOne();
+  }
+
+  @Test
+  void aSiteNodeWhoseDiskHangsAsksTheCluster() {
+    long[] parts = createParts();
+    User ann = engineer("ann");
+    List<byte[]> values = readAll(ann, parts);
+    ann.workstation.crash();
+    world.run(SECONDS);
+    site.crash();
+    site.start();
+    User bob = engineer("bob");
+    site.hangDisk();
+    long start = world.nowMicros();
+
+    assertThat(readAll(bob, parts)).containsExactlyElementsOf(values);
+
+    assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
+  }
+
   private User engineer(String name) {
     return engineer(name, scene.leader());
   }
 
   private User engineer(String name, Machine gateway) {
+    return engineer(gateway, options -> options.withName(name));
+  }
+
+  private User engineer(Machine gateway, UnaryOperator<ClientOptions> settings) {
     int before = site.report().workstations();
-    User user = scene.connect(gateway, options -> options.withName(name));
+    User user = scene.connect(gateway, settings);
     cluster.moveAway(user.workstation, ROUND_TRIP);
     scene.await("use of the site node", () -> site.report().workstations() > before);
     return user;

@@ -1169,6 +1169,9 @@ public final class Session {
         Exchange probe = new Exchange(Request.Sync.PLAIN, null, ignored -> probing = false, null);
         probe.isProbe = true;
         send(probe);
+        if (hasSite() && cache.picture.isKept()) {
+          post(Request.Sync.PLAIN, null); // Only the site node's answers bring changes.
+        }
       }
       sendForget();
       participants.forEach(Participant::onTick);

@@ -19,6 +19,7 @@ final class SiteDisk implements PageStore {
   private final Map<Long, SavedPage> earlier = new TreeMap<>();
 
   private long bytesWritten;
+  private boolean isHung;
 
   SiteDisk(World world, Supplier<Program> reader) {
     this.world = world;
@@ -27,6 +28,10 @@ final class SiteDisk implements PageStore {
 
   long bytesWritten() {
     return bytesWritten;
+  }
+
+  void hang() {
+    isHung = true;
   }
 
   void loseSome() {
@@ -52,7 +57,7 @@ final class SiteDisk implements PageStore {
 
   @Override
   public boolean isBusy() {
-    return false;
+    return isHung;
   }
 
   @Override
@@ -65,6 +70,9 @@ final class SiteDisk implements PageStore {
 
   @Override
   public void read(long page, Consumer<@Nullable SavedPage> then) {
+    if (isHung) {
+      return;
+    }
     SavedPage found = pages.get(page);
     world.trace().count("pages from site nodes' disks", 1);
     reader.get().after(world.spread(50, 5 * World.MILLIS), () -> then.accept(found));

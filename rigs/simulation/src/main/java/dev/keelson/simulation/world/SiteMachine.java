@@ -56,6 +56,11 @@ public final class SiteMachine {
     return disk.bytesWritten();
   }
 
+  /** From now on its disk ends no read. */
+  public void hangDisk() {
+    disk.hang();
+  }
+
   /** Starts the site node, unless it is running. */
   public void start() {
     if (node == null) {
