@@ -112,15 +112,11 @@ final class SlowRounds {
     }
   }
 
-  /**
-   * Only a writer that has waited for as long as a round and its pause shortens a pause. The round
-   * then opens to all, so that writers starve no reader.
-   */
+  /** Only a writer that defers shortens a pause, since its update is small and its object hot. The round then opens to all, so that writers starve no reader. */
   void await(Reservation request, long now) {
     waiting.add(request);
-    long overdueMicros = request.askedMicros + (1 + PAUSE_LENGTHS) * request.slowMicros;
-    long earliest = Math.max(Math.max(now, overdueMicros), earliestPauseEndMicros);
-    if (!request.isReader() && inTheWay.isEmpty() && earliest < pauseEndMicros) {
+    long earliest = Math.max(now, earliestPauseEndMicros);
+    if (request.defers && inTheWay.isEmpty() && earliest < pauseEndMicros) {
       long savedMicros = Math.min(unusedMicros, pauseEndMicros - earliest);
       unusedMicros -= savedMicros;
       pauseEndMicros -= savedMicros;

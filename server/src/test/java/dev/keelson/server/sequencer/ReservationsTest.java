@@ -113,7 +113,7 @@ class ReservationsTest {
 
   @Test
   void aBurstOfSlowWritersShortensThePausesByTheTimeThatRoundsLeftUnused() {
-    LongStream.rangeClosed(1, 6).forEach(this::writeSlowly);
+    LongStream.rangeClosed(1, 6).forEach(id -> writeSlowly(id, true));
     List<Long> pauseMillis = new ArrayList<>();
     for (long writer = 1; writer < 6; writer++) {
       LongStream.range(100 * writer, 100 * writer + 3).forEach(quick -> write(quick, PLAN));
@@ -719,11 +719,15 @@ class ReservationsTest {
   }
 
   private void writeSlowly(long id) {
+    writeSlowly(id, false);
+  }
+
+  private void writeSlowly(long id, boolean defers) {
     reservations.reserve(
         "ann",
         1,
         new Request.Reserve(
-            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), false, false, 100),
+            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), defers, false, 100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }

@@ -7,6 +7,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.txn.EarlyReservation;
 import dev.keelson.protocol.ObjectSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * reserves until its save:
  *
  * <ul>
- *   <li>from its first call, what the try before it clashed on, for writing if it wrote that;
+ *   <li>from its first call, what the try before it clashed on, if that is hot or has clashed twice running, and for writing if it wrote that;
  *   <li>or else from its first edit's first hot read, if this client's last save was quick.
  * </ul>
  *
@@ -32,6 +33,9 @@ final class EditReserver {
 
   /** What the next try should reserve. */
   private ObjectSet wanted = ObjectSet.EMPTY;
+
+  /** What the last refused try clashed on. */
+  private ObjectSet lastClashes = ObjectSet.EMPTY;
 
   private @Nullable EarlyReservation reservation;
   private long beganNanos;
@@ -78,13 +82,13 @@ final class EditReserver {
   void onRefused(List<Clash> clashes) {
     release();
     ObjectSet hot = state.shared.hotForUpdate();
+    long[] ids =
+        clashes.stream().filter(clash -> clash.entry().isEmpty()).mapToLong(Clash::id).toArray();
+    // An object is called hot only after it has been so for a while.
     wanted =
         ObjectSet.of(
-            clashes.stream()
-                .filter(clash -> clash.entry().isEmpty())
-                .mapToLong(Clash::id)
-                .filter(hot::contains)
-                .toArray());
+            Arrays.stream(ids).filter(id -> hot.contains(id) || lastClashes.contains(id)).toArray());
+    lastClashes = ObjectSet.of(ids);
     clashedNanos = now();
   }
 
