@@ -8,4 +8,4 @@
 
 **Cost.** A program that clashes twice on one object, and tries again within half a second, holds up that object's writers for one try.
 
-**Test.** `SavesBesideThePlanTest`, with `-Dkeelson.seed=2` to `5`.
+**Test.** `SavesBesideThePlanTest.anEditReservesWhatItHasClashedOnTwiceThoughThatIsNotHot`.

@@ -403,6 +403,27 @@ class ClocksTest {
     truth.forEach(this::assertGives);
   }
 
+  @Test
+  void aWrongClockBesideALostLeaderDatesNothingUntilThatIsBack() {
+    NavigableMap<Instant, Long> truth = work();
+    Machine wrong = scene.followers().getFirst();
+    wrong.setClockError(5 * MINUTE);
+    while (!scene.leader().equals(wrong)) {
+      Machine leader = scene.leader();
+      leader.crash();
+      Instant justBefore = truth.pollLastEntry().getKey();
+      Map<Instant, Long> undated = work();
+      leader.start();
+      scene.world.run(SECONDS);
+      truth.putAll(work());
+
+      undated.values().forEach(this::assertUndated);
+      undated.keySet().forEach(time -> assertRefused(time, "undated"));
+      assertRefused(justBefore, "undated");
+    }
+    truth.forEach(this::assertGives);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {10 * DAY, -10 * DAY, 5 * MINUTE, -5 * MINUTE})
   void clocksThatAreAllWrongForAWhileEraseNothingAndSpoilNoOtherTime(long error) {

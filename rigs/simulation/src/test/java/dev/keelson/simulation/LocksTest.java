@@ -11,6 +11,7 @@ import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.Outcome;
+import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -311,11 +312,21 @@ class LocksTest {
         .followers()
         .forEach(
             node -> scene.cluster.network().delay(node.id(), scene.leader().id(), 20 * MILLIS));
+    boolean[] isClosing = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onArrival(Connection connection, Call call) {
+            if (call.request() instanceof Request.Commit) {
+              isClosing[0] = true;
+              ann.workstation.start("closer", checkout::close);
+            }
+          }
+        });
     Supplier<Long> commit =
         ann.start(db -> db.write(tx -> tx.put(y, new byte[] {(byte) (tx.get(x)[0] + 1)})));
-    scene.await("commit", () -> scene.total("commits_in_flight") == 1);
-    ann.workstation.start("closer", checkout::close);
     assertThat(commit.get()).isPositive();
+    assertThat(isClosing[0]).isTrue();
     assertThat(bob.read(y)).isEqualTo(1);
   }
 

@@ -155,6 +155,30 @@ class SavesBesideThePlanTest {
     assertThat(grants).isEmpty();
   }
 
+  @Test
+  void anEditReservesWhatItHasClashedOnTwiceThoughThatIsNotHot() {
+    Scene.User planner = scene.connect(scene.leader(), options -> options.withName("engineer"));
+    ObjectEditingSession session = founder.call(db -> Keelson.of(db).edit());
+    List<Reply> grants = scene.repliesTo(Request.Reserve.class, founder.workstation::equals);
+    Runnable edit =
+        () ->
+            founder.call(
+                _ -> {
+                  session.edits().forEach(session::discard);
+                  return session.write("edit", tx -> tx.create(tx.get(plan)));
+                });
+    for (int clash = 0; clash < 2; clash++) {
+      edit.run();
+      planner.call(
+          db -> Keelson.of(db).write(tx -> tx.modify(plan, old -> new Plan(old.revision + 1))));
+      assertThat(founder.<Boolean>call(_ -> tryToSave(session))).isFalse();
+    }
+    assertThat(grants).isEmpty();
+
+    edit.run();
+    assertThat(grants).hasSize(1);
+  }
+
   private List<Long> startChanges() {
     return start(
         5,

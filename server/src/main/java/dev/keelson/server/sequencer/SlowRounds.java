@@ -112,7 +112,10 @@ final class SlowRounds {
     }
   }
 
-  /** Only a writer that defers shortens a pause, since its update is small and its object hot. The round then opens to all, so that writers starve no reader. */
+  /**
+   * Only a writer that defers shortens a pause, since its update is small and its object hot. The
+   * round then opens to all, so that writers starve no reader.
+   */
   void await(Reservation request, long now) {
     waiting.add(request);
     long earliest = Math.max(now, earliestPauseEndMicros);

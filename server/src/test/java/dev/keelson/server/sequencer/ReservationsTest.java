@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReservationsTest {
   private static final long PLAN = 128;
@@ -127,6 +128,19 @@ class ReservationsTest {
       pauseMillis.add(millis);
     }
     assertThat(pauseMillis).containsExactly(1_000L, 1_000L, 1_000L, 2_000L, 2_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A round passes every deferred commit, however long that has waited",
+      withExceptions = AssertionError.class)
+  void aChangeThatHasWaitedForALongReaderDoesNotWaitForARoundAsWell() {
+    read(1, PLAN);
+    changePlan(101, 1);
+    pass(400_000);
+    readSlowly(2);
+    release(1);
+    assertThat(committed).containsExactly(101L);
   }
 
   @Test

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * reserves until its save:
  *
  * <ul>
- *   <li>from its first call, what the try before it clashed on, if that is hot or has clashed twice running, and for writing if it wrote that;
+ *   <li>from its first call, what the try before it clashed on, if that is hot or has clashed twice
+ *       running, and for writing if it wrote that;
  *   <li>or else from its first edit's first hot read, if this client's last save was quick.
  * </ul>
  *
@@ -87,7 +88,9 @@ final class EditReserver {
     // An object is called hot only after it has been so for a while.
     wanted =
         ObjectSet.of(
-            Arrays.stream(ids).filter(id -> hot.contains(id) || lastClashes.contains(id)).toArray());
+            Arrays.stream(ids)
+                .filter(id -> hot.contains(id) || lastClashes.contains(id))
+                .toArray());
     lastClashes = ObjectSet.of(ids);
     clashedNanos = now();
   }
