@@ -1,8 +1,10 @@
 package dev.keelson.torture.check;
 
 import dev.keelson.client.OverloadedException;
+import dev.keelson.protocol.Ids;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.history.Event.Fault;
+import dev.keelson.torture.history.Event.NoGrowth;
 import dev.keelson.torture.history.Event.Span;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -10,8 +12,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Measures how long commits paused in each kind of fault, and finds errors that none excuses. */
@@ -24,15 +28,16 @@ final class Availability {
    */
   private static final long STALE_REFUSAL_MICROS = 2_000_000;
 
+  private static final String EVERY_CLIENT = "every client";
+
   private final History history;
   private final List<Fault> faults;
-  private final List<Span> noGrowth;
+  private final List<NoGrowth> noGrowth;
 
   Availability(History history) {
     this.history = history;
     this.faults = history.events(Fault.class);
-    this.noGrowth =
-        history.events(Event.NoGrowth.class).stream().map(Event.NoGrowth::span).toList();
+    this.noGrowth = history.events(NoGrowth.class);
   }
 
   void checkErrors(Findings findings) {
@@ -61,21 +66,52 @@ final class Availability {
   }
 
   /**
-   * Whether a commit that deletes nothing was refused for lack of space while a disk was full. The
-   * writes of indexes and undo are not recorded, so there the cluster's word is taken for that.
+   * Whether a commit that deletes nothing was refused for lack of space by a shard that had none.
+   * The writes of indexes and undo are not recorded, so there the cluster's word is taken for that.
    */
   private boolean isRefusedGrowth(Event.Ended error) {
     Span lastTry = new Span(error.to() - STALE_REFUSAL_MICROS, error.to());
     if (error.result() != Event.Result.FAILED
         || !error.detail().startsWith(OverloadedException.class.getName())
-        || !error.detail().contains("out of disk space")
-        || noGrowth.stream().noneMatch(lastTry::overlaps)) {
+        || noGrowth.stream()
+            .noneMatch(
+                full ->
+                    full.span().overlaps(lastTry)
+                        && error
+                            .detail()
+                            .contains("Shard " + full.shard() + " is out of disk space"))) {
       return false;
     }
     return history.run(error.run()) instanceof Run run
-        ? run.writes.length > 0
+        ? writesToAFullShard(run)
             && Arrays.stream(run.writes).noneMatch(write -> write.change == Event.Change.DELETE)
         : error.detail().contains("takes only transactions that delete");
+  }
+
+  private boolean writesToAFullShard(Run run) {
+    return Arrays.stream(run.writes)
+        .anyMatch(
+            write -> noGrowth.stream().anyMatch(full -> full.shard() == Ids.shard(write.key)));
+  }
+
+  /** How much of a gap a full disk explains. That is none unless the client wanted room there. */
+  private long microsWithoutRoom(Span gap, Predicate<String> isClient) {
+    long micros = noGrowth.stream().map(NoGrowth::span).distinct().mapToLong(gap::microsIn).sum();
+    return micros > 0 && wantedRoom(new Span(gap.from(), gap.to() + STALE_REFUSAL_MICROS), isClient)
+        ? micros
+        : 0;
+  }
+
+  /** Whether a write to a full shard ended in this span, whether refused or after a wait. */
+  private boolean wantedRoom(Span span, Predicate<String> isClient) {
+    return LongStream.concat(
+            history.runs.stream()
+                .filter(run -> isClient.test(run.source.client()) && writesToAFullShard(run))
+                .mapToLong(run -> run.to),
+            history.recorded(Event.Ended.class).stream()
+                .filter(error -> isClient.test(error.client()) && isRefusedGrowth(error.event()))
+                .mapToLong(error -> error.event().to()))
+        .anyMatch(end -> span.from() < end && end <= span.to());
   }
 
   /** Once history has been dropped, a node that is away may have the last copy of a commit. */
@@ -106,7 +142,7 @@ final class Availability {
   /** For each fault, the longest time in which no client had an update acknowledged. */
   Map<Fault, Long> clusterPauses() {
     Map<Fault, Long> pauses = noPauses();
-    attributeGaps(updates(), "every client", pauses);
+    attributeGaps(updates(), EVERY_CLIENT, pauses);
     return pauses;
   }
 
@@ -137,7 +173,10 @@ final class Availability {
       List<Fault> during = during(gap);
       if (during.stream().noneMatch(fault -> fault.client().equals(client))) {
         boolean outage = during.stream().anyMatch(fault -> !fault.tolerated());
-        long micros = gap.micros() - noGrowth.stream().mapToLong(gap::microsIn).sum();
+        long micros =
+            gap.micros()
+                - microsWithoutRoom(
+                    gap, other -> client.equals(EVERY_CLIENT) || client.equals(other));
         during.stream()
             .filter(fault -> fault.tolerated() != outage)
             .forEach(fault -> pauses.merge(fault, micros, Math::max));

@@ -8,12 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 
 /**
  * Checks the times of commits, and the commits that times lead to. Whatever the clocks do, a time
  * keeps its answer and a later time has no earlier one. While most nodes' clocks are right, times
  * must also be true, which only a run that shares their machine can tell. One node that is lost or
- * has a wrong clock excuses no undated commit.
+ * has a wrong clock excuses no undated commit, nor does any number of full disks.
  */
 final class Times {
   private static final long TOLERANCE_MICROS = 1_000_000;
@@ -21,6 +22,9 @@ final class Times {
 
   /** An undated stretch reaches to the dated commits around it, which may be this far away. */
   private static final long UNDATED_MICROS = 5_000_000;
+
+  /** The kinds of fault that part most nodes from one another by themselves. */
+  private static final Set<String> OUTAGES = Set.of("kill-all", "split");
 
   private final Findings findings;
   private final NavigableMap<Long, Run> commits;
@@ -121,7 +125,21 @@ final class Times {
   private boolean mayBeUndated(Span span) {
     Span widened = span.narrowed(-UNDATED_MICROS);
     return !areClocksRight(widened)
-        || faults.stream().anyMatch(fault -> !fault.tolerated() && fault.span().overlaps(widened));
+        || faults.stream()
+            .anyMatch(fault -> fault.span().overlaps(widened) && maySilenceMostClocks(fault));
+  }
+
+  private boolean maySilenceMostClocks(Event.Fault fault) {
+    return !fault.tolerated()
+        && (OUTAGES.contains(fault.kind())
+            || faults.stream()
+                    .filter(one -> one.span().overlaps(fault.span()) && maySilenceAClock(one))
+                    .count()
+                > 1);
+  }
+
+  private static boolean maySilenceAClock(Event.Fault fault) {
+    return fault.client().isEmpty() && !fault.kind().equals("full-disk");
   }
 
   private boolean areClocksRight(Span span) {

@@ -1,9 +1,13 @@
 package dev.keelson.torture.fault;
 
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.torture.history.Event;
 import dev.keelson.torture.workload.Cargo;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Some nodes whose disks are a tenth of the others', and how far they fill. */
 final class SmallDisks {
@@ -26,6 +30,9 @@ final class SmallDisks {
 
   /** The time of the last look before a disk was found full. */
   private long roomyUntil;
+
+  /** The shards that have had a replica on a small disk since then. */
+  private final Set<Integer> shards = new TreeSet<>();
 
   SmallDisks(Strike.Scene scene, List<Integer> nodes) {
     this.scene = scene;
@@ -55,6 +62,7 @@ final class SmallDisks {
   String overfill(Cargo cargo) throws InterruptedException {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
     roomyUntil = scene.history().now();
+    shards.addAll(shardsOnSmallDisks());
     for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
       look();
@@ -86,7 +94,9 @@ final class SmallDisks {
   void awaitRoom() throws InterruptedException {
     Rig.await("the small disks to have room", this::full);
     if (wasFull) {
-      scene.history().add(new Event.NoGrowth(new Event.Span(roomyUntil, scene.history().now())));
+      Event.Span span = new Event.Span(roomyUntil, scene.history().now());
+      shards.addAll(shardsOnSmallDisks());
+      shards.forEach(shard -> scene.history().add(new Event.NoGrowth(span, shard)));
     }
   }
 
@@ -101,7 +111,22 @@ final class SmallDisks {
     peakBytes = Math.max(peakBytes, usedBytes());
     long now = scene.history().now();
     wasFull |= !full().isEmpty();
-    roomyUntil = wasFull ? roomyUntil : now;
+    if (!wasFull) {
+      roomyUntil = now;
+      shards.clear();
+    }
+    shards.addAll(shardsOnSmallDisks());
+  }
+
+  private List<Integer> shardsOnSmallDisks() {
+    return nodes.stream()
+        .flatMap(node -> rig.status(node).stream())
+        .flatMap(status -> status.shards().stream())
+        .filter(
+            shard ->
+                nodes.contains(shard.moving()) || !Collections.disjoint(nodes, shard.replicas()))
+        .map(NodeStatus.Shard::shard)
+        .toList();
   }
 
   /** On the fullest. */

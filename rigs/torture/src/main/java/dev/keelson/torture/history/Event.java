@@ -131,9 +131,13 @@ public sealed interface Event {
   @Tag(40)
   record NodeAway(Span span) implements Event {}
 
-  /** A small disk was full, so commits that delete nothing may be refused for lack of space. */
+  /** A small disk was full, in a recording of format 6. It names no shard, so excuses nothing. */
   @Tag(42)
-  record NoGrowth(Span span) implements Event {}
+  record DiskFull(Span span) implements Event {}
+
+  /** A shard had a replica on a full disk, so its commits that delete nothing may be refused. */
+  @Tag(43)
+  record NoGrowth(Span span, int shard) implements Event {}
 
   /** The moments before and after the calls that end a claim. */
   enum ClaimStep {

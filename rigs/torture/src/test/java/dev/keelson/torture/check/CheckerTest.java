@@ -443,7 +443,7 @@ class CheckerTest {
   void aFullDiskExcusesOnlyTheRefusalOfACommitThatDeletesNothing() {
     String full = OverloadedException.class.getName() + ": Shard 0 is out of disk space";
     add("bob", new Event.Supervised());
-    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND)));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 0));
     new Tx(2).appends(X, SETUP).fails(15 * SECOND, full);
     assertThat(audit(SETUP, SETUP).violations()).isZero();
 
@@ -458,10 +458,40 @@ class CheckerTest {
   @Test
   void aPauseCountsFromWhenTheDisksHaveRoom() {
     add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
-    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND)));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 0));
     new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
     new Tx(3).appends(X, 2).ends(COMMITTED, 11 * SECOND, 23 * SECOND);
     assertThat(audit(3, SETUP).longestPauseMs()).isEqualTo(3000);
+  }
+
+  @Test
+  void aFullDiskExcusesNoRefusalByAShardWithRoom() {
+    String full = OverloadedException.class.getName() + ": Shard %d is out of disk space";
+    add("bob", new Event.Supervised());
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 1));
+    new Tx(2).appends(X, SETUP).fails(15 * SECOND, full.formatted(0));
+    new Tx(3).appends(X, SETUP).fails(15 * SECOND, full.formatted(1));
+    assertThat(audit(SETUP, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.CALLER_ERROR, 2L));
+  }
+
+  @Test
+  void aFullDiskShortensNoPauseOfAClientThatWritesElsewhere() {
+    add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 1));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    new Tx(3).appends(X, 2).ends(COMMITTED, 11 * SECOND, 23 * SECOND);
+    assertThat(audit(3, SETUP).longestPauseMs()).isEqualTo(12_000);
+  }
+
+  @Test
+  void fullDisksAndOneLostNodeExcuseNoUndatedCommit() {
+    add("bob", new Event.Supervised());
+    Span spell = new Span(9 * SECOND, 20 * SECOND);
+    add("bob", new Event.Fault("full-disk", "overlapping", spell, false, ""));
+    add("bob", new Event.Fault("kill", "overlapping", spell, false, ""));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    add("ann", new Event.Logged(2, Event.Logged.UNDATED, new long[] {X}));
+    assertThat(audit(2, SETUP).anomalies()).isEqualTo(Map.of(Anomaly.WRONG_TIME, 1L));
   }
 
   @Test

@@ -10,7 +10,7 @@ class HistoryFileTest {
     assertThat(HistoryFile.FORMAT + " " + HistoryFile.CODEC.layout())
         .isEqualToNormalizingWhitespace(
             """
-            6 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
+            7 {1=(int string long), 2=(long (long long int long)* (long [CREATE, APPEND,
             OVERWRITE, DELETE] int)*), 3=(long [COMMITTED, AUDITED, THREW, ABORTED, FAILED,
             IN_DOUBT] long long long long string), 4=(long [COMMITTED, AUDITED, THREW, ABORTED,
             FAILED, IN_DOUBT] long long), 5=(longs (long long)), 6=(string (long long)),
@@ -19,7 +19,8 @@ class HistoryFileTest {
             21=(long [RELEASING, RELEASED, BREAKING, BROKEN] long), 22=(long long (long long)),
             30=(string boolean), 31=(long long), 32=(long long longs), 33=(long long),
             34=(long (long long) string), 35=((long long) long), 36=(string), 37=(long),
-            38=(long long), 39=((long long) string), 40=((long long)), 41=(long), 42=((long long))}
+            38=(long long), 39=((long long) string), 40=((long long)), 41=(long), 42=((long long)),
+            43=((long long) int)}
             """);
   }
 }

@@ -1,0 +1,13 @@
+# The torture run excused too much beside full disks
+
+**Found by** a model review of the code.
+
+| excuse | now | planted fault, in `CheckerTest` |
+|---|---|---|
+| "Out of disk space" passed on any shard while a small disk was full | The shard must have had a replica on a small disk, and a recorded commit must write to such a shard | `aFullDiskExcusesNoRefusalByAShardWithRoom` |
+| The whole time without room was taken off every client's pause | Only if that client wrote to such a shard, or was refused by one | `aFullDiskShortensNoPauseOfAClientThatWritesElsewhere` |
+| Any fault that may fail calls excused undated commits, even full disks | Only a split, the loss of all nodes, or two overlapping faults of which neither is `full-disk` or a client's | `fullDisksAndOneLostNodeExcuseNoUndatedCommit` |
+
+**Cost.** Recordings have format 7, which names the shards. Those of format 6 are still read, but their full disks excuse nothing.
+
+**Left.** The span still runs from the first full look until all small disks have room. Pauses count only updates, so reads that stall without an error go unnoticed.
