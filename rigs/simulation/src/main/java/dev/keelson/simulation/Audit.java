@@ -34,6 +34,8 @@ final class Audit {
   /** A probe with no cache reads up to 30 objects one by one, and then makes a small update. */
   private static final int PROBE_ROUND_TRIPS = 40;
 
+  private static final int PROBE_BYTES = 16;
+
   /** The lease of a silent client's locks, as promised. */
   private static final long LEASE_MICROS = 10 * SECONDS;
 
@@ -103,9 +105,32 @@ final class Audit {
     probeAll(healedMicros, 0);
   }
 
+  /** Every client commits something small within that minute, however far away or busy it is. */
+  void checkAllCommitAtOnce(long healedMicros) {
+    List<Supplier<Boolean>> commits =
+        workload.seats().stream()
+            .map(
+                seat ->
+                    seat.workstation()
+                        .submit(() -> commitsBy(seat, healedMicros + PATIENCE_MICROS)))
+            .toList();
+    if (!commits.stream().allMatch(Supplier::get)) {
+      throw new Violation(
+          "progress", "a client commits nothing for a minute. " + cluster.describe());
+    }
+  }
+
+  private boolean commitsBy(Seat seat, long dueMicros) {
+    while (seat.write((body, tx) -> body.fill(tx, PROBE_BYTES)).isPresent()
+        && world.nowMicros() <= dueMicros) {
+      seat.workstation().sleep(SECONDS / 5);
+    }
+    return world.nowMicros() <= dueMicros;
+  }
+
   /**
-   * The same when only seconds of the minute are left. Clients are probed one after another, so the
-   * time that their calls spend on long links is not counted.
+   * The larger probes of {@link #checkRecovery}, when only seconds of the minute are left. They run
+   * one after another, so the time that their calls spend on long links is not counted.
    */
   void checkLateRecovery(long healedMicros) {
     probeAll(healedMicros, PROBE_ROUND_TRIPS);

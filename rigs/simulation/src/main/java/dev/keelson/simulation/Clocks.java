@@ -28,7 +28,10 @@ final class Clocks implements Tap {
   /** How far a clock that counts as right may be from the truth. */
   static final long SKEW_MILLIS = 200;
 
-  /** While most clocks are right, a time is this close to one of those, plus a round trip. */
+  /**
+   * While most clocks are right, a time is this close to one of those, plus a round trip if the
+   * leader's is wrong.
+   */
   private static final long PROMISED_MILLIS = 500;
 
   /** Times do not go back for a step this small. */
@@ -48,7 +51,17 @@ final class Clocks implements Tap {
   private static final long WATCH_MICROS = 50 * MILLIS;
 
   /** A stretch of true time, and how wrong the times given in it may be. */
-  record Spell(long fromMicros, long toMicros, long errorMillis) {}
+  record Spell(long fromMicros, long toMicros, long errorMillis) {
+    /** The earliest time that a clock may have shown in it. */
+    long earliestMicros() {
+      return fromMicros - errorMillis * MILLIS;
+    }
+
+    /** Whether a clock may have shown this time in it, or skipped it. */
+    boolean reaches(long micros) {
+      return earliestMicros() <= micros && micros <= toMicros + errorMillis * MILLIS;
+    }
+  }
 
   /** One run of a node that leads, or has led. */
   private static final class Asker {
@@ -99,6 +112,11 @@ final class Clocks implements Tap {
     return Instant.ofEpochMilli(Cluster.START_MILLIS + world.nowMicros() / 1000);
   }
 
+  /** When a time of day truly is, on the world's clock. */
+  static long microsOf(Instant time) {
+    return (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
+  }
+
   /** How far from the truth a time may be that was given in one of these spells, or in none. */
   long errorMillis(Predicate<Spell> during) {
     return misdating.stream()
@@ -107,9 +125,9 @@ final class Clocks implements Tap {
         .reduce(1 + (skewed ? SKEW_MILLIS : 0), Math::max);
   }
 
-  /** Whether times may have jumped, so that some name no single commit. */
-  boolean mayHaveJumped() {
-    return 2 * errorMillis(_ -> true) > SMOOTHED_MILLIS;
+  /** Whether times may have jumped in one of these spells, so that some name no single commit. */
+  boolean mayHaveJumped(Predicate<Spell> during) {
+    return errorMillis(during) + SKEW_MILLIS + PROMISED_MILLIS > SMOOTHED_MILLIS;
   }
 
   /** Whether too few right clocks were heard in one of these spells. */
@@ -154,7 +172,7 @@ final class Clocks implements Tap {
         asker.answeredMicros.put(from, world.nowMicros());
         asker.hasHeardMost |= rightAmong(heardBy(to, asker)) > halfOfClocks(asker);
       }
-      if (isWatching) {
+      if (latelyErrorOf(to) > 0) {
         excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
       }
     }

@@ -148,8 +148,7 @@ final class Drills {
             failure ->
                 small.size() > tolerableLosses
                     || (!areAway
-                        && isForLackOfSpace(failure)
-                        && small.stream().anyMatch(Machine::isOverCapacity)));
+                        && small.stream().anyMatch(machine -> isForLackOfSpace(failure, machine))));
     if (areAway) {
       small.forEach(Machine::start);
       world.run(3000 * MILLIS);
@@ -180,9 +179,17 @@ final class Drills {
     small.forEach(machine -> machine.setCapacity(Long.MAX_VALUE));
   }
 
-  private static boolean isForLackOfSpace(KeelsonException failure) {
+  /** Whether the refusal names a shard that has a replica on this machine, and that is full. */
+  private static boolean isForLackOfSpace(KeelsonException failure, Machine machine) {
+    String message = String.valueOf(failure.getMessage());
     return failure instanceof OverloadedException
-        && String.valueOf(failure.getMessage()).contains("out of disk space");
+        && machine.isOverCapacity()
+        && machine.isUp()
+        && machine.status().shards().stream()
+            .filter(
+                shard -> shard.replicas().contains(machine.id()) || shard.moving() == machine.id())
+            .anyMatch(
+                shard -> message.contains("Shard " + shard.shard() + " is out of disk space"));
   }
 
   /** Writes must go on until a disk is full. */

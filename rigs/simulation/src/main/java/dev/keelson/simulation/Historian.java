@@ -8,7 +8,6 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.simulation.oracle.Operation;
 import dev.keelson.simulation.oracle.Oracle;
 import dev.keelson.simulation.oracle.Run;
-import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Violation;
 import dev.keelson.simulation.world.World;
 import java.time.Instant;
@@ -131,17 +130,19 @@ final class Historian {
 
   /** Empty if the time is said to name no one commit, which takes wrong or silent clocks. */
   OptionalLong commitAt(History history, Instant time) {
+    long askedMicros = world.nowMicros();
     try {
       return OptionalLong.of(history.commitAt(time));
     } catch (IllegalArgumentException e) {
       Clocks clocks = workload.clocks();
       boolean isExcused =
-          clocks.mayHaveJumped()
+          clocks.mayHaveJumped(spell -> !isSettledBefore(spell, time))
               || (e.toString().contains("too few of the servers' clocks")
                   && clocks.mayBeUndated(
                       spell ->
                           e.toString().contains("before the first commit")
-                              || adjoins(spell, time)));
+                              ? spell.toMicros() >= askedMicros
+                              : adjoins(spell, time)));
       if (!isExcused && !oracle.wasRewound()) {
         throw new Violation("time", "most clocks were right, and yet: " + e.getMessage());
       }
@@ -150,12 +151,21 @@ final class Historian {
     }
   }
 
+  /** Whether a commit lies between that time and all that clocks may have shown in the spell. */
+  private boolean isSettledBefore(Clocks.Spell spell, Instant time) {
+    long micros = Clocks.microsOf(time);
+    return oracle.hasCommitBetween(micros + errorMicrosAt(micros), spell.earliestMicros());
+  }
+
+  private long errorMicrosAt(long micros) {
+    return workload.clocks().errorMillis(spell -> spell.reaches(micros)) * World.MILLIS;
+  }
+
   /** Whether no commit lies between the spell and that time, which it may thus leave unsure. */
   private boolean adjoins(Clocks.Spell spell, Instant time) {
-    long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * World.MILLIS;
-    long errorMicros = workload.clocks().errorMillis(_ -> true) * World.MILLIS;
-    return !oracle.hasCommitBetween(spell.toMicros(), micros - errorMicros)
-        && !oracle.hasCommitBetween(micros + errorMicros, spell.fromMicros());
+    long micros = Clocks.microsOf(time);
+    return !oracle.hasCommitBetween(spell.toMicros(), micros - errorMicrosAt(micros))
+        && !isSettledBefore(spell, time);
   }
 
   private void readSome(History history, long number) {

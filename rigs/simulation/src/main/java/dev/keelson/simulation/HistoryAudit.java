@@ -117,8 +117,8 @@ final class HistoryAudit {
 
   /** That commit had been sent by then, and the next one had not been answered. */
   private void checkTruth(Instant time, long number) {
-    long micros = (time.toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
-    long errorMicros = (clocks.errorMillis(_ -> true) + 1) * MILLIS;
+    long micros = Clocks.microsOf(time);
+    long errorMicros = (clocks.errorMillis(spell -> spell.reaches(micros)) + 1) * MILLIS;
     if (!oracle.wasRewound()
         && ((number > 0 && !oracle.wasSentBy(number, micros + errorMicros))
             || (number < oracle.history().last()

@@ -197,7 +197,12 @@ public final class Simulation {
     if (workload.awaitRest(healedMicros)) {
       audit.checkRecovery(healedMicros);
     } else {
-      workload.awaitLoads(() -> audit.checkLateRecovery(healedMicros));
+      workload.awaitLoads(
+          () -> {
+            long began = world.nowMicros();
+            audit.checkAllCommitAtOnce(healedMicros);
+            audit.checkLateRecovery(healedMicros + world.nowMicros() - began);
+          });
       // All must work after the loads too, within what was left of the minute.
       audit.checkLateRecovery(world.nowMicros() - Workload.LATE_MICROS);
     }

@@ -198,11 +198,6 @@ final class Workload implements AutoCloseable {
    * all that is left are bulk loads of clients with no cache.
    */
   boolean awaitRest(long healedMicros) {
-    // Naming the author of an index clash takes hundreds of round trips without a cache. That is a
-    // known issue, and a few such clashes would outlast the wait.
-    seats.stream()
-        .filter(seat -> seat.keepsIndex() && seat.options().cacheBytes() < ROOMY_CACHE_BYTES)
-        .forEach(seat -> cluster.moveAway(seat.workstation(), 0));
     seats.forEach(Seat::forgivePausesOfLoads);
     world.await(
         Cluster.PATIENCE_MICROS,

@@ -6,11 +6,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation's checker of times excuses what the promises allow, and nothing else. */
 class ClockExcusesTest {
+  @Test
+  void aSlowPeerBesideAWrongFollowerExcusesNoRefusalAndNoLargeError() {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    clocks.set(scene.followers().getFirst(), 3_600_000);
+    scene
+        .cluster
+        .network()
+        .delay(scene.followers().getLast().id(), scene.leader().id(), 800 * MILLIS);
+    scene.world.run(2 * SECONDS);
+
+    assertThat(clocks.mayHaveJumped(_ -> true)).isFalse();
+    assertThat(clocks.errorMillis(_ -> true)).isEqualTo(Clocks.SKEW_MILLIS + 500);
+  }
+
+  @Test
+  void wrongClocksExcuseNoErrorInATimeThatTheyNeitherShowedNorSkipped() {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    long before = scene.world.nowMicros();
+    scene.world.run(10 * SECONDS);
+    long during = scene.world.nowMicros();
+    scene.cluster.machines().forEach(machine -> clocks.set(machine, 5_000));
+    scene.world.run(SECONDS);
+
+    assertThat(clocks.errorMillis(spell -> spell.reaches(during))).isGreaterThan(5_000);
+    assertThat(clocks.errorMillis(spell -> spell.reaches(before)))
+        .isLessThanOrEqualTo(Clocks.SKEW_MILLIS + 1);
+  }
+
   @ParameterizedTest
   @CsvSource({"4, false", "5, true"})
   void aClockGoesWrongJustAfterAFailover(int nodes, boolean mostAgree) {
