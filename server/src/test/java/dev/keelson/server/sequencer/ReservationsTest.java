@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReservationsTest {
   private static final long PLAN = 128;
@@ -113,7 +114,7 @@ class ReservationsTest {
 
   @Test
   void aBurstOfSlowWritersShortensThePausesByTheTimeThatRoundsLeftUnused() {
-    LongStream.rangeClosed(1, 6).forEach(this::writeSlowly);
+    LongStream.rangeClosed(1, 6).forEach(id -> writeSlowly(id, true));
     List<Long> pauseMillis = new ArrayList<>();
     for (long writer = 1; writer < 6; writer++) {
       LongStream.range(100 * writer, 100 * writer + 3).forEach(quick -> write(quick, PLAN));
@@ -127,6 +128,19 @@ class ReservationsTest {
       pauseMillis.add(millis);
     }
     assertThat(pauseMillis).containsExactly(1_000L, 1_000L, 1_000L, 2_000L, 2_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A round passes every deferred commit, however long that has waited",
+      withExceptions = AssertionError.class)
+  void aChangeThatHasWaitedForALongReaderDoesNotWaitForARoundAsWell() {
+    read(1, PLAN);
+    changePlan(101, 1);
+    pass(400_000);
+    readSlowly(2);
+    release(1);
+    assertThat(committed).containsExactly(101L);
   }
 
   @Test
@@ -719,11 +733,15 @@ class ReservationsTest {
   }
 
   private void writeSlowly(long id) {
+    writeSlowly(id, false);
+  }
+
+  private void writeSlowly(long id, boolean defers) {
     reservations.reserve(
         "ann",
         1,
         new Request.Reserve(
-            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), false, false, 100),
+            id, ObjectSet.EMPTY, ObjectSet.of(PLAN), 0, NO_LIMIT, List.of(), defers, false, 100),
         ok -> granted.add(ok ? id : -1));
     reservations.step();
   }
