@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge's base is what the session's value was made from, so a merge by field loses nothing. */
 class MergeBaseTest {
@@ -27,6 +28,22 @@ class MergeBaseTest {
     bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
     session.write(
         "widen", tx -> tx.find(pipe).ifPresent(_ -> tx.put(pipe, new Pipe(80, shown.length))));
+    session.resolve(session.clashes().getFirst(), Pipe.class, (base, _, _) -> base);
+    assertThat(session.<Pipe>read(view -> view.get(pipe))).isEqualTo(shown);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The value is like neither the displayed one nor the one that was read",
+      withExceptions = AssertionError.class)
+  void aFieldComputedFromTheDisplayHasThatBaseThoughTheBodyChecksTheObject() {
+    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
+    ObjectEditingSession session = ann.edit();
+    Pipe shown = session.read(view -> view.get(pipe));
+    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
+    session.write(
+        "lengthen",
+        tx -> tx.find(pipe).ifPresent(_ -> tx.put(pipe, new Pipe(50, shown.length + 10))));
     session.resolve(session.clashes().getFirst(), Pipe.class, (base, _, _) -> base);
     assertThat(session.<Pipe>read(view -> view.get(pipe))).isEqualTo(shown);
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, a reference to a new object leads to the same thing, or to nothing. */
 class RedoIdsTest {
@@ -139,6 +140,27 @@ class RedoIdsTest {
     session.redo(session.clashes());
     session.save();
     assertThat(bob.<Long>read(view -> first.all(view).count())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing ties an element to that of a parallel list",
+      withExceptions = AssertionError.class)
+  void aHangerIsKnownByItsFrameInAParallelList() {
+    record Plan(List<Integer> frames, List<Ref<Hanger>> hangers) {}
+    Ref<Hanger> at20 =
+        session.update(
+            "hang",
+            tx -> {
+              var hangers = List.of(tx.create(new Hanger(1, 0)), tx.create(new Hanger(2, 0)));
+              tx.create(new Plan(tx.get(route).frames, hangers));
+              return hangers.getLast();
+            });
+    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
+    bob.write(tx -> tx.put(route, new Route("R", List.of(20, 30))));
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
   }
 
   private List<Integer> frames(ObjectTransaction tx, Way way) {
