@@ -6,7 +6,7 @@
 
 **Cause.** The acceptor's thread died of an `OutOfMemoryError`, and nothing watched it.
 
-**Fix.** In a server's process, any `Error` that nothing catches goes to `Halt`, which [ends the process](a-halted-node-never-exited.md) 10 s later. An uncaught exception is only logged, so one bad connection cannot stop a server.
+**Fix.** In a server's process, any `Error` that nothing catches goes to `Halt`, which [ends the process](a-halted-node-never-exited.md) 2 s later. At first it waited 10 s, as for a node that is closing, and so turned workstations away for longer. An uncaught exception is only logged, so one bad connection cannot stop a server.
 
 **Cost.** A site node at its limit of threads restarts.
 

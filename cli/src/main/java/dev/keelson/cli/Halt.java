@@ -21,11 +21,14 @@ final class Halt {
   static final int NEEDS_OPERATOR = 78;
 
   /** Time to close the node, drain the log and print the last message. */
-  private static final Duration UNTIL_REPORT = Duration.ofSeconds(8);
+  private static final Duration CLOSING = Duration.ofSeconds(8);
 
-  private static final Duration UNTIL_HALT = UNTIL_REPORT.plusSeconds(2);
+  /** Time for the report and the log to be written. */
+  private static final Duration REPORTING = Duration.ofSeconds(2);
 
-  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private record Failure(Throwable cause, Duration grace) {}
+
+  private final CompletableFuture<Failure> failure = new CompletableFuture<>();
 
   static int exitCodeOf(Throwable cause) {
     return Node.needsOperator(cause) ? NEEDS_OPERATOR : 1;
@@ -33,19 +36,19 @@ final class Halt {
 
   /** From now on a failure ends the process, and so does an {@link Error} that nothing catches. */
   void arm(Path report) {
-    after(UNTIL_REPORT, "halt-report", cause -> writeReport(report, cause));
-    after(UNTIL_HALT, "halt", cause -> Runtime.getRuntime().halt(exitCodeOf(cause)));
+    after(Duration.ZERO, "halt-report", cause -> writeReport(report, cause));
+    after(REPORTING, "halt", cause -> Runtime.getRuntime().halt(exitCodeOf(cause)));
     Thread.setDefaultUncaughtExceptionHandler(this::onUncaught);
   }
 
   /** Waits for nothing. The first cause counts. */
   void onFailure(Throwable cause) {
-    failure.complete(cause);
+    failure.complete(new Failure(cause, CLOSING));
   }
 
   private void onUncaught(Thread thread, Throwable thrown) {
     if (thrown instanceof Error) {
-      onFailure(thrown);
+      failure.complete(new Failure(thrown, Duration.ZERO)); // Nothing closes the server.
     }
     String outcome = failure.isDone() ? ", and the process halts" : "";
     LoggerFactory.getLogger(Halt.class)
@@ -58,9 +61,9 @@ final class Halt {
         .daemon()
         .start(
             () -> {
-              Throwable cause = failure.join();
-              Waiting.until(delay, () -> false);
-              task.accept(cause);
+              Failure failed = failure.join();
+              Waiting.until(failed.grace.plus(delay), () -> false);
+              task.accept(failed.cause);
             });
   }
 
