@@ -1,6 +1,6 @@
 # A save clashed again and again until its object was called hot
 
-**Found by** running the scripted simulations on other seeds. `SavesBesideThePlanTest` demands that an edit is saved within four tries, and took five or six on each of nine other seeds.
+**Found by** running the scripted simulations on other seeds. `SavesBesideThePlanTest` demands that an edit is saved within four tries, and took five or six on each of ten other seeds.
 
 **Cause.** `EditReserver` reserved what a try had clashed on only if the gateway had called it hot. Until then each try was left to chance, and a 40 ms edit seldom outlives an object that changes every 20 ms.
 

@@ -5,7 +5,7 @@ Most scripts were run on about ten others. `SlowDisksTest`, `SixServersTest` and
 
 | script | seeds that failed | cause | state |
 |---|---|---|---|
-| `SavesBesideThePlanTest`, four tries | 9 of 9 | [A session reserved only what was called hot](saves-clashed-until-the-plan-was-hot.md) | Fixed: 0 of 12 |
+| `SavesBesideThePlanTest`, four tries | 10 of 10 | [A session reserved only what was called hot](saves-clashed-until-the-plan-was-hot.md) | Fixed: 0 of 12 |
 | `DeckPlanTest`, distant writers | 9 of 20 | [A round and a pause each](distant-writers-queued-for-rounds.md) | 1 of 30 |
 | `LocksTest.closingACheckoutDoesNotFailAnotherThreadsCommit` | 4 of 12 | The script waited for a gauge to show its commit, and never saw that. Polling every millisecond did not help | It closes the checkout as the commit arrives: 0 of 14 |
 | `HotObjectTest.besideLongReadersAChangeWaitsForTheLongestOnlyOnce` | 6 of 14 | Below | Open |
