@@ -8,6 +8,8 @@
 | The whole time without room was taken off every client's pause | Only if that client wrote to such a shard, or was refused by one | `aFullDiskShortensNoPauseOfAClientThatWritesElsewhere` |
 | Any fault that may fail calls excused undated commits, even full disks | Only a split, the loss of all nodes, or two overlapping faults of which neither is `full-disk` or a client's | `fullDisksAndOneLostNodeExcuseNoUndatedCommit` |
 
+One real run of `small-disks` on four nodes passes (seed 5801). None was made with `full-disk` or overlapping faults.
+
 **Cost.** Recordings have format 7, which names the shards. Those of format 6 are still read, but their full disks excuse nothing.
 
 **Left.** The span still runs from the first full look until all small disks have room. Pauses count only updates, so reads that stall without an error go unnoticed.

@@ -15,6 +15,7 @@ Most scripts were run on about ten others. `SlowDisksTest`, `SixServersTest` and
 | `SlowMachinesTest.nodesThatAllStopAtOnceDoNotWaitForEachOther` | 4 | One node runs after a second. Not traced | Open |
 | `SenselessCallsTest` | 12 | The gauge shows a commit in flight. Not traced | Open |
 | `OverloadTest.aFloodIsServedAsFastAsAFullLoadAndThePlanKeepsChanging` | 13 | 30, where it demands more. Not traced | Open |
+| `BusyPagesTest.onlyAnObjectThatEveryCommitChangesIsHot` | 14 | Not traced | Open |
 | `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` | None of 20 | | Not reproduced |
 | `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` | None of 20 | | Not reproduced |
 
