@@ -22,3 +22,4 @@ That alone would let another program on two disks erase history which the third 
 **Cost.** Room is made up to 1.5 s later, and writes that have outrun it wait that much longer. With unequal disks the history is as long as most replicas can keep, at once and not after five minutes.
 
 **Tests.** `HistoryShortOfRoomTest`, all of which failed before, and the server's `historyThatHasOutgrownItsRoomWaitsForTheHorizon`.
+Torture seed 811 once lost history after `small-disks`, with options that were not recorded. With `small-disks` and `kill` it lost none in two runs. The first, on overloaded cores, had one call time out. The second passed.

@@ -17,10 +17,12 @@ The other replicas then found that no peer had the baseline, which counted as co
 
 **What failed.** At first a hole counted as gone once all but a silent donor had said so. The shard's floor then rose, and the donor came back below it and gave up its staged writes.
 `HistoryInAMoveTest` caught that on every seed. My first guess was a shifted seed, but 40 seeds passed without the change.
+An independent model tester then found that a new leader let a drained, dead donor go, since no replica had yet reported a missing baseline. It now waits for a report that none is missing.
 
 **The option not taken.** A returning node could keep its files on its own account. But a fetch needs a store snapshot as new as the fetcher's, so the node must follow the shard, and the ledger must say so.
 
 **Cost.** Donors are new in the ledger, and are used from cluster version 0.6.0. Until the upgrade is finished the leaver is held in its move, and that shard makes no other move meanwhile.
 A donor that returns catches up before it is let go. A node that missed a baseline makes an archive beside the history that it fetches.
 
-**Tests.** `LastCopyOfHistoryTest`, all five of which failed before, and [the model test](pins-against-a-model.md).
+**Tests.** `LastCopyOfHistoryTest`, each of which failed before its fix, and [the model test](pins-against-a-model.md).
+The tester's program passed twice, in 14 and 15 minutes. Two other runs reached its limit of 15 minutes while the nodes were coming back, on four cores that other work overloaded.

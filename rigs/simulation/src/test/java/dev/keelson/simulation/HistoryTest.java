@@ -137,11 +137,16 @@ class HistoryTest {
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Pins) || scene.world.nowMicros() > heardMicros;
+            boolean isPin =
+                message instanceof PeerMessage.Pins
+                    || (message instanceof PeerMessage.Forward forward
+                        && forward.request() instanceof Request.Pin);
+            return !isPin || scene.world.nowMicros() > heardMicros;
           }
         });
     User reader = scene.connect(scene.followers().getFirst());
-    Snapshot snapshot = reader.call(Database::snapshot);
+    Supplier<Snapshot> opening = reader.start(Database::snapshot);
+    scene.world.run(SECONDS / 20);
     user.call(db -> db.write(tx -> tx.put(counters[0], new byte[] {1})));
     scene.world.run(2 * SECONDS);
     for (Machine machine : founders) {
@@ -154,6 +159,7 @@ class HistoryTest {
     }
     scene.world.run(10 * SECONDS);
 
+    Snapshot snapshot = opening.get();
     assertThat(reader.<byte[]>call(_ -> snapshot.get(counters[0]))).containsExactly(0);
   }
 

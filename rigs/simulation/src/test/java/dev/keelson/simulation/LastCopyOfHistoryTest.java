@@ -82,6 +82,24 @@ class LastCopyOfHistoryTest implements Tap {
   }
 
   @Test
+  void aNewLeaderDoesNotLetTheDrainedHolderGo() {
+    outlive(holder);
+    scene.order(stranger, new Request.Admin.DrainNode(holder.id()));
+    scene.world.run(10 * SECONDS);
+
+    Machine leader = scene.leader();
+    leader.program().freeze();
+    scene.world.run(4 * SECONDS);
+    leader.program().thaw();
+    scene.world.run(10 * SECONDS);
+
+    assertThat(stranger.status().members()).hasSize(6);
+    holder.start();
+    scene.await("drain", () -> stranger.status().members().size() == 5);
+    assertBaselineIsWhole();
+  }
+
+  @Test
   void aBaselineThatNoNodeHasIsReportedUntilItIsDropped() {
     holder.replaceDisk(new Disk());
     holder.start();

@@ -45,7 +45,7 @@ final class HistoryHandover {
     }
     long takers = takers(former, shard);
     if (ledger.isGoneForGood(former, deadMicros)) {
-      return takers == 0 && allLackABaseline(shard);
+      return !areBaselinesSafe(shard);
     }
     Placement now = placement(shard);
     boolean hasQuorum = takers >= now.majority();
@@ -66,9 +66,10 @@ final class HistoryHandover {
         .count();
   }
 
-  private boolean allLackABaseline(int shard) {
-    return ofReplicas(shard).anyMatch(ReplicaReport::lacksBaseline)
-        && ofReplicas(shard).filter(ReplicaReport::ready).allMatch(ReplicaReport::lacksBaseline);
+  /** It takes a replica's word. A leader that has no reports, as a new one, knows nothing. */
+  private boolean areBaselinesSafe(int shard) {
+    return ledger.history().baselines().isEmpty()
+        || ofReplicas(shard).anyMatch(one -> one.ready() && !one.lacksBaseline());
   }
 
   /**
