@@ -3,7 +3,7 @@
 What is left to do is in [open-work.md](open-work.md).
 
 The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurements](#checks-and-measurements). An entry tells how things stood when it was written, so a bug that it calls open may since have been fixed.
-[The design](../docs/design.md) and [the known issues](../docs/known-issues.md) describe today's product.
+[The design](../docs/design.md) and [the known issues](../README.md#known-issues) describe today's product.
 
 ## Decisions
 

@@ -21,6 +21,9 @@
     </file>
     <!-- References that the manual links to. -->
     <file>
+      <source>../README.md</source>
+    </file>
+    <file>
       <source>../bridge/README.md</source>
       <outputDirectory>bridge</outputDirectory>
     </file>

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each of the manual's known issues links to a program in {@code cases}, which asserts the right
+ * The manual's known issues and costs link to the programs in {@code cases}, which assert the right
  * behaviour of real processes. Every one is expected to fail. Once it passes, this test fails until
  * the issue is taken off that page.
  */
@@ -30,7 +30,9 @@ class KnownBugsTest {
 
   static List<String> listed() throws IOException {
     return Pattern.compile("bugs/cases/(\\w+)\\.java")
-        .matcher(Files.readString(CHECKOUT.resolve("docs/known-issues.md")))
+        .matcher(
+            Files.readString(CHECKOUT.resolve("README.md"))
+                + Files.readString(CHECKOUT.resolve("docs/performance.md")))
         .results()
         .map(link -> link.group(1))
         .distinct()
