@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
@@ -81,6 +82,22 @@ final class NextRunOfflineTest {
     goOffline();
 
     assertThat(readOffline(start(folder), meshes[0])).hasSize(1 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = UnavailableException.class)
+  void aReopenedSessionReadsWhatItsLastEditRead() throws IOException {
+    User laptop = start(folder);
+    laptop.read(colleague.create(1)[0]);
+    EditingSession edits = laptop.call(db -> db.edit(folder.resolve("edits"), (_, _) -> {}));
+    scene.world.run(5 * SECONDS);
+    laptop.call(_ -> edits.write("copy", tx -> tx.create(tx.get(counter))));
+    crash(laptop);
+    goOffline();
+
+    User next = start(afterCrash);
+    EditingSession reopened = next.call(db -> db.edit(afterCrash.resolve("edits"), (_, _) -> {}));
+    assertThat(next.<byte[]>call(_ -> reopened.offline().get(counter))).containsExactly(0);
   }
 
   private User start(Path home) {

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An office that is 100 ms from the cluster, with a site node, on the simulation's clock. */
 final class SitesTest {
@@ -388,6 +389,22 @@ final class SitesTest {
     long start = world.nowMicros();
 
     assertThat(readAll(bob, parts)).containsExactlyElementsOf(values);
+
+    assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aMissDoesWithoutASiteNodeThatLags() {
+    long[] parts = createParts();
+    User ann = engineer("ann");
+    OpenTransaction open = ann.call(Database::begin);
+    cluster
+        .machines()
+        .forEach(node -> cluster.network().narrow(node.id(), site.host().site(), 80_000));
+    long start = world.nowMicros();
+
+    ann.call(_ -> open.getMany(parts));
 
     assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
   }
