@@ -1,0 +1,95 @@
+"""Open bugs of fields that have defaults."""
+
+import copy
+import unittest
+from dataclasses import dataclass, field, replace
+
+from keelson import Document, KeyIndex, Ref
+
+from .cluster import connection
+
+
+@dataclass(frozen=True)
+class Flange:
+    bore: int
+    rating: int = 16
+
+
+@dataclass(frozen=True)
+class Port:
+    name: str
+    flange: Flange
+
+
+@dataclass
+class Pump:
+    ports: list[Port]
+
+
+class DefaultsTest(unittest.TestCase):
+    def setUp(self):
+        self.db = connection("ann")
+
+    def store(self, cls, **fields):
+        return Ref(cls, self.db.update(lambda tx: tx.create(Document(cls.__name__, fields))).id)
+
+    def stored(self, ref):
+        return self.db.read(lambda view: view.get(Ref(Document, ref.id))).fields
+
+    @unittest.expectedFailure
+    def test_an_added_element_keeps_a_value_that_its_factory_also_gives(self):
+        user = "ann"
+
+        @dataclass
+        class Inspection:
+            result: str
+            by: str = field(default_factory=lambda: user)
+
+        @dataclass
+        class Weld:
+            inspections: list[Inspection]
+
+        weld = self.store(Weld, inspections=[{"result": "failed"}])
+        added = Inspection("passed", by="ann")
+        self.db.write(lambda tx: tx.modify(weld, lambda old: Weld([*old.inspections, added])))
+        user = "bob"
+        self.assertEqual(self.db.read(lambda view: view.get(weld)).inspections[-1], added)
+
+    @unittest.expectedFailure
+    def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
+        inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}
+        pump = self.store(Pump, ports=[inlet, {"name": "outlet", "flange": {"bore": 80}}])
+
+        def widened(port):
+            return replace(port, flange=replace(port.flange, bore=port.flange.bore + 30))
+
+        self.db.write(lambda tx: tx.modify(pump, lambda old: Pump(list(map(widened, old.ports)))))
+        self.assertEqual(self.stored(pump)["ports"][0]["flange"], {"bore": 80, "rating": 16})
+
+    @unittest.expectedFailure
+    def test_a_constructor_may_copy_records_that_lack_a_field(self):
+        @dataclass
+        class Spool:
+            name: str
+            flanges: list[Flange]
+
+            def __post_init__(self):
+                self.flanges = copy.deepcopy(self.flanges)
+
+        spool = self.store(Spool, name="a", flanges=[{"bore": 50}])
+        self.db.write(lambda tx: tx.modify(spool, lambda old: replace(old, name="b")))
+        self.assertEqual(self.stored(spool)["name"], "b")
+
+    @unittest.expectedFailure
+    def test_an_indexed_reference_may_have_a_default(self):
+        usual = self.store(Flange, bore=50)
+
+        @dataclass
+        class Hose:
+            end: Ref[Flange] = usual
+
+        by_end = KeyIndex({"end": Ref[Flange]})
+        hoses = self.db.update(lambda tx: tx.create_table(Hose, by_end))
+        hose = self.db.update(lambda tx: hoses.create(tx, Hose()))
+        found = self.db.read(lambda view: list(view.query(hoses.where(by_end, usual))))
+        self.assertEqual(found, [hose])
