@@ -1,6 +1,6 @@
 # Open work
 
-What 0.5.0 still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../README.md#known-issues).
+What Keelson still lacks, and what the next change should know. Each entry in [the index](README.md) has its own list of what is left. Bugs are in the [known issues](../README.md#known-issues).
 
 | area | built | missed, or not begun |
 |---|---|---|
@@ -14,7 +14,18 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 
 ## Next
 
-1. Work through the known issues. Start with the save that outlasts its timeout, and the nodes that fetch history without a fault.
+Correctness comes first:
+
+- Work through the known issues in their order, and give each row a test.
+- **Tables' definitions gained types and defaults without a new format version,** so that 0.5.0 can still use the tables. That lets a 0.5.0 client spoil them. It needs a version, and a decision on how old writers are kept out.
+- [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
+- The checkers: [the simulation's](excuses-in-the-simulation.md) and [the torture run's](excuses-in-the-torture-run.md) remaining excuses, all those of the audit, [scripts on other seeds](scripts-on-other-seeds.md), and [bulk loads behind a site node](a-bulk-load-behind-a-site-node-seemed-stuck.md).
+  CI does not run the audit, nor a rolling upgrade from the real 0.5.0.
+- The fixes added far more code than they removed. `HiddenParts`, `Bookkeeping`, `Counterparts` and `Backfill` are where a simpler rule would gain most.
+
+Then speed:
+
+1. Measure what the fixes cost on `peak-a` and `peak-b`.
 2. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
 3. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
 4. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
@@ -32,5 +43,4 @@ What 0.5.0 still lacks, and what the next change should know. Each entry in [the
 - No independent review has read how the window steers. `Replica.saveBeforeCounting` has no test that needs it. The simulation always works in rounds of the log, though a real node does so only above 4,000 commits a second.
 - These tests ask less than they did, each since its design changed. `SessionPropertyTest` allows new ids to a redone body that lost a source. [`ReservationsTest`](review-of-rounds-and-tables.md) promises a slow request no place after 2 s.
   [`UnequalDisksTest` and the torture run](review-of-disks-and-size.md) follow the new rule for full disks, and the run's excuse for a refusal does not check the shard. [`DeckPlanTest`, `PulledPagesTest` and `TrafficTest`](busy-pages.md) changed too.
-- Until 0.5.0 is released, `./keelson pin` rewrites its layouts.
 - `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` fails its first case on one other seed of eight. A second leader is probably judged slow during the flood.
