@@ -9,8 +9,10 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.History;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +131,40 @@ class SessionFileTest {
     bob.edit(copy).save();
 
     assertThat(session.discard(session.clashes().getFirst().edit())).hasToString("[widen]");
+  }
+
+  @Test
+  void theEditsThatReturnedBeforeOneWasTooManyCanBeResolvedAndSaved() {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("copy", tx -> tx.create(tx.get(zone.main)));
+    session.write("many", tx -> createPipes(tx, Limits.TRANSACTION_WRITES - 20));
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 20; i++) {
+                session.write("one more", tx -> createPipes(tx, 1));
+              }
+            })
+        .isInstanceOf(LimitExceededException.class);
+
+    bob.write(tx -> tx.put(zone.main, new Pipe(3)));
+    session.keepMine(session.clashes().getFirst());
+    assertThat(session.save()).isPositive();
+  }
+
+  @Test
+  void aRedoThatLeavesNoRoomForTheSealsIsRefused() {
+    ObjectEditingSession session = ann.edit(file);
+    session.write("many", tx -> createPipes(tx, tx.get(zone.main).bore));
+    bob.write(tx -> tx.put(zone.main, new Pipe(Limits.TRANSACTION_WRITES)));
+    assertThat(session.clashes()).hasSize(1);
+    assertThatThrownBy(session::redo).hasStackTraceContaining("Save it first");
+
+    session.keepMine(session.clashes().getFirst());
+    assertThat(session.save()).isPositive();
+  }
+
+  private static void createPipes(ObjectTransaction tx, int count) {
+    IntStream.range(0, count).forEach(bore -> tx.create(new Pipe(bore)));
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.Receipts;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
+import dev.keelson.client.internal.editing.log.SaveSize;
 import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Transactions;
@@ -150,7 +151,9 @@ final class FileKeeper implements Keeper {
 
   @Override
   public long seal() {
-    if (seal == 0 || (state.log.seals.contains(seal) && state.log.seals.size() < MOST_SEALS)) {
+    int count = state.log.seals.size();
+    boolean hasRoom = count < MOST_SEALS && state.log.size.hasRoomForSeals(count + 1);
+    if (seal == 0 || (state.log.seals.contains(seal) && hasRoom)) {
       seal = state.spareIds.take();
     }
     return seal;
@@ -163,12 +166,19 @@ final class FileKeeper implements Keeper {
 
   @Override
   public void onAdded(RecordedEdit edit) {
+    if (!fitsOneSave(state.log)) {
+      throw SaveSize.tooLarge();
+    }
     steps.write(Change.adding(List.of(edit)));
     hasStoredEdits = true;
   }
 
   @Override
   public void onReplacing(EditLog next, PageMasks abandoned) {
+    // A file of release 0.5.0 may be too large already, and its edits can still be discarded.
+    if (!fitsOneSave(next) && fitsOneSave(state.log)) {
+      throw SaveSize.tooLarge();
+    }
     steps.replace(next, abandoned);
     hasStoredEdits = !next.isEmpty();
     seal = next.seals.contains(seal) ? seal : 0;
@@ -245,6 +255,10 @@ final class FileKeeper implements Keeper {
         isClosed = true;
       }
     }
+  }
+
+  private static boolean fitsOneSave(EditLog log) {
+    return log.size.hasRoomForSeals(log.seals.size());
   }
 
   /** For a step without which the file is still right. */

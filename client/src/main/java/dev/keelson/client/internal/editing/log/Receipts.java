@@ -19,6 +19,10 @@ import dev.keelson.protocol.Write;
  * while the second is unused. After a crash, using up the second settles its outcome for good.
  */
 public final class Receipts {
+  // What signing adds to a save.
+  static final int READS = 2;
+  static final int WRITES = 1;
+
   private Receipts() {}
 
   public static void useUp(Tx tx, long id) {

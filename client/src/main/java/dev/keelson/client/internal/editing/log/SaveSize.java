@@ -102,14 +102,8 @@ public final class SaveSize {
         totalBytes += SUM_BYTES;
       }
     }
-    if (totalReads > Limits.TRANSACTION_READS
-        || totalWrites + totalKeys / TreeWriter.MIN_ENTRIES > Limits.TRANSACTION_WRITES
-        || totalBytes > Limits.TRANSACTION_BYTES) {
-      throw new LimitExceededException(
-          ("A session's edits read at most %d objects, and write at most %d objects and %d bytes,"
-                  + " the nodes of indexes included. Save it first.")
-              .formatted(
-                  Limits.TRANSACTION_READS, Limits.TRANSACTION_WRITES, Limits.TRANSACTION_BYTES));
+    if (!fits(totalReads, totalWrites, totalKeys, totalBytes)) {
+      throw tooLarge();
     }
     addMessage(edit.objects.message());
     reads.addAll(edit.reads);
@@ -119,6 +113,25 @@ public final class SaveSize {
     writes = totalWrites;
     keys = totalKeys;
     bytes = totalBytes;
+  }
+
+  /** Whether the save can also use up so many seals, and sign its {@link Receipts receipt}. */
+  public boolean hasRoomForSeals(int seals) {
+    return fits(readCount + seals + Receipts.READS, writes + seals + Receipts.WRITES, keys, bytes);
+  }
+
+  public static LimitExceededException tooLarge() {
+    return new LimitExceededException(
+        ("A session's edits read at most %d objects, and write at most %d objects and %d bytes,"
+                + " the nodes of indexes and the session's bookkeeping included. Save it first.")
+            .formatted(
+                Limits.TRANSACTION_READS, Limits.TRANSACTION_WRITES, Limits.TRANSACTION_BYTES));
+  }
+
+  private static boolean fits(int reads, int writes, int keys, long bytes) {
+    return reads <= Limits.TRANSACTION_READS
+        && writes + keys / TreeWriter.MIN_ENTRIES <= Limits.TRANSACTION_WRITES
+        && bytes <= Limits.TRANSACTION_BYTES;
   }
 
   private void addMessage(String message) {
