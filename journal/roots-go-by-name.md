@@ -15,5 +15,5 @@ If no base is stored and the history is out of reach, the bucket stays whole. It
 
 A program with the released 0.5.0 client wrote five files and one alternative: plain, displayed first, already resolved, and in an empty bucket. This build opened, showed and saved each with the colleague's roots intact. `WholeBucketsTest` keeps the files.
 
-**Cost.** Steps have format 2, and each names its own, so that they can follow those of format 1. 0.5.0 still lists alternatives, but refuses to open one, or a file, that this release has written to ("2 is out of range"). It leaves them unchanged.
+**Cost.** Steps have format 2, and each names its own, so that they can follow those of format 1. 0.5.0 still lists alternatives, but refuses to open one, or a file, that this release has written to ("2 is out of range"). It leaves their edits unchanged, but [keeps the claim](an-undo-changed-an-alternatives-format.md) on such an alternative.
 A display copies a bucket's names once for each run.

@@ -9,8 +9,14 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.objects.SessionFileTest.Zone;
+import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Output;
 import dev.keelson.testkit.TestDatabase;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +30,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writes and undos may do to the library's own roots and objects. */
 class BookkeepingTest {
+  private static final int HEADER_BYTES = "KEELSON WORK".length() + 1;
+
   @AutoClose final TestDatabase database = TestDatabase.start();
   @AutoClose final Keelson db = Keelson.of(database.connect());
   final Zone zone = db.update(Zone::create);
@@ -56,6 +64,59 @@ class BookkeepingTest {
     db.alternative("trial").write("route more", tx -> zone.route(tx, 3));
     db.alternative("trial").save();
     assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1, 3);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anAlternativeThatReadASumDoesNotClashWithTheUndoOfItsMerge() {
+    trial.write("double", tx -> zone.weight().add(tx, zone.weight().get(tx)));
+    db.history().undo(trial.save());
+    assertThat(db.alternative("trial").clashes()).isEmpty();
+  }
+
+  @Test
+  void anUndoneMergeLeavesAnEarlierReleasesStepsInItsFormat() {
+    db.alternative("old").write("weigh", tx -> zone.weight().add(tx, 5));
+    History.Change chunk = chunkOf(db.history().newest(), "weigh");
+    byte[] stored = Objects.requireNonNull(chunk.after());
+    int start = HEADER_BYTES + 2; // A step of a later format begins with 0 and that format.
+    Step step = Codec.of(Step.class).decode(Input.ofOwn(stored, start, stored.length - start));
+    Output earlier = new Output();
+    earlier.append(stored, 0, HEADER_BYTES);
+    Codec<Step> first = Codec.of(Step.class).at(FormatVersion.V0_5);
+    first.write(step, earlier);
+    db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), earlier.toArray()));
+
+    long undo = db.history().undo(db.alternative("old").save());
+    byte[] back = Objects.requireNonNull(chunkOf(undo, "weigh").after());
+    assertThat(first.decode(Input.ofOwn(back, HEADER_BYTES, back.length - HEADER_BYTES)).edits())
+        .extracting(Step.Edit::label)
+        .containsExactly("weigh");
+    db.alternative("old").save();
+    assertThat(db.<Long>read(zone.weight()::get)).isEqualTo(5);
+  }
+
+  /** Release 0.5.0 reads the directory, takes the claim, and keeps it if it cannot read a step. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anEarlierReleaseReadsTheStepsOrIsRefusedBeforeItTakesTheClaim() {
+    long id = db.raw().read(view -> view.root("keelson.alternatives")).orElseThrow();
+    byte[] directory = db.raw().read(view -> Objects.requireNonNull(view.get(id)));
+    boolean readsDirectory = directory[HEADER_BYTES - 1] == 1;
+    boolean readsSteps = Objects.requireNonNull(chunkOf(edit, "route").after())[HEADER_BYTES] != 0;
+    assertThat(readsSteps || !readsDirectory).isTrue();
+  }
+
+  /** The object in which a commit has stored an edit. */
+  private History.Change chunkOf(long commit, String label) {
+    return db.raw()
+        .history()
+        .changes(
+            commit,
+            each ->
+                each.after() instanceof byte[] value
+                    && new String(value, StandardCharsets.ISO_8859_1).contains(label))
+        .getFirst();
   }
 
   @Test
@@ -94,8 +155,7 @@ class BookkeepingTest {
     History.Change chunk =
         db.raw().history().changes(db.history().newest(), each -> each.before() == null).getFirst();
     trial.write("copy", tx -> tx.create(tx.get(zone.main())));
-    byte[] noSteps =
-        Arrays.copyOf(Objects.requireNonNull(chunk.after()), "KEELSON WORK".length() + 1);
+    byte[] noSteps = Arrays.copyOf(Objects.requireNonNull(chunk.after()), HEADER_BYTES);
     db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), noSteps));
 
     ObjectEditingSession reopened = db.alternative("trial");

@@ -249,9 +249,13 @@ public final class Alternatives {
         steps.accept(Step.CODEC.read(in));
       }
     } catch (MalformedException e) {
-      throw new KeelsonException(
-          "Cannot read the alternative \"" + name + "\": " + e.getMessage(), e);
+      throw unreadable(name, e);
     }
+  }
+
+  static KeelsonException unreadable(String name, MalformedException cause) {
+    return new KeelsonException(
+        "Cannot read the alternative \"" + name + "\": " + cause.getMessage(), cause);
   }
 
   private static <T> T decode(Codec<T> codec, byte[] stored) {

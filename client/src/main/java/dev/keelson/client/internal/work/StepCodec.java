@@ -5,6 +5,7 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import java.util.function.UnaryOperator;
 
 /**
  * The stored form of a {@link Step}. Each step names its own format, since a release appends its
@@ -35,6 +36,18 @@ final class StepCodec {
   /** Decodes the next step of the input, which may hold more. */
   Step read(Input in) {
     return codecOfNext(in).read(in);
+  }
+
+  /** Changes each of these steps and keeps its format, so that its writer can still read it. */
+  byte[] replaceAll(byte[] steps, UnaryOperator<Step> change) {
+    Output out = new Output();
+    for (Input in = Input.ofOwn(steps, 0, steps.length); in.remaining() > 0; ) {
+      boolean isFirst = in.peekByte() != 0;
+      Step changed = change.apply(read(in));
+      byte[] encoded = isFirst ? first.encode(changed) : encode(changed);
+      out.append(encoded, 0, encoded.length);
+    }
+    return out.toArray();
   }
 
   private Codec<Step> codecOfNext(Input in) {

@@ -13,6 +13,7 @@ import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Alternatives.Head;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -172,16 +173,14 @@ public final class StoredAlternative implements StepStore {
    * writer, since the claim is gone.
    */
   void forgetVersions(Transaction tx) {
-    Output steps = new Output();
-    Alternatives.decode(
-        name,
-        content(tx),
-        step -> {
-          byte[] encoded = Step.CODEC.encode(step.ofNoDatabase());
-          steps.append(encoded, 0, encoded.length);
-        });
+    byte[] steps;
+    try {
+      steps = Step.CODEC.replaceAll(content(tx), Step::ofNoDatabase);
+    } catch (MalformedException e) {
+      throw Alternatives.unreadable(name, e);
+    }
     Head head = head(tx);
-    long[] chunks = replaceFrom(tx, head, 0, steps.toArray());
+    long[] chunks = replaceFrom(tx, head, 0, steps);
     tx.put(id, new Head(0, head.writer(), head.edits(), chunks, 0).encode());
   }
 
