@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class BackupInPartsTest extends RestoreFixture {
@@ -141,6 +143,21 @@ class BackupInPartsTest extends RestoreFixture {
       }
     }
     keelson("pins", "--drop", "0000000000000001", old.at()).succeeds();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aBeginPinsItsCommitAfterOneOnAMachineWithAFastClock() {
+    try (AdminClient admin = AdminClient.connect(old.options())) {
+      long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+      admin.pinFor(1, tomorrow, db.history().newest()); // As that machine's begin does.
+      change();
+      long commit = Backup.begin(old.options());
+      assertThat(admin.pins())
+          .filteredOn(pins -> pins.client() == 1)
+          .extracting(Admin.Pins::oldest)
+          .containsExactly(commit);
+    }
   }
 
   /** Takes the parts one by one, with commits between them. */
