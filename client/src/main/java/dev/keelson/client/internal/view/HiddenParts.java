@@ -6,8 +6,10 @@ import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class HiddenParts {
 
   /** By the id of a part, the given object that it lies under. */
   private Map<Long, Long> wholes = Map.of();
+
+  /** The given objects that had to be fetched to tell that they are ordinary ones. */
+  private final Set<Long> largeOrdinary = new HashSet<>();
 
   HiddenParts(ObjectSet given) {
     this.given = given;
@@ -74,13 +79,19 @@ final class HiddenParts {
     wholes = found;
   }
 
-  /** Null for an ordinary object, whose value is not fetched if it is large. */
+  /** Null for an ordinary object, whose value is fetched at most once. */
   private @Nullable List<Long> listedBy(BaseView view, long id) {
     boolean isOfStructure = children.containsKey(id) || wholes.containsKey(id);
     long outer = view.viewLock.acquire();
     try {
       view.locate(id, isOfStructure ? BaseView.Need.VALUE : BaseView.Need.EXISTENCE);
       Cursor at = view.at;
+      if (at.length == Cursor.WITHHELD && !largeOrdinary.contains(id)) {
+        view.locate(id, BaseView.Need.VALUE);
+        if (at.exists() && !IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length)) {
+          largeOrdinary.add(id);
+        }
+      }
       byte[] value =
           IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
       return isOfStructure || IndexNodes.isNodeOrSum(value) ? IndexNodes.children(value) : null;
