@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Checkout;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.objects.Sum;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -16,6 +21,7 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -98,6 +104,77 @@ class LateHoldersTest {
     ann.workstation.program().thaw();
 
     assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionFailedError.class)
+  void anotherClientsAdditionToASpreadSumEndsALapsedLockOnIt() {
+    Sum sum = spreadSum();
+    Checkout checkout = ann.call(db -> db.lock(sum.id()));
+    letLocksLapse();
+    bob.call(db -> Keelson.of(db).write(tx -> sum.add(tx, 5)));
+    ann.workstation.program().thaw();
+
+    assertThat(ann.<Boolean>call(_ -> checkout.isHeld())).isFalse();
+  }
+
+  /** Two additions that conflict give a sum its parts. */
+  private Sum spreadSum() {
+    Sum sum = bob.call(db -> Keelson.of(db).update(ObjectTransaction::createSum));
+    while (!bob.<Boolean>call(db -> db.update(tx -> IndexNodes.isBranch(tx.get(sum.id()))))) {
+      Supplier<Long> hers = ann.start(db -> Keelson.of(db).write(tx -> sum.add(tx, 1)));
+      bob.call(db -> Keelson.of(db).write(tx -> sum.add(tx, 1)));
+      var _ = hers.get();
+    }
+    return sum;
+  }
+
+  @Test
+  void aHoldersOwnCommitLeavesItsLapsedLock() {
+    assertOwnCommitLeavesLapsedLock(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionFailedError.class)
+  void aHoldersOwnCommitLeavesItsLapsedLockAfterManyCommitsInDoubt() {
+    assertOwnCommitLeavesLapsedLock(Limits.LANES / 2);
+  }
+
+  private void assertOwnCommitLeavesLapsedLock(int commitsInDoubt) {
+    User holder = scene.connect(scene.leader(), Duration.ofMillis(100));
+    Checkout checkout = holder.call(db -> db.lock(x));
+    leaveCommitsInDoubt(holder, commitsInDoubt);
+    holder.increment(x);
+    holder.workstation.program().freeze();
+    Supplier<Long> commit = holder.startIncrement(x);
+    letLocksLapse();
+    holder.workstation.program().thaw();
+    var _ = commit.get();
+    scene.world.run(2 * SECONDS);
+
+    assertThat(holder.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  private void leaveCommitsInDoubt(User user, int count) {
+    boolean[] losing = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (losing[0] && request instanceof Request.Commit) {
+              losing[0] = false;
+              connection.loseAnswers();
+            }
+          }
+        });
+    for (int i = 0; i < count; i++) {
+      user.read(y);
+      losing[0] = true;
+      assertThatThrownBy(() -> user.call(db -> db.write(tx -> tx.overwrite(y, new byte[1]))))
+          .isInstanceOf(InDoubtException.class);
+      scene.cluster.connections(user.workstation.site()).forEach(Connection::reset);
+      scene.world.run(SECONDS / 20);
+    }
   }
 
   private static long[] oneOfEachPage(long first, int count) {
