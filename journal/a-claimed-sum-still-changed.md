@@ -4,7 +4,7 @@
 
 **Cause.** Such a change writes a part or a leaf, and only reads the root. Locks, claims and watches knew only the root's id.
 
-**Fix.** Every part and node names its root. A commit now lists those roots, with the tables whose members it writes, and the sequencer checks locks and claims on them as if they were written. A watch finds the objects under its ids, follows them as they split and merge,
+**Fix.** Every part and node names its root. A commit now lists those roots, and the sequencer checks locks and claims on them as if they were written. A watch finds the objects under its ids, follows them as they split and merge,
 and reports their changes under the root's id.
 
 | option | why not |
@@ -15,6 +15,7 @@ and reports their changes under the root's id.
 **Cost.** `Commit` and `Decide` gain a field, which is dropped towards 0.5.0. So a commit is checked only if its client and the nodes on its way speak the protocols of 0.6.0.
 A watch of an index fetches all its nodes. If they pass the limit of watched objects, it looks once a second.
 
-**Left.** `version` and `versions` of such an id are still those of the root's own object.
+**Left.** `version` and `versions` of such an id are still those of the root's own object. A table's id [does not cover its members](two-claims-shut-each-other-out.md).
+The log's command lacks the list, so another client's change to a part does not end a lapsed lock on the whole. `LateHoldersTest` has a test of that which is expected to fail.
 
 **Test.** `HiddenPartsTest`.

@@ -242,8 +242,8 @@ public interface Database extends AutoCloseable {
   /**
    * Checks objects out, all or none, so that no other client can change them.
    *
-   * <p>Here, as in a claim or a watch, the id of a sum, an index or a set stands for all of it.
-   * Locking or claiming a table keeps others from changing its members.
+   * <p>Here, as in a claim or a watch, the id of a sum, an index or a set stands for all of it. A
+   * table's id does not stand for its members: they are ordinary objects, so give their own ids.
    *
    * <p>The lock belongs to the connection, and any thread may close it. If it expires, commits that
    * read or wrote one of its objects fail until it is closed: with {@link ConflictException} if the

@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.client.LockedException;
 import dev.keelson.client.Watch;
@@ -40,14 +41,33 @@ class HiddenPartsTest {
   }
 
   @Test
-  void aClaimOnATableKeepsOthersFromItsMembers() {
+  void aClaimOrALockOnATableLeavesAMemberToItsOwnHolder() {
     Yard yard = ann.update(Yard::create);
-    ann.raw().claim("parts", yard.parts().id());
     Ref<Yard.Part> plate = ann.update(tx -> yard.add(tx, "plate"));
-    assertThatThrownBy(() -> bob.write(tx -> yard.add(tx, "pipe")))
-        .isInstanceOf(LockedException.class);
-    assertThatThrownBy(() -> bob.write(tx -> tx.delete(plate))).isInstanceOf(LockedException.class);
-    bob.write(tx -> yard.catalogue().create(tx, new Yard.Item("tee")));
+    bob.claim("plate", plate);
+    ann.raw().claim("parts", yard.parts().id());
+    try (var _ = ann.raw().lock(yard.parts().id())) {
+      assertThatThrownBy(() -> ann.write(tx -> tx.delete(plate)))
+          .isInstanceOf(LockedException.class);
+      bob.write(tx -> tx.delete(plate));
+    }
+  }
+
+  @Test
+  void aWatchFollowsAnIndexWhoseRootIsTooLargeToComeWithItsPage() throws InterruptedException {
+    Index<String, Yard.Item> paths =
+        bob.update(tx -> tx.createIndex(String.class, Yard.Item.class));
+    Ref<Yard.Item> neighbour = bob.update(tx -> tx.create(new Yard.Item("tee"), paths));
+    String folder = "p".repeat(196);
+    bob.write(tx -> IntStream.range(1000, 2700).forEach(n -> paths.put(tx, folder + n, neighbour)));
+    ann.update(tx -> tx.get(neighbour));
+
+    try (var _ = ann.raw().watch(new long[] {paths.id()}, told::add)) {
+      long commit = bob.write(tx -> paths.put(tx, folder + 2000, tx.create(new Yard.Item("bend"))));
+      assertThat(told.poll(1, TimeUnit.MINUTES))
+          .extracting(Watch.Change::id, Watch.Change::version)
+          .containsExactly(tuple(paths.id(), commit));
+    }
   }
 
   @Test

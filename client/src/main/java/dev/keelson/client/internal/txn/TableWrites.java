@@ -2,7 +2,6 @@ package dev.keelson.client.internal.txn;
 
 import dev.keelson.client.View;
 import dev.keelson.client.internal.table.MemberWrites;
-import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
@@ -74,8 +73,6 @@ final class TableWrites {
         upkeep.checkAllowed(id, before, after, tx.created::contains);
       }
       upkeep.add(id, before, after);
-      tx.writes.addTable(Membership.tableOf(before));
-      tx.writes.addTable(Membership.tableOf(after));
     }
     return upkeep;
   }

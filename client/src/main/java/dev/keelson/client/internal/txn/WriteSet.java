@@ -22,8 +22,6 @@ final class WriteSet {
   /** In the order of writing, which is often that of the ids and then needs no sorting. */
   private final Map<Long, Write> byId = new LinkedHashMap<>();
 
-  private final Set<Long> tables = new TreeSet<>();
-
   /** Buckets whose values in {@link #byId} are out of date until somebody asks for them. */
   private final Map<Long, RootBucket> buckets = new HashMap<>();
 
@@ -123,16 +121,9 @@ final class WriteSet {
         "A transaction writes at most " + limit + ". Split it into several.");
   }
 
-  /** Notes the table of a written member, or 0. */
-  void addTable(long table) {
-    if (table != 0) {
-      tables.add(table);
-    }
-  }
-
   /** See {@link dev.keelson.protocol.Request.Commit#wholes}. */
   long[] wholes() {
-    Set<Long> roots = new TreeSet<>(tables);
+    Set<Long> roots = new TreeSet<>();
     for (Write write : byId.values()) {
       long root = Membership.isInternal(write.value()) ? 0 : IndexNodes.rootOf(write.value());
       if (Ids.isValid(root) && !byId.containsKey(root)) {
