@@ -175,6 +175,22 @@ class TableTest(unittest.TestCase):
         with self.assertRaises(keelson.NoSuchObjectError):
             self.tags(self.table.range(KeyIndex({"tag": time}), time(12)))
 
+    def test_an_index_with_another_default_answers_no_query(self):
+        @keelson.stored_as("Fitting")
+        @dataclass
+        class Newer:
+            tag: str
+            system: str = "FUEL"
+            deck: int = 1
+
+        self.db.add_index(self.table, BY_SYSTEM)
+        older, table = Document("Fitting", {"tag": "1"}), Table(Newer, self.table.id)
+        self.db.write(lambda tx: Table(Document, table.id).create(tx, older))
+        self.assertRaises(keelson.NoSuchObjectError, self.tags, table.where(BY_SYSTEM, ("FUEL", 0)))
+        self.db.add_index(table, BY_SYSTEM)
+        self.assertEqual(self.tags(table.where(BY_SYSTEM, ("FUEL", 1))), ["1"])
+        self.assertEqual(self.tags(self.table.where(BY_SYSTEM, ("FUEL", 0))), ["1"])
+
     def test_a_refused_batch_commits_none_of_its_objects(self):
         def body(tx):
             values = [Document("Fitting", {"tag": "1"}), Document("", {})]

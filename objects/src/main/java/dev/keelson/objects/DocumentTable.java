@@ -261,7 +261,7 @@ public final class DocumentTable {
         ready.stream()
             .filter(index -> (index.kind() == IndexSpec.Kind.BOX) == isBox)
             .filter(index -> index.fields().stream().map(KeyField::path).toList().equals(fields))
-            .filter(index -> wanted == null || index.hasFieldsOf(wanted))
+            .filter(index -> wanted == null || index.covers(wanted))
             .toList();
     if (fitting.isEmpty()) {
       throw new NoSuchObjectException(
@@ -270,9 +270,10 @@ public final class DocumentTable {
                   table,
                   isBox ? "box index" : "index",
                   fields,
-                  wanted == null ? "" : " with these types",
+                  wanted == null ? "" : " with these types and defaults. Add the index",
                   ready));
-    } else if (!fitting.stream().allMatch(fitting.getFirst()::hasFieldsOf)) {
+    } else if (wanted == null
+        && !fitting.stream().allMatch(one -> fitting.stream().allMatch(one::covers))) {
       throw new IllegalArgumentException(
           "%s has indexes of several types on %.200s, so a query must give the types"
               .formatted(table, fields));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.NoSuchObjectException;
@@ -120,6 +121,55 @@ class TableKeysTest {
     assertThat(db.dropIndex(floats, FLOAT)).isFalse();
   }
 
+  @Test
+  void anIndexOfFloatsAnswersAQueryOfDoublesExactlyOrRefuses() {
+    Table<FloatSize> floats = db.update(tx -> tx.createTable(FloatSize.class, FLOAT));
+    Table<DoubleSize> wide = as(floats, DoubleSize.class);
+    Ref<DoubleSize> whole = store(floats, new DoubleSize(250000));
+    Ref<DoubleSize> fine = store(floats, new DoubleSize(250000.004));
+    assertThat(found(view -> wide.where(view, DOUBLE, 250000.004))).containsExactly(fine);
+    assertThat(found(view -> wide.range(view, DOUBLE, null, 250000.001))).containsExactly(whole);
+    assertThat(found(view -> wide.range(view, DOUBLE, 250000.005, null))).isEmpty();
+    assertThatThrownBy(() -> found(view -> wide.range(view, DOUBLE, null, null)))
+        .isInstanceOf(NoSuchObjectException.class)
+        .hasMessageContaining("Call addIndex");
+
+    var bySpan = BoxIndex.of(Beam.class, "span", Span.class);
+    var byWideSpan = BoxIndex.of(WideBeam.class, "span", WideSpan.class);
+    Table<Beam> narrow = db.update(tx -> tx.createTable(Beam.class, bySpan));
+    Table<WideBeam> beams = as(narrow, WideBeam.class);
+    store(beams, new WideBeam(new WideSpan(0, 250000.001)));
+    Ref<WideBeam> longer = store(beams, new WideBeam(new WideSpan(0, 250000.004)));
+    assertThat(found(view -> beams.intersecting(view, byWideSpan, new WideSpan(250000.002, 1e6))))
+        .containsExactly(longer);
+  }
+
+  @Test
+  void anIndexOfDoublesAnswersNoQueryOfFloats() {
+    Table<DoubleSize> doubles = db.update(tx -> tx.createTable(DoubleSize.class, DOUBLE));
+    assertThatThrownBy(() -> found(view -> as(doubles, FloatSize.class).where(view, FLOAT, 7.3f)))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aQueryWithItsOwnDefaultUsesTheVariantOfItsWidth() {
+    Table<FloatSize> floats = db.update(tx -> tx.createTable(FloatSize.class, FLOAT));
+    db.addIndex(as(floats, DoubleSize.class), DOUBLE);
+    store(floats, new DoubleSize(250000.001));
+    long wanted = store(floats, new DoubleSize(250000.004)).id();
+    List<String> wall = List.of("wall");
+    List<JsonNode> key = List.of(DoubleNode.valueOf(250000.004));
+    var zero = new DocumentTable.Default("wall", List.of(""), DoubleNode.valueOf(0), false);
+    var byWall =
+        new DocumentTable.Declaration(wall, List.of("Double"), false, false, false, List.of(zero));
+    DocumentTable sizes = new DocumentTable(floats.id());
+
+    assertThat(found(view -> sizes.using(byWall).where(view, wall, key)))
+        .containsExactly(Documents.ref(wanted));
+    assertThatThrownBy(() -> found(view -> sizes.where(view, wall, key)))
+        .hasMessageContaining("must give the types");
+  }
+
   record Span(float from, float to, UnknownFields rest) {}
 
   record Beam(Span span) {}
@@ -203,6 +253,28 @@ class TableKeysTest {
     db.addIndex(drawings, APPROVED);
     assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(2);
     assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void addingAnUntypedIndexAgainGivesItItsDefaults() {
+    long id = db.update(tx -> TableDefinition.create(tx.raw(), List.of(APPROVED.spec.untyped())));
+    Table<Drawing> drawings = as(Documents.ref(id), Drawing.class);
+    db.addIndex(drawings, APPROVED);
+    store(drawings, new OlderDrawing("D-1"));
+    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(1);
+  }
+
+  @StoredAs("Drawing")
+  record StrictDrawing(String number, boolean approved) {}
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aDefaultThatOnlyTheQueryDeclaresIsFound() {
+    var strict = KeyIndex.of(StrictDrawing.class, "approved", Boolean.class);
+    Table<StrictDrawing> table = db.update(tx -> tx.createTable(StrictDrawing.class, strict));
+    store(table, new OlderDrawing("D-1"));
+    assertThat(found(view -> as(table, Drawing.class).where(view, APPROVED, false))).hasSize(1);
   }
 
   @StoredAs("Drawing")

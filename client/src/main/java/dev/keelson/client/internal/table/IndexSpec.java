@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -37,20 +38,40 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
    * fields that the index was added with.
    */
   boolean isVariantOf(IndexSpec other) {
-    return kind == other.kind && restricts == other.restricts && hasFieldsOf(other);
+    return kind == other.kind
+        && restricts == other.restricts
+        && allFields(other, KeyField::matches);
   }
 
   /** Whether a query that was written for another index can use this one. */
   boolean serves(IndexSpec wanted) {
-    return hasFieldsOf(wanted)
+    return covers(wanted)
         && (kind == wanted.kind || (kind == Kind.UNIQUE && wanted.kind == Kind.PLAIN));
   }
 
-  /** Whether their fields differ at most in defaults and in the widths of numbers. */
-  public boolean hasFieldsOf(IndexSpec other) {
+  /** How many of its first fields are as fine as the other's. */
+  int fieldsAsFineAs(IndexSpec other) {
+    return IntStream.range(0, fields.size())
+        .filter(i -> fields.get(i).isCoarserThan(other.fields.get(i)))
+        .findFirst()
+        .orElse(fields.size());
+  }
+
+  boolean isCoarserThan(IndexSpec other) {
+    return fieldsAsFineAs(other) < fields.size();
+  }
+
+  /**
+   * Whether it has the other's fields, rounded alike or more coarsely, with no contrary default.
+   */
+  public boolean covers(IndexSpec other) {
+    return allFields(other, KeyField::covers);
+  }
+
+  private boolean allFields(IndexSpec other, BiPredicate<KeyField, KeyField> agree) {
     return fields.size() == other.fields.size()
         && IntStream.range(0, fields.size())
-            .allMatch(i -> fields.get(i).matches(other.fields.get(i)));
+            .allMatch(i -> agree.test(fields.get(i), other.fields.get(i)));
   }
 
   /** Whether it lacks the types and defaults of its fields. */

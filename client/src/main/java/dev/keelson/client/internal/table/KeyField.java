@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * One part of a key. It says how the record that declared the index reads the stored field, so that
@@ -65,6 +66,18 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
   public record Default(List<String> records, boolean optional, List<Object> values) {
     public Default {
       values = values.stream().map(Default::canonical).toList();
+    }
+
+    /** Whether they give one absent field different values. */
+    private boolean contradicts(Default other) {
+      return !values.equals(other.values)
+          && records.size() == other.records.size()
+          && IntStream.range(0, records.size())
+              .allMatch(i -> overlap(records.get(i), other.records.get(i)));
+    }
+
+    private static boolean overlap(String record, String other) {
+      return record.isEmpty() || other.isEmpty() || record.equals(other);
     }
 
     /** So that the declarations of two languages are equal, also after an export. */
@@ -120,6 +133,21 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
             || type == Type.UNSTATED
             || other.type == Type.UNSTATED
             || (type.isNumber() && other.type.isNumber()));
+  }
+
+  /** Whether it rounds to a float what the other reads as a double. */
+  boolean isCoarserThan(KeyField other) {
+    return type == Type.FLOAT && other.type == Type.DOUBLE;
+  }
+
+  /** Whether it is the other's field, rounded alike or more coarsely, with no contrary default. */
+  boolean covers(KeyField other) {
+    return matches(other)
+        && (type == other.type
+            || isCoarserThan(other)
+            || type == Type.UNSTATED
+            || other.type == Type.UNSTATED)
+        && defaults.stream().noneMatch(own -> other.defaults.stream().anyMatch(own::contradicts));
   }
 
   boolean changesValues() {

@@ -135,7 +135,9 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
   public Optional<StoredIndex> serving(IndexSpec wanted) {
     return indexes.stream()
         .filter(index -> index.state == State.READY && index.spec.serves(wanted))
-        .max(Comparator.comparing(index -> index.spec.fields().equals(wanted.fields())));
+        .max(
+            Comparator.comparing((StoredIndex index) -> index.spec.fields().equals(wanted.fields()))
+                .thenComparing(index -> !index.spec.isCoarserThan(wanted)));
   }
 
   TableDefinition with(StoredIndex index) {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,9 +100,14 @@ public record TableReader(
   /** The entries whose first values are these. */
   public Entries.Scan startingWith(long table, IndexSpec spec, List<Object> values) {
     StoredIndex index = ready(table, spec);
-    return values.isEmpty()
-        ? range(table, index, KeyRange.ALL, true)
-        : startingWith(table, index, index.spec().keyOf(values));
+    if (values.isEmpty()) {
+      return range(table, spec, null, null, true);
+    }
+    Entries.Scan found = startingWith(table, index, index.spec().keyOf(values));
+    boolean isOrdered = values.size() < spec.fields().size();
+    return index.spec().isCoarserThan(spec)
+        ? refined(found, index, spec, spec.keyOf(values).extensions(), isOrdered)
+        : found;
   }
 
   Entries.Scan startingWith(long table, StoredIndex index, TableKey values) {
@@ -116,11 +122,54 @@ public record TableReader(
       @Nullable List<Object> to,
       boolean ascending) {
     StoredIndex index = ready(table, spec);
-    KeyRange range =
+    IndexSpec stored = index.spec();
+    if (!stored.isCoarserThan(spec)) {
+      return range(table, index, between(stored, from, to), ascending);
+    }
+    // Behind a rounded value, the other values of a bound say nothing.
+    int usable = stored.fieldsAsFineAs(spec) + 1;
+    Function<List<Object>, KeyRange> around =
+        bound -> stored.keyOf(bound.stream().limit(usable).toList()).extensions();
+    KeyRange wider =
         KeyRange.halfOpen(
-            from == null ? null : index.spec().keyOf(from),
-            to == null ? null : index.spec().keyOf(to));
-    return range(table, index, range, ascending);
+            from == null ? null : around.apply(from).from().key(),
+            to == null ? null : around.apply(to).to().key());
+    return refined(
+        range(table, index, wider, ascending), index, spec, between(spec, from, to), true);
+  }
+
+  private static KeyRange between(
+      IndexSpec spec, @Nullable List<Object> from, @Nullable List<Object> to) {
+    return KeyRange.halfOpen(
+        from == null ? null : spec.keyOf(from), to == null ? null : spec.keyOf(to));
+  }
+
+  /**
+   * Those entries of a coarser index whose members are in a range, as the query reads them. It
+   * throws at a member whose place in the order the index cannot tell.
+   */
+  private Entries.Scan refined(
+      Entries.Scan found, StoredIndex index, IndexSpec spec, KeyRange range, boolean isOrdered) {
+    return only(
+        found,
+        entry -> {
+          TableForms.Fields stored = fieldsOf(entry.id());
+          Set<TableKey> keys = spec.enteredKeysOf(entry.id(), stored);
+          if (keys.stream().noneMatch(range::contains)) {
+            return false;
+          } else if (isOrdered && !keys.equals(index.spec().enteredKeysOf(entry.id(), stored))) {
+            throw new NoSuchObjectException(
+                "The %s holds floats, and cannot order the doubles of object %d. Call addIndex"
+                    .formatted(spec, entry.id()));
+          }
+          return !isOrdered || range.contains(entry.key());
+        });
+  }
+
+  private TableForms.Fields fieldsOf(long member) {
+    return members.get(member) instanceof byte[] value
+        ? TableForms.installed().fieldsOf(value)
+        : field -> List.of();
   }
 
   Entries.Scan range(long table, StoredIndex index, KeyRange range, boolean ascending) {
@@ -145,10 +194,15 @@ public record TableReader(
     double[] box = Grid.box(corners);
     List<IndexId> stripes = index.trees();
     stripes.forEach(stripe -> Grid.prefetch(box, new Tree(internals, stripe)));
-    return Grid.search(
-        box,
-        range -> scan(table, index, stripes, range, true),
-        member -> Grid.meetExactly(corners, cornersOf(member, index.spec())));
+    Entries.Scan found =
+        Grid.search(
+            box,
+            range -> scan(table, index, stripes, range, true),
+            member -> Grid.meetExactly(corners, cornersOf(member, index.spec())));
+    return index.spec().isCoarserThan(spec)
+        ? only(
+            found, entry -> Grid.meetExactly(spec.cornersOf(numbers), cornersOf(entry.id(), spec)))
+        : found;
   }
 
   private List<Number> cornersOf(long member, IndexSpec spec) {
@@ -169,7 +223,9 @@ public record TableReader(
             .formatted(
                 table,
                 spec,
-                definition.index(spec).isPresent() ? "that is complete" : "with these types",
+                definition.index(spec).isPresent()
+                    ? "that is complete"
+                    : "with these types and defaults",
                 definition.ready()));
   }
 
@@ -199,9 +255,13 @@ public record TableReader(
 
   /** A session's candidates include those of edits that are later than the view. */
   private Entries.Scan onlyWritten(Entries.Scan candidates) {
+    return only(candidates, entry -> isWritten.test(entry.id()));
+  }
+
+  private static Entries.Scan only(Entries.Scan candidates, Predicate<Entry> wanted) {
     return () -> {
       Entry entry = candidates.next();
-      while (entry != null && !isWritten.test(entry.id())) {
+      while (entry != null && !wanted.test(entry)) {
         entry = candidates.next();
       }
       return entry;
