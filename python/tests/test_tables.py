@@ -164,6 +164,19 @@ class TableTest(unittest.TestCase):
         query = skids.intersecting(by_base, Box(1, 1, 2, 2))
         self.assertEqual(self.db.read(lambda view: [r.id for r in view.query(query)]), [ref.id])
 
+    def test_an_indexed_reference_may_have_a_default(self):
+        usual = self.db.update(lambda tx: tx.create(Article("DN50")))
+
+        @dataclass
+        class Hose:
+            tag: str
+            article: Ref[Article] = usual
+
+        by_article = KeyIndex({"article": Ref[Article]})
+        hoses = self.db.update(lambda tx: tx.create_table(Hose, by_article))
+        self.db.write(lambda tx: hoses.create(tx, Hose("1")))
+        self.assertEqual(self.tags(hoses.where(by_article, usual)), ["1"])
+
     def test_a_key_has_at_most_one_collection_and_no_dict(self):
         for fields in [{"fittings.tag": str, "fittings.deck": int}, {"spares": int}]:
             with self.subTest(fields), self.assertRaises(TypeError):
