@@ -164,6 +164,19 @@ class TableTest(unittest.TestCase):
         query = skids.intersecting(by_base, Box(1, 1, 2, 2))
         self.assertEqual(self.db.read(lambda view: [r.id for r in view.query(query)]), [ref.id])
 
+    def test_an_indexed_reference_may_have_a_default(self):
+        usual = self.db.update(lambda tx: tx.create(Article("DN50")))
+
+        @dataclass
+        class Hose:
+            tag: str
+            article: Ref[Article] = usual
+
+        by_article = KeyIndex({"article": Ref[Article]})
+        hoses = self.db.update(lambda tx: tx.create_table(Hose, by_article))
+        self.db.write(lambda tx: hoses.create(tx, Hose("1")))
+        self.assertEqual(self.tags(hoses.where(by_article, usual)), ["1"])
+
     def test_a_key_has_at_most_one_collection_and_no_dict(self):
         for fields in [{"fittings.tag": str, "fittings.deck": int}, {"spares": int}]:
             with self.subTest(fields), self.assertRaises(TypeError):
@@ -174,6 +187,22 @@ class TableTest(unittest.TestCase):
             self.tags(self.table.where(KeyIndex({"tag": int}), 1))
         with self.assertRaises(keelson.NoSuchObjectError):
             self.tags(self.table.range(KeyIndex({"tag": time}), time(12)))
+
+    def test_an_index_with_another_default_answers_no_query(self):
+        @keelson.stored_as("Fitting")
+        @dataclass
+        class Newer:
+            tag: str
+            system: str = "FUEL"
+            deck: int = 1
+
+        self.db.add_index(self.table, BY_SYSTEM)
+        older, table = Document("Fitting", {"tag": "1"}), Table(Newer, self.table.id)
+        self.db.write(lambda tx: Table(Document, table.id).create(tx, older))
+        self.assertRaises(keelson.NoSuchObjectError, self.tags, table.where(BY_SYSTEM, ("FUEL", 0)))
+        self.db.add_index(table, BY_SYSTEM)
+        self.assertEqual(self.tags(table.where(BY_SYSTEM, ("FUEL", 1))), ["1"])
+        self.assertEqual(self.tags(self.table.where(BY_SYSTEM, ("FUEL", 0))), ["1"])
 
     def test_a_refused_batch_commits_none_of_its_objects(self):
         def body(tx):

@@ -7,6 +7,7 @@ import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Declared;
@@ -104,7 +105,8 @@ public final class DocumentTable {
   }
 
   /**
-   * What a program reads where a record on the path of an indexed field lacks the next name.
+   * What a program reads where a record on the path of an indexed field lacks the next name. A
+   * reference counts as no value, since an index outlasts an import, which changes ids.
    *
    * @param records the stored types from the member down to that record. An empty one matches any
    * @param value what stands for the absent part, as it would be stored
@@ -112,7 +114,11 @@ public final class DocumentTable {
    */
   public record Default(String field, List<String> records, JsonNode value, boolean optional) {
     private KeyField.Default stored() {
-      return new KeyField.Default(records, optional, KeyValues.below(value, field, records.size()));
+      List<Object> values =
+          KeyValues.below(value, field, records.size()).stream()
+              .filter(each -> !(each instanceof TableKey.Reference))
+              .toList();
+      return new KeyField.Default(records, optional, values);
     }
   }
 
@@ -261,7 +267,7 @@ public final class DocumentTable {
         ready.stream()
             .filter(index -> (index.kind() == IndexSpec.Kind.BOX) == isBox)
             .filter(index -> index.fields().stream().map(KeyField::path).toList().equals(fields))
-            .filter(index -> wanted == null || index.hasFieldsOf(wanted))
+            .filter(index -> wanted == null || index.covers(wanted))
             .toList();
     if (fitting.isEmpty()) {
       throw new NoSuchObjectException(
@@ -270,9 +276,10 @@ public final class DocumentTable {
                   table,
                   isBox ? "box index" : "index",
                   fields,
-                  wanted == null ? "" : " with these types",
+                  wanted == null ? "" : " with these types and defaults. Add the index",
                   ready));
-    } else if (!fitting.stream().allMatch(fitting.getFirst()::hasFieldsOf)) {
+    } else if (wanted == null
+        && !fitting.stream().allMatch(one -> fitting.stream().allMatch(one::covers))) {
       throw new IllegalArgumentException(
           "%s has indexes of several types on %.200s, so a query must give the types"
               .formatted(table, fields));
