@@ -134,6 +134,16 @@ class RecordCodec(Codec):
         except TypeError:
             return False  # The default is a placeholder, which the constructor replaces.
 
+    def default_may_vary(self, key: str) -> bool:
+        """Whether a factory makes the default, unless it makes an empty collection."""
+        factory = self._declared[self._fields[key].name].default_factory
+        return factory is not dataclasses.MISSING and factory() not in ([], (), {}, set())
+
+    def encode_argument(self, key: str, stored: Json, reading: Reading) -> Json:
+        """What the constructor is given for a stored field, encoded again."""
+        codec = self._fields[key].codec
+        return _encode_field(codec, codec.decode(stored, reading))
+
     def is_none(self, key: str, encoded: Json) -> bool:
         """Whether this reads as `None`, as both a null and an empty number can."""
         return isinstance(self._fields[key].codec, OptionalCodec) and encoded in (None, EMPTY)

@@ -24,6 +24,7 @@ class Original(Reading):
         self._stored = stored
         self._sources: dict[int, tuple[object, Json]] = {}
         self._seen = objects.encode_object(objects.read_object(name, stored, self))[1]
+        self._trace_copies()
 
     def note_record(self, record: object, stored: Json) -> None:
         self._sources[id(record)] = record, stored  # Holding the record keeps its id taken.
@@ -32,7 +33,9 @@ class Original(Reading):
         """Takes out the defaults that nobody stored, or refuses to drop unknown fields."""
         if isinstance(successor, Fields):
             _check_unknown_fields(list(_records(successor)), list(_records(self._seen)))
-            self._fit([successor], [self._seen])
+            for record, seen in list(_counterparts(successor, self._seen)):
+                _keep_blanks(record, seen, self._source(seen), is_nested=record is not successor)
+            _keep_pairs([successor], [self._seen])
         # In the stored order, which keeps the difference that travels to other caches small.
         for key in {**self._stored, **successor}:
             if key in successor:
@@ -53,65 +56,90 @@ class Original(Reading):
         """The stored fields of a record. One that a constructor made has only its own."""
         return self._sources.get(id(seen.record), (None, seen))[1]
 
-    def _fit_any(self, new: list[Json], old: list[Json]) -> None:
-        """Fits values that may have changed places, as the elements of a collection may.
-
-        One that is unchanged answers to its equal. Any other answers to those that are gone, or if
-        none is, to all.
-        """
-        if not new or len(old) <= 1:
-            return self._fit(new, old)
-        groups = _grouped(_with_identities(new, old), _with_identities(old, new))
-        changed, replaced = [], []
-        for equal_new, equal_old in groups.values():
-            if len(equal_new) == len(equal_old):
-                for after, before in zip(equal_new, equal_old, strict=True):
-                    self._fit([after], [before])
-                continue
-            replaced += equal_old
-            if len(equal_new) < len(equal_old):
-                self._fit(equal_new, equal_old)
-            else:
-                changed += equal_new
-        self._fit(changed, replaced or old)
-
-    def _fit(self, new: list[Json], old: list[Json]) -> None:
-        """Gives new values the stored form on which all that they may replace agree."""
-        if not new or not old:
+    def _trace_copies(self) -> None:
+        """Finds the stored fields of the records that a constructor copied from its arguments."""
+        if self._is_traced(self._seen):
             return
-        added, removed, old_values = [], [], []
-        for place, (after, before) in _grouped(_parts(new), _parts(old)).items():
-            self._fit_any(after, before)
-            if isinstance(place, _MapKey):
-                old_values += before
-                if not (after and before):
-                    added += after
-                    removed += before
-        self._fit_any(added, removed or old_values)
-        for after, before in _grouped(_by_class(new), _by_class(old)).values():
-            if after and before:
-                _keep_blanks(after, list(map(self._source, before)))
-        if all(isinstance(each, TextPairs) for each in old):
-            for entries in new:
-                if isinstance(entries, TextMap):
-                    pairs = as_pairs(entries)
-                    entries.clear()
-                    entries.update(pairs)
+        for record in _records(self._seen):
+            source = self._source(record)
+            for key in record.codec.keys:
+                if source is record or key not in source or self._is_traced(record[key]):
+                    continue
+                given = record.codec.encode_argument(key, source[key], self)
+                for copy, original in _counterparts(record[key], given, is_copy=True):
+                    if id(original.record) in self._sources:
+                        noted = copy.record, self._source(original)
+                        self._sources.setdefault(id(copy.record), noted)
+
+    def _is_traced(self, value: Json) -> bool:
+        return all(id(each.record) in self._sources for each in _records(value))
 
 
-def _keep_blanks(records: list[Fields], sources: list[Json]) -> None:
-    """A default stays absent, and a `None` keeps its form, if all the sources have it so."""
-    codec = records[0].codec
+def _counterparts(
+    new: Json, old: Json, *, is_copy: bool = False
+) -> Iterator[tuple[Fields, Fields]]:
+    """Each new record that certainly stands for an old one, with that one. Outer ones come first.
+
+    A field or a map's key says which it is. An element must be unchanged, or in a copied list.
+    """
+    pending = [(new, old)]
+    while pending:
+        new, old = pending.pop()
+        if isinstance(new, Fields) and isinstance(old, Fields) and new.codec is old.codec:
+            yield new, old
+        is_set = isinstance(new, dict) and "$set" in new
+        for place, (after, before) in _grouped(_parts([new]), _parts([old])).items():
+            if place is not None or (is_copy and not is_set):
+                pending += zip(after, before, strict=False)
+            else:
+                pending += _unchanged(after, before, is_set=is_set)
+
+
+def _unchanged(new: list[Json], old: list[Json], *, is_set: bool) -> Iterator[tuple[Json, Json]]:
+    """Pairs the elements whose value occurs as often as it did.
+
+    If a list both loses and gains values, one at another index may be an edited neighbour.
+    """
+    groups = _grouped(_indexes(new), _indexes(old)).values()
+    gains = any(len(after) > len(before) for after, before in groups)
+    loses = any(len(after) < len(before) for after, before in groups)
+    for after, before in groups:
+        if len(after) == len(before):
+            for now, was in zip(after, before, strict=True):
+                if now == was or is_set or not (gains and loses):
+                    yield new[now], old[was]
+
+
+def _keep_blanks(record: Fields, seen: Fields, source: Json, *, is_nested: bool) -> None:
+    """A default stays absent, and a `None` keeps its form, if the source has it so.
+
+    A changed nested record may be a new one, so it keeps what a factory gave, such as a date.
+    """
+    codec = record.codec
+    absent = [key for key in codec.keys if key not in source]
+    may_be_new = is_nested and bool(absent) and content(record) != content(seen)
     for key in codec.keys:
-        forms = [source[key] for source in sources if key in source]
-        if not forms:
-            for record in records:
-                if codec.is_default(key, record[key]):
-                    del record[key]
-        elif codec.is_none(key, forms[0]) and forms.count(forms[0]) == len(sources):
-            for record in records:
-                if codec.is_none(key, record[key]):
-                    record[key] = forms[0]
+        if key in source:
+            if codec.is_none(key, source[key]) and codec.is_none(key, record[key]):
+                record[key] = source[key]
+        elif codec.is_default(key, record[key]) and not (
+            may_be_new and codec.default_may_vary(key)
+        ):
+            del record[key]
+
+
+def _keep_pairs(new: list[Json], old: list[Json]) -> None:
+    """Writes maps as pairs where all the stored maps of their field are, as Java's type needs."""
+    if not new or not old:
+        return
+    for after, before in _grouped(_by_field(new), _by_field(old)).values():
+        _keep_pairs(after, before)
+    if all(isinstance(each, TextPairs) for each in old):
+        for entries in new:
+            if isinstance(entries, TextMap):
+                pairs = as_pairs(entries)
+                entries.clear()
+                entries.update(pairs)
 
 
 def _check_unknown_fields(new: list[Fields], old: list[Fields]) -> None:
@@ -153,7 +181,7 @@ def _parts(values: list[Json]) -> Iterator[tuple[Hashable, Json]]:
 
 def _entries(value: Json) -> Iterator[tuple[Hashable, Json]]:
     if isinstance(value, Fields):
-        yield from (((value.codec, key), value[key]) for key in value.codec.keys)
+        yield from (((value.codec, key), value.get(key)) for key in value.codec.keys)
     elif isinstance(value, TextMap):
         yield from ((_MapKey([content(unescape(key))]), part) for key, part in value.items())
     else:
@@ -177,12 +205,14 @@ def _by_class(values: Iterable[Json]) -> Iterator[tuple[Hashable, Json]]:
     return ((value.codec, value) for value in values if isinstance(value, Fields))
 
 
-def _with_identities(values: list[Json], others: list[Json]) -> Iterator[tuple[Hashable, Json]]:
-    """A value is known by its content, and by its position if the others have it there too."""
-    for at, value in enumerate(values):
-        own = content(value)
-        is_in_place = len(values) == len(others) and own == content(others[at])
-        yield (own, at if is_in_place else None), value
+def _by_field(values: list[Json]) -> Iterator[tuple[Hashable, Json]]:
+    """Their parts, with one place for all the values of maps."""
+    for place, part in _parts(values):
+        yield _MapKey if isinstance(place, _MapKey) else place, part
+
+
+def _indexes(values: list[Json]) -> Iterator[tuple[Hashable, int]]:
+    return ((content(value), at) for at, value in enumerate(values))
 
 
 def _grouped(new: Iterable[tuple[Hashable, Json]], old: Iterable[tuple[Hashable, Json]]) -> _Groups:

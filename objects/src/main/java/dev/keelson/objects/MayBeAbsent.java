@@ -11,7 +11,8 @@ import java.lang.annotation.Target;
  * Optional}.
  *
  * <p>The field stays absent for as long as it is written as its default. In a nested record, it
- * does so if every stored record that the written one may replace lacks it.
+ * does so under the same field or key, and in an unchanged element of a collection. A new or
+ * changed element stores every field.
  *
  * <p>To store the default, use {@link ObjectTransaction#forcePut}. Whatever a constructor changes,
  * such as supplying another default, counts as an edit and is stored.

@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Finds the fields of nested records that a write leaves absent: those that every stored record
- * lacks which the written one may replace. Only the two values count, and not where the program got
- * its records. The Python package has the same rule.
+ * Finds the fields of nested records that a write leaves absent: those that the stored record lacks
+ * which the written one certainly replaces. A field or a map's key says which that is, and an
+ * element of a collection must be unchanged. Only the two values count, and not where the program
+ * got its records. The Python package has the same rule.
  */
 final class NestedAbsences {
   /** A record or a collection in some bytes. */
@@ -27,14 +28,15 @@ final class NestedAbsences {
 
   private record MapKey(Object key) {}
 
-  /** Written and stored items that have something in common. */
-  private record Group(List<Item> after, List<Item> before) {
-    Group() {
-      this(new ArrayList<>(1), new ArrayList<>(1));
+  /** Written and stored things that have something in common. */
+  private record Group<T>(List<T> after, List<T> before) {
+    static <T> Group<T> in(Map<Object, Group<T>> groups, Object key) {
+      return groups.computeIfAbsent(
+          key, absent -> new Group<>(new ArrayList<>(1), new ArrayList<>(1)));
     }
 
-    static Group in(Map<Object, Group> groups, Object key) {
-      return groups.computeIfAbsent(key, absent -> new Group());
+    int growth() {
+      return after.size() - before.size();
     }
   }
 
@@ -49,103 +51,65 @@ final class NestedAbsences {
   /** The fields that may stay absent, by the offsets of their records in the write. */
   static Map<Integer, List<Absence>> find(Item written, Item stored) {
     NestedAbsences absences = new NestedAbsences();
-    absences.fitParts(List.of(written), List.of(stored));
+    absences.fitParts(written, stored);
     return absences.found;
   }
 
-  /**
-   * Fits items that may have changed places. One that is unchanged answers to its equal. Any other
-   * answers to those that are gone, or if none is, to all.
-   */
-  private void fitAny(List<Item> after, List<Item> before) {
-    if (after.isEmpty() || before.size() <= 1 || areFlatAndAlike(before)) {
-      fit(after, before);
-      return;
-    }
-    Map<Object, Group> equals = new LinkedHashMap<>();
-    for (int i = 0; i < Math.max(after.size(), before.size()); i++) {
-      Object now = i < after.size() ? after.get(i).content() : null;
-      Object was = i < before.size() ? before.get(i).content() : null;
-      if (after.size() == before.size() && now != null && now.equals(was)) {
-        fit(List.of(after.get(i)), List.of(before.get(i)));
-        continue;
-      }
-      if (now != null) {
-        Group.in(equals, now).after.add(after.get(i));
-      }
-      if (was != null) {
-        Group.in(equals, was).before.add(before.get(i));
-      }
-    }
-    Group rest = new Group();
-    for (Group equal : equals.values()) {
-      if (equal.after.size() == equal.before.size()) {
-        for (int i = 0; i < equal.after.size(); i++) {
-          fit(List.of(equal.after.get(i)), List.of(equal.before.get(i)));
-        }
-        continue;
-      }
-      rest.before.addAll(equal.before);
-      if (equal.after.size() < equal.before.size()) {
-        fit(equal.after, equal.before);
-      } else {
-        rest.after.addAll(equal.after);
-      }
-    }
-    fit(rest.after, rest.before.isEmpty() ? before : rest.before);
-  }
-
-  /** If so, it does not matter which became which. That spares comparing the points of a mesh. */
-  private static boolean areFlatAndAlike(List<Item> stored) {
-    List<Absence> first = absencesOf(stored.getFirst());
-    List<Item> parts = new ArrayList<>();
-    for (Item item : stored) {
-      forEachPart(item, (place, part) -> parts.add(part));
-      if (!parts.isEmpty() || !absencesOf(item).equals(first)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void fit(List<Item> after, List<Item> before) {
-    if (after.isEmpty() || before.isEmpty()) {
+  private void fit(Item after, Item before) {
+    if (!after.binding.equals(before.binding)) {
       return;
     }
     fitParts(after, before);
-    Map<Binding, List<Absence>> common = new HashMap<>();
-    for (Item item : before) {
-      List<Absence> own = absencesOf(item);
-      common.computeIfAbsent(item.binding, binding -> new ArrayList<>(own)).retainAll(own);
-    }
-    for (Item item : after) {
-      if (common.get(item.binding) instanceof List<Absence> absences && !absences.isEmpty()) {
-        found.put(item.at, absences);
-      }
+    List<Absence> absences = absencesOf(before);
+    if (!absences.isEmpty()) {
+      found.put(after.at, absences);
     }
   }
 
-  private void fitParts(List<Item> after, List<Item> before) {
+  private void fitParts(Item after, Item before) {
     DeepStack.check(++depth);
-    Map<Object, Group> places = new LinkedHashMap<>();
-    after.forEach(item -> forEachPart(item, (key, part) -> Group.in(places, key).after.add(part)));
-    before.forEach(
-        item -> forEachPart(item, (key, part) -> Group.in(places, key).before.add(part)));
-    Group rekeyed = new Group();
-    List<Item> storedValues = new ArrayList<>();
-    places.forEach(
-        (place, group) -> {
-          if (place instanceof MapKey) {
-            storedValues.addAll(group.before);
-            if (group.after.isEmpty() || group.before.isEmpty()) {
-              rekeyed.after.addAll(group.after);
-              rekeyed.before.addAll(group.before);
-            }
-          }
-          fitAny(group.after, group.before);
-        });
-    fitAny(rekeyed.after, rekeyed.before.isEmpty() ? storedValues : rekeyed.before);
+    Map<Object, Group<Item>> places = new LinkedHashMap<>();
+    forEachPart(after, (place, part) -> Group.in(places, place).after.add(part));
+    forEachPart(before, (place, part) -> Group.in(places, place).before.add(part));
+    for (Group<Item> parts : places.values()) {
+      if (parts.after.isEmpty() || parts.before.isEmpty()) {
+        continue;
+      }
+      if (after.binding instanceof CollectionBinding collection) {
+        fitUnchanged(parts.after, parts.before, collection.isSet());
+      } else {
+        fit(parts.after.getFirst(), parts.before.getFirst());
+      }
+    }
     depth--;
+  }
+
+  /**
+   * Fits the elements whose value occurs as often as it did. If a list both loses and gains values,
+   * one at another index may be an edited neighbour.
+   */
+  private void fitUnchanged(List<Item> after, List<Item> before, boolean isSet) {
+    Map<Object, Group<Integer>> indexes = new LinkedHashMap<>();
+    for (int i = 0; i < after.size(); i++) {
+      Group.in(indexes, after.get(i).content()).after.add(i);
+    }
+    for (int i = 0; i < before.size(); i++) {
+      Group.in(indexes, before.get(i).content()).before.add(i);
+    }
+    boolean gains = indexes.values().stream().anyMatch(equal -> equal.growth() > 0);
+    boolean loses = indexes.values().stream().anyMatch(equal -> equal.growth() < 0);
+    for (Group<Integer> equal : indexes.values()) {
+      if (equal.growth() != 0) {
+        continue;
+      }
+      for (int i = 0; i < equal.after.size(); i++) {
+        int now = equal.after.get(i);
+        int was = equal.before.get(i);
+        if (now == was || isSet || !(gains && loses)) {
+          fit(after.get(now), before.get(was));
+        }
+      }
+    }
   }
 
   private static List<Absence> absencesOf(Item item) {
