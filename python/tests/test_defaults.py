@@ -1,4 +1,4 @@
-"""Open bugs of fields that have defaults."""
+"""Fields that have defaults."""
 
 import copy
 import unittest
@@ -36,7 +36,6 @@ class DefaultsTest(unittest.TestCase):
     def stored(self, ref):
         return self.db.read(lambda view: view.get(Ref(Document, ref.id))).fields
 
-    @unittest.expectedFailure
     def test_an_added_element_keeps_a_value_that_its_factory_also_gives(self):
         user = "ann"
 
@@ -55,7 +54,6 @@ class DefaultsTest(unittest.TestCase):
         user = "bob"
         self.assertEqual(self.db.read(lambda view: view.get(weld)).inspections[-1], added)
 
-    @unittest.expectedFailure
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}
         pump = self.store(Pump, ports=[inlet, {"name": "outlet", "flange": {"bore": 80}}])
@@ -66,7 +64,6 @@ class DefaultsTest(unittest.TestCase):
         self.db.write(lambda tx: tx.modify(pump, lambda old: Pump(list(map(widened, old.ports)))))
         self.assertEqual(self.stored(pump)["ports"][0]["flange"], {"bore": 80, "rating": 16})
 
-    @unittest.expectedFailure
     def test_a_constructor_may_copy_records_that_lack_a_field(self):
         @dataclass
         class Spool:
