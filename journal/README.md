@@ -72,6 +72,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions, locks and claims
 
+- [A session's roots go by name](roots-go-by-name.md)
+- [What an undo and a session's file still refuse](what-an-undo-and-a-session-file-still-refuse.md)
 - [Claims and editing sessions](claims-and-editing.md). Claims outlast a connection, and a session keeps its edits until they are saved.
 - [Indexes that the database maintains](tables.md). Each commit derives a table's entries from the bytes that it writes.
 - [Keeping the writers of a table, and of a sum, apart](writers-of-a-table.md). Only leaves are validated, and what is contested is split.
@@ -562,10 +564,209 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A commit in another's name was staged](commit-in-anothers-name.md)
 - [A root's name steered the operator's terminal](names-steered-the-terminal.md)
 
+## Bugs fixed in 0.6.0
+
+### History, store and nodes
+
+- [A dropped baseline came back](a-dropped-baseline-came-back.md)
+- [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
+- [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
+- [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
+- [A full folder stopped a node](a-full-folder-stopped-a-node.md)
+- [A halted node never exited](a-halted-node-never-exited.md)
+- [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
+- [A node miscounted its own files](a-node-miscounted-its-own-files.md)
+- [A passing read error erased history](a-passing-read-error-erased-history.md)
+- [A past view fetched a page of meshes](a-past-view-fetched-a-page-of-meshes.md)
+- [A node under rebuild was said to slow writers](a-rebuilt-node-was-said-to-slow-writers.md)
+- [A refilling node ran out of heap](a-refill-ran-out-of-heap.md)
+- [A repair left a baseline damaged](a-repair-left-a-baseline-damaged.md)
+- [A restart forgot who filled the disk](a-restart-forgot-who-filled-the-disk.md)
+- [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
+- [A sleeping laptop lost its snapshot](a-sleeping-laptop-lost-its-snapshot.md)
+- [A snapshot returned before its pin was logged](a-snapshot-returned-before-its-pin.md)
+- [A watch of an index with a large root was silent](a-watch-of-a-large-root-was-silent.md)
+- [An overdrawn disk kept a snapshot in memory alone](an-overdrawn-disk-kept-a-snapshot-in-memory.md)
+- [Baselines held data that they never showed](baselines-held-data-they-never-showed.md)
+- [Dropping a baseline put the others at risk](dropping-a-baseline-risked-the-others.md)
+- [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
+- [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
+- [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
+- [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
+- [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
+- [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
+
+### Caches, sites and contention
+
+- [A crash hid an own commit from the offline view](a-crash-hid-an-own-commit-offline.md)
+- [A site node's hung disk held its office](a-hung-disk-held-an-office.md)
+- [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
+- [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
+- [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
+- [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
+
+### Typed objects
+
+- [An indexed reference with a default was refused](default-reference-was-refused.md)
+- [An object with 17-digit numbers could not be edited](imported-long-digits.md)
+- [A nested default was stored unasked](nested-default-is-stored-unasked.md)
+- [A new element lost the value of its factory](new-element-loses-its-factory-value.md)
+- [A rebuilt nested record lost a newer tool's fields](rebuilt-record-loses-unknown-fields.md)
+- [A stored nested field moved to a neighbour](stored-nested-field-moves-to-a-neighbour.md)
+- [A write changed numbers that the program had not touched](stored-numbers-change-in-a-write.md)
+- [Two open bugs of old sets without `@Unordered`](unmarked-old-sets.md)
+
+### Tables and indexes
+
+- [An absent field escaped its index](absent-field-escaped-its-index.md)
+- [addIndex ran out of heap](add-index-ran-out-of-heap.md)
+- [A box with UnknownFields was refused](box-with-unknown-fields-was-refused.md)
+- [Boxes met by rounding](boxes-met-by-rounding.md)
+- [addIndex and copy went on in a restored database](bulk-work-went-on-in-a-restore.md)
+- [A composite key mixed the elements of a list](composite-key-mixed-elements.md)
+- [copy refused long names](copy-refused-long-names.md)
+- [A constructor that copies its records was refused](copying-constructor-is-refused.md)
+- [distinct() repeated members](distinct-repeated-members.md)
+- [dropIndex deleted the leaves of a restored index](drop-index-gutted-a-restored-index.md)
+- [A failed addIndex dropped a colleague's index](failed-add-index-dropped-a-colleagues.md)
+- [A followed query ended below the watch limit](follow-ended-below-the-watch-limit.md)
+- [A followed query missed a changed root](follow-missed-a-changed-root.md)
+- [An imported number escaped its key](imported-number-escaped-its-key.md)
+- [A prefetch stopped at a table](prefetch-stopped-at-a-table.md)
+- [A query over a written member's keys was quadratic](query-of-a-written-member-was-quadratic.md)
+- [A query used an index of another type](query-used-an-index-of-another-type.md)
+- [A stream lost a member that was deleted later](stream-lost-a-deleted-member.md)
+- [Subtypes shared the first one's order](subtypes-shared-the-first-ones-order.md)
+- [A sum became a member of a table](sum-became-a-member.md)
+- [Two discards tripped over one table](two-discards-tripped-over-a-table.md)
+- [A used member could not change tables](used-member-could-not-change-tables.md)
+- [A widened index was passed over](widened-index-was-passed-over.md)
+
+### Editing sessions
+
+- [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
+- [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
+- [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
+- [A session's file needed a folder that can be synced](a-session-file-needed-a-folder-sync.md)
+- [A large box query in an edit missed a colleague's change](box-query-in-an-edit-missed-a-newcomer.md)
+- [Copying a lock file ended the lock](copying-a-lock-file-ended-the-lock.md)
+- [A display found members of later edits](display-found-members-of-later-edits.md)
+- [A display might have gone back to an older state](display-might-go-back.md)
+- [A display showed an edit that then failed](display-showed-an-edit-that-failed.md)
+- [Edits that drained an index filled their heap](draining-an-index-filled-the-heap.md)
+- [A dropped table or index was missing from the clashes](dropped-table-was-no-clash.md)
+- [Forgetting what was displayed hid a clash](forgetting-hid-a-clash.md)
+- [`keepMine` brought back a root that a colleague had removed](keep-mine-brought-back-a-removed-root.md)
+- [`keepMine` left the clash of a dropped index](keep-mine-left-the-clash-of-a-dropped-index.md)
+- [`keepMine` reverted a root that the session never set](keep-mine-reverted-a-root-it-never-set.md)
+- [`keepMine` undid a colleague's other roots](keep-mine-undid-colleagues-roots.md)
+- [A merge's base was older than what the edit had read](merge-base-was-older-than-what-was-read.md)
+- [A merge brought a member back outside its table](merge-revived-a-member-outside-its-table.md)
+- [A nested read in an edit clashed by leaf](nested-read-clashed-by-leaf.md)
+- [An offline display called a deleted object unavailable](offline-display-of-a-scrapped-object.md)
+- [A query clashed though its result stood](query-clashed-though-its-result-stood.md)
+- [A redo handed an id to another object](redo-handed-an-id-to-another-object.md)
+- [The redo of an edit that writes a hot object was refused again and again](redo-of-a-hot-write-was-refused.md)
+- [A redo stopped at a duplicate key that a later edit had changed](redo-stopped-at-a-mended-duplicate.md)
+- [Merging a restored alternative deleted a colleague's roots](restored-merge-deleted-roots.md)
+- [A save committed on a query of a dropped index](save-committed-a-query-of-a-dropped-index.md)
+- [A save clashed again and again until its object was called hot](saves-clashed-until-the-plan-was-hot.md)
+- [Seals made a session too large to save](seals-made-a-session-too-large-to-save.md)
+- [A session's calls outlasted their timeout](session-calls-outlasted-their-timeout.md)
+- [A session took edits that it could never save](session-was-too-large-to-save.md)
+- [Small edits stalled a restarted node](small-edits-stalled-a-restarted-node.md)
+- [A save overwrote a root whose change was never shown](unseen-root-was-overwritten.md)
+
+### Undo, alternatives and claims
+
+- [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
+- [A claimed sum still changed](a-claimed-sum-still-changed.md)
+- [A dead client took a turn on a claim](a-dead-client-took-a-turn.md)
+- [A dropped table could not return](a-dropped-table-could-not-return.md)
+- [A reopened alternative lost its claim](a-reopened-alternative-lost-its-claim.md)
+- [An edit that was "unavailable" appeared in its alternative](an-unavailable-edit-appeared-later.md)
+- [An undo changed an alternative's format](an-undo-changed-an-alternatives-format.md)
+- [An undo stranded a table's later members](an-undo-stranded-later-members.md)
+- [An undone edit of an open alternative left a dangling reference](an-undone-edit-of-an-alternative-dangled.md)
+- [An undone import was discarded under its users](an-undone-import-was-discarded.md)
+- [An undone merge lost the alternative](an-undone-merge-lost-the-alternative.md)
+- [Claims outlived their alternatives](claims-outlived-their-alternatives.md)
+- [Opening an alternative during its merge threw](opening-an-alternative-during-its-merge.md)
+- [A restored alternative clashed with unchanged objects](restored-alternative-clashed-with-nothing.md)
+- [A restored alternative could not list its clashes](restored-alternative-could-not-list-clashes.md)
+- [The byte layer undid an addition twice](the-byte-layer-undid-a-sum-twice.md)
+- [Two claims shut each other out](two-claims-shut-each-other-out.md)
+
+### Import and export
+
+- [One deck's export or copy took the whole ship](a-deck-took-the-whole-ship.md)
+- [An import that was run again after its last commit stored everything twice](a-finished-import-ran-twice.md)
+- [An export lost alternatives and unfinished indexes without a word](an-export-lost-alternatives-silently.md)
+- [An import that filled the disk kept it full](an-import-kept-the-disk-full.md)
+- [An import's index errors named no line](an-import-named-no-line.md)
+- [An import reported success, and its root led elsewhere](an-import-skipped-a-replaced-root.md)
+- [An imported table had no members](an-imported-table-had-no-members.md)
+- [A half-restored database was exported as if whole](an-unfinished-restore-was-exported.md)
+- [CSV left dates unmarked](csv-left-dates-unmarked.md)
+- [Discarding a running import failed](discarding-a-running-import-failed.md)
+- [A member that was exported as bytes skipped the indexes](imported-bytes-skipped-the-indexes.md)
+- [The object browser named wrong causes](the-object-browser-named-wrong-causes.md)
+
+### Backup, promotion and security
+
+- [A backup in parts left a baseline out silently](a-backup-in-parts-left-a-baseline-out-silently.md)
+- [A baseline just before a backup in parts stopped a restore](a-baseline-before-a-backup-in-parts-stopped-a-restore.md)
+- [A damaged retired run stopped merges](a-damaged-retired-run-stopped-merges.md)
+- [A salvage of a restored baseline never restored](a-salvage-of-a-restored-baseline-never-restored.md)
+- [A baseline's second name stopped a restore](a-second-name-stopped-a-restore.md)
+- [Another database erased a cache file](another-database-erased-a-cache-file.md)
+- [A user's control characters reached another's terminal](control-characters-reached-the-terminal.md)
+- [A distant standby repeated a node number](distant-standby-repeated-a-node-number.md)
+- [A forgotten site's key still read](forgotten-sites-key-still-read.md)
+- [Two idle nights stopped a restore](idle-nights-stopped-a-restore.md)
+- [A late part of a backup lost its commit](late-part-lost-its-commit.md)
+- [A moved majority could not be vouched for](moved-majority-could-not-be-vouched-for.md)
+- [An outdated client read through its site node](outdated-client-read-through-its-site.md)
+- [A promotion let a revoked name back in](promotion-let-a-revoked-name-back-in.md)
+- [A promotion lost baselines](promotion-lost-baselines.md)
+- [A promotion missed commits after a vouch](promotion-missed-commits-after-a-vouch.md)
+- [A promotion passed over running nodes that an earlier run had revoked](promotion-passed-over-nodes-that-it-had-revoked.md)
+- [A promotion passed over paused nodes](promotion-passed-over-paused-nodes.md)
+- [A promotion retired part of a live cluster](promotion-retired-part-of-a-live-cluster.md)
+- [A retired node's key was an admin of the new database](retired-nodes-key-was-an-admin.md)
+- [A salvage lost all baselines](salvage-lost-all-baselines.md)
+- [`status` said that a suspended cluster serves](status-called-a-suspended-cluster-serving.md)
+
+### Python and the bridge
+
+- [A bridge that died in a commit left no id to resolve](bridge-dies-without-an-id.md)
+- [A bridge outlived a Python program that had forked](bridge-outlives-its-program.md)
+- [The bridge told a followed query's changes out of order](follow-is-not-in-commit-order.md)
+- [A large followed query was never answered](large-follow-is-never-answered.md)
+- [An aborted change survived in a shared Python value](python-aborted-change-survives.md)
+- [Ctrl-C could hang a Python connection](python-ctrl-c-hangs-the-connection.md)
+- [Python rounded durations by the program's decimal context](python-duration-is-rounded.md)
+- [Python could not put an earlier value back](python-earlier-value-cannot-be-put-back.md)
+- [A Python field with `init=False` was not stored](python-field-outside-init.md)
+- [A Python field with a descriptor read as its default](python-field-reads-as-its-default.md)
+- [An interrupted wait swallowed a change](python-interrupted-wait-swallows-a-change.md)
+- [Python could not read Java's map of characters](python-map-of-characters.md)
+- [Leaving a loop over a Python watch dropped changes](python-watch-loop-drops-changes.md)
+- [The bridge refused some of its 1,000 transactions](thousand-open-transactions-are-refused.md)
+
 ## Checks and measurements
 
 ### Checks
 
+- [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
+- [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)
+- [The simulation's checkers excused more than the promises do](excuses-in-the-simulation.md)
+- [The torture run excused too much beside full disks](excuses-in-the-torture-run.md)
+- [Baselines and snapshots against a plain model](pins-against-a-model.md)
+- [Scripted simulations on other seeds](scripts-on-other-seeds.md)
+- [Sessions against a plain model](sessions-against-a-model.md)
+- [What independent model testers tried for 0.6.0](testers-of-0.6.0.md)
+- [Three admitted cases that break no promise](three-admitted-cases-that-break-no-promise.md)
 **Simulation and models**
 
 - [The simulation](simulation.md)

@@ -30,7 +30,6 @@ class IndexVariantsTest {
   @AutoClose final Keelson db = Keelson.of(database.connect());
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aQueryWithAnotherDefaultUsesTheVariantOfItsWidth() {
     var narrow = KeyIndex.of(FloatMark.class, "x", Float.class);
     db.write(
