@@ -18,6 +18,7 @@ Correctness comes first:
 
 - Work through the known issues in their order, and give each row a test.
 - **Tables' definitions gained types and defaults without a new format version,** so that 0.5.0 can still use the tables. That lets a 0.5.0 client spoil them. It needs a version, and a decision on how old writers are kept out.
+- **Two fixes narrowed what 0.5.0 offered, and that must be won back.** A session file's first 4,096 edits each count towards the 100,000 objects of a transaction. A redo keeps ids in fewer cases than 0.5.0's Javadoc said.
 - [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
 - The checkers: [the simulation's](excuses-in-the-simulation.md) and [the torture run's](excuses-in-the-torture-run.md) remaining excuses, all those of the audit, [scripts on other seeds](scripts-on-other-seeds.md), and [bulk loads behind a site node](a-bulk-load-behind-a-site-node-seemed-stuck.md).
   CI does not run the audit, nor a rolling upgrade from the real 0.5.0.

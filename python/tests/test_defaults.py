@@ -77,7 +77,6 @@ class DefaultsTest(unittest.TestCase):
         self.db.write(lambda tx: tx.modify(spool, lambda old: replace(old, name="b")))
         self.assertEqual(self.stored(spool)["name"], "b")
 
-    @unittest.expectedFailure
     def test_an_indexed_reference_may_have_a_default(self):
         usual = self.store(Flange, bore=50)
 
