@@ -24,7 +24,7 @@ The ledger ends them itself as it applies the other client's command, so no path
 
 In the last run 708 calls still timed out. The rule does not make reconnecting faster.
 
-**Costs.** While anybody holds a lock, each node looks up every written id in the table of locks. A holder whose commits have moved to a new incarnation, after a commit in doubt, ends its own lapsed locks if it writes before its renewal counts.
+**Costs.** While anybody holds a lock, each node looks up every written id in the table of locks.
 
 **Tests.** In `LocksTest`: `aClientThatIsLateToReconnectAfterAFailOverKeepsALockThatNobodyNeeded` and `aLapsedLockKeepsNobodyOutAndIsThenLost`. `LapsedLocksTest` has the ledger's side.
 

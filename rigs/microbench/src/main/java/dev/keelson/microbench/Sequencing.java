@@ -160,7 +160,6 @@ public class Sequencing {
         new long[0],
         "",
         List.of(),
-        null,
-        new long[0]);
+        null);
   }
 }

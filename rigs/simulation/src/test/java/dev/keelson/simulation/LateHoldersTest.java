@@ -29,8 +29,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Ann comes back after a fail-over so late that her locks have lapsed. */
 class LateHoldersTest {
@@ -89,7 +87,6 @@ class LateHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionFailedError.class)
   void aRequestThatASharedLimitRefusesAnywayEndsNobodysLocks() {
     Checkout checkout = ann.call(db -> db.lock(x));
     for (int pages = 0; pages <= SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS; pages += 95_000) {
@@ -107,7 +104,6 @@ class LateHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionFailedError.class)
   void anotherClientsAdditionToASpreadSumEndsALapsedLockOnIt() {
     Sum sum = spreadSum();
     Checkout checkout = ann.call(db -> db.lock(sum.id()));
@@ -135,7 +131,6 @@ class LateHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionFailedError.class)
   void aHoldersOwnCommitLeavesItsLapsedLockAfterManyCommitsInDoubt() {
     assertOwnCommitLeavesLapsedLock(Limits.LANES / 2);
   }

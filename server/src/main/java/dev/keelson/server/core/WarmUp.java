@@ -145,8 +145,7 @@ public final class WarmUp {
               new long[0],
               "",
               List.of(),
-              null,
-              new long[0]);
+              null);
       context.send(raft.leader(), new PeerMessage.DecideOnceStaged(request));
       var stored = List.of(new PeerMessage.PartResult(call, 0, PeerMessage.Status.OK));
       members.forEach(

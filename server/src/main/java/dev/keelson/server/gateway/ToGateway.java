@@ -33,7 +33,7 @@ public sealed interface ToGateway {
       }
       for (Command command : batch.commands()) {
         if (command instanceof Command.Commit commit) {
-          bytes += (long) Long.BYTES * (commit.written().length + commit.deleted().length);
+          bytes += (long) Long.BYTES * commit.idCount();
         }
       }
       return bytes;

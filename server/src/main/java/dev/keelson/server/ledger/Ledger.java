@@ -635,8 +635,10 @@ public final class Ledger {
 
   private void endLapsedLocks(Command.Commit commit) {
     if (!locks.isEmpty()) {
-      locks.onUsed(commit.id().client(), commit.written());
-      locks.onUsed(commit.id().client(), commit.deleted());
+      long owner = commit.lockOwner() == 0 ? commit.id().client() : commit.lockOwner();
+      locks.onUsed(owner, commit.written());
+      locks.onUsed(owner, commit.deleted());
+      locks.onUsed(owner, commit.wholes());
     }
   }
 

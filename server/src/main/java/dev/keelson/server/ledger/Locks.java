@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,14 @@ public final class Locks {
 
   public boolean anyHaveLapsed() {
     return holders.values().stream().anyMatch(this::hasLapsed);
+  }
+
+  /** The part of {@link #pages} that is under lapsed locks of clients with such names. */
+  public int lapsedPages(Predicate<String> names) {
+    return holders.values().stream()
+        .filter(holder -> hasLapsed(holder) && names.test(holder.name))
+        .mapToInt(holder -> holder.pages)
+        .sum();
   }
 
   /** Whether the lock has excluded all others since it was granted. It may have lapsed. */

@@ -25,26 +25,44 @@ final class LockQuota {
 
   /** The limit that the lock would pass together with other clients' locks, or null. */
   static @Nullable Refused checkShared(Locks locks, String name, Request.Lock request) {
+    return checkPages(locks, name, request, locks.pages(), locks.pagesHeldBy(name))
+            instanceof Refused refusal
+        ? refusal
+        : locks.checkRoomForHolder(request.client());
+  }
+
+  /** The limit on pages that the lock would pass even if all lapsed locks were ended, or null. */
+  static @Nullable Refused checkWithoutLapsed(Locks locks, String name, Request.Lock request) {
+    return checkPages(
+        locks,
+        name,
+        request,
+        locks.pages() - locks.lapsedPages(_ -> true),
+        locks.pagesHeldBy(name) - locks.lapsedPages(name::equals));
+  }
+
+  private static @Nullable Refused checkPages(
+      Locks locks, String name, Request.Lock request, int allPages, int pagesOfName) {
     int pages = request.objects().pageCount();
     if (objectsAfter(locks, request) > SequencerLimits.SMALL_HOLDER_OBJECTS
-        && locks.pages() > SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS) {
+        && allPages > SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS) {
       return limit(
           "While the cluster's locks cover over %d pages, a client may lock %d objects at most"
               .formatted(
                   SequencerLimits.LOCKED_PAGES_FOR_LARGE_HOLDERS,
                   SequencerLimits.SMALL_HOLDER_OBJECTS));
-    } else if (locks.pagesHeldBy(name) + pages > SequencerLimits.MAX_LOCKED_PAGES_PER_NAME) {
+    } else if (pagesOfName + pages > SequencerLimits.MAX_LOCKED_PAGES_PER_NAME) {
       return limit(
           "The locks of "
               + name
               + " may cover "
               + SequencerLimits.MAX_LOCKED_PAGES_PER_NAME
               + " pages at most");
-    } else if (locks.pages() + pages > SequencerLimits.MAX_LOCKED_PAGES) {
+    } else if (allPages + pages > SequencerLimits.MAX_LOCKED_PAGES) {
       return limit(
           "The cluster's locks may cover " + SequencerLimits.MAX_LOCKED_PAGES + " pages at most");
     }
-    return locks.checkRoomForHolder(request.client());
+    return null;
   }
 
   private static int objectsAfter(Locks locks, Request.Lock request) {

@@ -504,18 +504,19 @@ final class Sequencer {
       return new Refused(Reason.LOCK_LOST, "That lock, or a later one, has already ended");
     } else if (LockQuota.checkOwn(ledger.locks(), request) instanceof Refused refusal) {
       return refusal;
-    } else if (LockQuota.checkShared(ledger.locks(), name, request) instanceof Refused refusal) {
-      if (!ledger.locks().anyHaveLapsed()) {
-        return refusal;
-      }
-      speculative.log(new Command.LockGrace(0)); // A silent client's locks take nobody's room.
-      return lock(name, request);
     }
     long[] ids = request.objects().toArray();
     if (Validator.checkUnlocked(ledger, request.client(), ids) instanceof Refused refusal) {
       return refusal;
     } else if (ClaimRules.checkUnclaimed(ledger, name, ids) instanceof Refused refusal) {
       return refusal;
+    } else if (LockQuota.checkShared(ledger.locks(), name, request) instanceof Refused refusal) {
+      if (!ledger.locks().anyHaveLapsed()
+          || LockQuota.checkWithoutLapsed(ledger.locks(), name, request) != null) {
+        return refusal;
+      }
+      speculative.log(new Command.LockGrace(0)); // A silent client's locks take nobody's room.
+      return lock(name, request);
     }
     return leases.grant(request);
   }

@@ -222,7 +222,7 @@ final class SpeculativeState {
     if (command instanceof Command.Commit commit) {
       changes.add(commit, ledger.commitNumber());
       context.count(Counter.COMMITS_UNDATED, stamps.millis() == UNDATED ? 1 : 0);
-      batchIds += commit.written().length + commit.deleted().length;
+      batchIds += commit.idCount();
     } else if (command instanceof Command.Writes writes) {
       batchBytes += Staged.weightOf(writes.writes());
       batchForTheseVoters = writes.kept() ? batchForTheseVoters : batch;

@@ -60,10 +60,10 @@ final class Validator {
       objection = checkUnlocked(ledger, request.lockingClient(), commit.deleted());
     }
     if (objection == null) {
-      objection = ClaimRules.checkUnclaimed(ledger, request.name(), request.wholes());
+      objection = ClaimRules.checkUnclaimed(ledger, request.name(), commit.wholes());
     }
     if (objection == null) {
-      objection = checkUnlocked(ledger, request.lockingClient(), request.wholes());
+      objection = checkUnlocked(ledger, request.lockingClient(), commit.wholes());
     }
     return objection != null ? objection : checkReads(request, speculative);
   }

@@ -1,6 +1,7 @@
 package dev.keelson.server.wire;
 
 import static dev.keelson.protocol.FormatVersion.V0_5;
+import static dev.keelson.protocol.FormatVersion.V0_6;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
@@ -18,10 +19,28 @@ public sealed interface Command {
    * Commits a transaction with the next commit number. Both id arrays ascend.
    *
    * @param kibibytes the weight of what was staged, which tells a replica how long to wait for it
+   * @param lockOwner the incarnation that holds its client's locks, or 0 if that is the id's
+   * @param wholes see {@link dev.keelson.protocol.Request.Commit}
    */
   @Tag(1)
-  record Commit(TxId id, long stageKey, int kibibytes, long[] written, long[] deleted)
-      implements Command {}
+  record Commit(
+      TxId id,
+      long stageKey,
+      int kibibytes,
+      long[] written,
+      long[] deleted,
+      @Since(V0_6) long lockOwner,
+      @Since(V0_6) long[] wholes)
+      implements Command {
+    public Commit(TxId id, long stageKey, int kibibytes, long[] written, long[] deleted) {
+      this(id, stageKey, kibibytes, written, deleted, 0, new long[0]);
+    }
+
+    /** How many ids it lists, which is what its size in the log depends on. */
+    public int idCount() {
+      return written.length + deleted.length + wholes.length;
+    }
+  }
 
   /**
    * The writes of the commit that comes next, in place of staged ones.

@@ -241,7 +241,6 @@ public sealed interface PeerMessage {
    * @param placements the sum of the placement versions of the shards written, as staged
    * @param unstaged the writes, if they are to go in the log instead of having been staged
    * @param deferral null unless the commit defers
-   * @param wholes see {@link Request.Commit}
    */
   @Tag(10)
   record Decide(
@@ -258,8 +257,7 @@ public sealed interface PeerMessage {
       long[] locks,
       String message,
       List<Write> unstaged,
-      @Nullable Deferral deferral,
-      @Since(value = FormatVersion.V0_6, droppable = true) long[] wholes)
+      @Nullable Deferral deferral)
       implements ToSequencer {
     @Override
     public boolean bulk() {

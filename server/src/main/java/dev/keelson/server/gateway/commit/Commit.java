@@ -2,6 +2,7 @@ package dev.keelson.server.gateway.commit;
 
 import static dev.keelson.server.support.AgentContext.check;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
@@ -484,12 +485,10 @@ final class Commit {
     for (Part part : parts) {
       placements += part.placementVersion();
     }
-    Command.Commit commit =
-        new Command.Commit(request.id(), key, (int) (weight >> 10), written, deleted);
     return new PeerMessage.Decide(
         key,
         writer.name(),
-        commit,
+        command(),
         checkedThrough,
         request.reads(),
         blind,
@@ -500,8 +499,16 @@ final class Commit {
         request.locks(),
         request.message(),
         parts.isEmpty() ? request.writes() : List.of(),
-        deferral(),
-        request.wholes());
+        deferral());
+  }
+
+  private Command.Commit command() {
+    int kibibytes = (int) (weight >> 10);
+    long lockOwner = request.lockingClient() == request.id().client() ? 0 : request.lockingClient();
+    return feed.ledger().version().includes(FormatVersion.V0_6)
+        ? new Command.Commit(
+            request.id(), key, kibibytes, written, deleted, lockOwner, request.wholes())
+        : new Command.Commit(request.id(), key, kibibytes, written, deleted);
   }
 
   private PeerMessage.@Nullable Deferral deferral() {
