@@ -11,3 +11,5 @@
 **Cost.** From cluster version 0.6.0 on, a logged commit also lists these ids, and an empty list if it has none.
 
 **Test.** `LateHoldersTest.anotherClientsAdditionToASpreadSumEndsALapsedLockOnIt`.
+
+The tester's program now passes for sums and indexes. Its fourth case still fails: it expects a lock on a table to cover the members, [which was withdrawn](two-claims-shut-each-other-out.md).

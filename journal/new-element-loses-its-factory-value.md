@@ -8,7 +8,7 @@
 
 **Fix.** An added element [stores every field](stored-nested-field-moves-to-a-neighbour.md). A changed nested record outside a collection may be new too, so it stores what a factory gives, unless that is an empty collection.
 
-**Left as it is.** An absent field of the object itself stays absent while it equals what its factory gives.
+The object's own fields [followed later](a-python-field-equal-to-its-factory-was-lost.md).
 
 **Cost.** More defaults are stored. No format changed.
 

@@ -113,17 +113,18 @@ def _unchanged(new: list[Json], old: list[Json], *, is_set: bool) -> Iterator[tu
 def _keep_blanks(record: Fields, seen: Fields, source: Json, *, is_nested: bool) -> None:
     """A default stays absent, and a `None` keeps its form, if the source has it so.
 
-    A changed nested record may be a new one, so it keeps what a factory gave, such as a date.
+    Another reader's factory may give another value, such as a date. So a value that a factory
+    also gives is stored, except in a nested record that is unchanged.
     """
     codec = record.codec
     absent = [key for key in codec.keys if key not in source]
-    may_be_new = is_nested and bool(absent) and content(record) != content(seen)
+    is_written = not is_nested or (bool(absent) and content(record) != content(seen))
     for key in codec.keys:
         if key in source:
             if codec.is_none(key, source[key]) and codec.is_none(key, record[key]):
                 record[key] = source[key]
         elif codec.is_default(key, record[key]) and not (
-            may_be_new and codec.default_may_vary(key)
+            is_written and codec.default_may_vary(key)
         ):
             del record[key]
 

@@ -54,6 +54,22 @@ class DefaultsTest(unittest.TestCase):
         user = "bob"
         self.assertEqual(self.db.read(lambda view: view.get(weld)).inspections[-1], added)
 
+    def test_an_object_keeps_a_value_that_its_factory_also_gives(self):
+        @dataclass
+        class Survey:
+            result: str
+            by: str = field(default_factory=lambda: "ann")
+            notes: list[str] = field(default_factory=list)
+
+        def stored_after_putting(value):
+            survey = self.store(Survey, result="failed")
+            self.db.write(lambda tx: tx.put(survey, value))
+            return self.stored(survey)
+
+        for result in ("passed", "failed"):
+            stored = stored_after_putting(Survey(result, by="ann"))
+            self.assertEqual(stored, {"result": result, "by": "ann"})
+
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}
         pump = self.store(Pump, ports=[inlet, {"name": "outlet", "flange": {"bore": 80}}])
