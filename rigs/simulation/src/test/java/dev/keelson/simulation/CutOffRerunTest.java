@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that is cut off cannot commit, even a {@code read} that is running again. */
 class CutOffRerunTest {
@@ -21,7 +20,6 @@ class CutOffRerunTest {
   private final User writer = scene.connect(scene.leader());
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aReadThatIsCutOffInItsRerunDoesNotCommit() {
     long id = writer.create(1)[0];
     reader.read(id);

@@ -81,7 +81,7 @@ final class PulledPagesTest {
   }
 
   @Test
-  void aWarmReadRunsOnOldPulledCopiesAndTakesOneRoundTrip() {
+  void aWarmReadRunsOnOldPulledCopiesAndTakesOneRoundTripForEachRun() {
     warmUp();
     for (int i = 0; i < 4; i++) {
       workElsewhere(14);
@@ -90,7 +90,7 @@ final class PulledPagesTest {
       List<Set<Byte>> seen = new ArrayList<>();
       reader.call(db -> db.read(view -> seen.add(roundsIn(view))));
 
-      assertThat(trips).hasSize(1);
+      assertThat(trips).hasSize(2);
       assertThat(stats().pulls()).isGreaterThan(before.pulls());
       assertThat(seen).hasSize(2).allMatch(rounds -> rounds.size() == 1);
       assertThat(seen.getLast()).containsExactly(round);
@@ -152,13 +152,13 @@ final class PulledPagesTest {
   }
 
   @Test
-  void aReadOfStalePushedCopiesTakesOneRoundTrip() {
+  void aReadOfStalePushedCopiesTakesOneRoundTripForEachRun() {
     read();
     changeAll();
     Set<Long> trips = momentsOfRequests();
     assertThat(read()).containsExactly(round);
     assertThat(stats().retries()).isOne();
-    assertThat(trips).hasSize(1);
+    assertThat(trips).hasSize(2);
   }
 
   /** Its client comes to ask before the body, or at the first of the objects once they are hot. */

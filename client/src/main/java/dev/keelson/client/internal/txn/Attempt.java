@@ -20,7 +20,6 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +49,6 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   private static final int MAX_CONFLICTS = 4096;
 
-  /** How soon after the answer that failed a read its rerun must end, to commit on that one. */
-  private static final long RECENT_INDEX_NANOS = 100_000_000;
-
   final PageMasks reads = cache.takeReadSet();
 
   /** Its call's place among those that run, if it has one of its own. */
@@ -81,8 +77,8 @@ public class Attempt extends OnlineView implements Job.InHistory {
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
 
-  /** When a read index came that was asked for once this run's body, or the last's, had ended. */
-  private OptionalLong commitAnsweredNanos = OptionalLong.empty();
+  /** Whether a read index came that was asked for once this run's body had ended. */
+  private boolean isCommitAnswered;
 
   /** A read index that was asked for after this call will do. */
   private long afterCall = Request.Sync.NOW;
@@ -204,7 +200,6 @@ public class Attempt extends OnlineView implements Job.InHistory {
    */
   final void beLastAfter(Attempt earlier) {
     mayRunAgain = false;
-    commitAnsweredNanos = earlier.commitAnsweredNanos;
     if (earlier.interrupted) {
       pinned = true;
       announcePin();
@@ -335,16 +330,11 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   /**
    * Tells whether a {@code read} whose body has ended stands. Either way a server has answered a
-   * request made after the body ended, or for a short rerun after its first run did (promise 4).
+   * request made after the body ended (promise 4).
    */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
-      boolean isAnswered =
-          commitAnsweredNanos.isPresent()
-              && endedNanos() - commitAnsweredNanos.getAsLong() <= RECENT_INDEX_NANOS
-              && session.isOpen()
-              && !cache.isVoid();
-      if (!isAnswered) {
+      if (!isCommitAnswered || cache.isVoid()) {
         fetcher.refresh(cache, 0, deadline()); // It has its place in the order already.
       }
     } else if (!confirm()) {
@@ -639,9 +629,7 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   private void onReadIndex(long number) {
     present = Math.min(present, number);
-    if (hasEnded()) {
-      commitAnsweredNanos = OptionalLong.of(session.platform.nanoTime());
-    }
+    isCommitAnswered |= hasEnded();
   }
 
   /** Takes the lock, since the reading may have ended. Returns the slots that it could judge. */
