@@ -33,7 +33,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class BackupInPartsTest extends RestoreFixture {
@@ -146,7 +145,20 @@ class BackupInPartsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aBeginPinsTheSameCommitAgainAfterItsPinWasDropped() {
+    try (AdminClient admin = AdminClient.connect(old.options())) {
+      change();
+      long commit = Backup.begin(old.options());
+      admin.dropPins(1);
+      assertThat(Backup.begin(old.options())).isEqualTo(commit);
+      assertThat(admin.pins())
+          .filteredOn(pins -> pins.client() == 1)
+          .extracting(Admin.Pins::oldest)
+          .containsExactly(commit);
+    }
+  }
+
+  @Test
   void aBeginPinsItsCommitAfterOneOnAMachineWithAFastClock() {
     try (AdminClient admin = AdminClient.connect(old.options())) {
       long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();

@@ -399,7 +399,10 @@ public sealed interface Request {
    * the log, or refused if this commit, which is among them, is too old.
    */
   @Tag(123)
-  record Pin(long commit, long[] pins, long holder, long turn) implements Sequenced {}
+  record Pin(long commit, long[] pins, long holder, long turn) implements Sequenced {
+    /** The holder for backups in parts. Their pins go in the order of their commits. */
+    public static final long BACKUPS = 1;
+  }
 
   /**
    * Keeps a commit under a name, unless that is taken. Answered {@link Reply.Baselines} with the

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * deletions included, carries its commit number. So each baseline is copied as an increment too.
  */
 public final class Backup {
-  /** Holds the commit of the latest backup in parts, as a silent client would. */
-  private static final long PIN_HOLDER = 1;
-
   private final ClientOptions cluster;
   private final AdminClient admin;
   private final BackupWriter writer;
@@ -81,7 +78,7 @@ public final class Backup {
   public static long begin(ClientOptions cluster) {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
       long newest = admin.database().history().newest();
-      admin.pinFor(PIN_HOLDER, System.currentTimeMillis(), newest);
+      admin.pinFor(Request.Pin.BACKUPS, newest, newest);
       return newest;
     }
   }

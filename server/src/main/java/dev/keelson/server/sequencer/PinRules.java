@@ -57,8 +57,17 @@ final class PinRules {
   }
 
   Reply pin(String name, Request.Pin request) {
-    note(PinHold.of(name, request.holder(), request.turn(), request.pins()));
+    note(PinHold.of(name, request.holder(), turnOf(request), request.pins()));
     return kept.keeps(request.commit()) ? Reply.DONE : tooOld(kept, request.commit());
+  }
+
+  /** Backups begin on any machine, so no client can count their turns. */
+  private long turnOf(Request.Pin request) {
+    return request.holder() == Request.Pin.BACKUPS
+            && kept.heldBy(request.holder()) instanceof KeptHistory.Held held
+            && Arrays.stream(held.hold().snapshots()).allMatch(had -> had <= request.commit())
+        ? Math.max(request.turn(), held.hold().turn() + 1)
+        : request.turn();
   }
 
   /** A client that is still running pins again what is after the horizon. */
