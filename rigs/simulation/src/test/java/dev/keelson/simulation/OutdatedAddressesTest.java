@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.Client;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Request;
@@ -15,7 +14,6 @@ import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of a client's addresses are of nodes that have left, so it has to ask at every one. */
 class OutdatedAddressesTest {
@@ -25,7 +23,6 @@ class OutdatedAddressesTest {
   private int sessionsAskedFor;
 
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
   void aShortTimeoutFindsTheOneNodeInReachAmongSilentOnes() {
     String[] addresses =
         scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);

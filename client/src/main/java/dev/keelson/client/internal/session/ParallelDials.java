@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.session;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.protocol.Hello;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * known to have been reachable.
  *
  * <p>The pause between two dials doubles, so thousands of clients that wait for busy nodes add only
- * a few handshakes each.
+ * a few handshakes each. Once half of the client's timeout has passed in silence, it dials all the
+ * addresses that it was given.
  *
  * <p>The client's lock guards it.
  */
@@ -23,6 +26,7 @@ final class ParallelDials {
   private final Session session;
   private final Hello.Client hello;
   private final KnownGateways gateways;
+  private final ClientOptions options;
   private final List<Standby> dials = new ArrayList<>();
   private final Set<String> excluded = new HashSet<>();
 
@@ -31,10 +35,12 @@ final class ParallelDials {
 
   private long nextDialTicks = FIRST_DIAL_TICKS;
 
-  ParallelDials(Session session, Hello.Client hello, KnownGateways gateways) {
+  ParallelDials(
+      Session session, Hello.Client hello, KnownGateways gateways, ClientOptions options) {
     this.session = session;
     this.hello = hello;
     this.gateways = gateways;
+    this.options = options;
   }
 
   /** Leaves out a gateway that would answer, but could not serve the last session. */
@@ -44,14 +50,20 @@ final class ParallelDials {
 
   /** The session's new connection to this address has been silent for a tick. */
   void onSilentTick(String connecting) {
-    if (++silentTicks < nextDialTicks) {
-      return;
+    if (++silentTicks >= nextDialTicks) {
+      nextDialTicks *= 2;
+      dial(gateways.all().reversed(), connecting, 1);
     }
-    nextDialTicks *= 2;
-    for (String address : gateways.all().reversed()) {
-      if (!address.equals(connecting) && excluded.add(address)) {
+    if (Duration.ofNanos(2 * silentTicks * Liveness.TICK_NANOS).compareTo(options.timeout()) >= 0) {
+      dial(options.addresses(), connecting, Integer.MAX_VALUE);
+    }
+  }
+
+  private void dial(List<String> addresses, String connecting, int most) {
+    int before = dials.size();
+    for (String address : addresses) {
+      if (dials.size() - before < most && !address.equals(connecting) && excluded.add(address)) {
         dials.add(new Standby(session, hello, address, Standby.Motive.NO_ANSWER));
-        return;
       }
     }
   }

@@ -156,7 +156,7 @@ public final class Session {
     this.hello = new Hello.Client(options.name());
     this.gateways = new KnownGateways(platform, options.addresses());
     this.lockKeepAlive = new LockKeepAlive(this, hello, gateways);
-    this.dials = new ParallelDials(this, hello, gateways);
+    this.dials = new ParallelDials(this, hello, gateways, options);
     this.sites = new SiteFinder(this, hello);
     this.identityCheck = new IdentityCheck(options.addresses());
     this.cache = cache;
