@@ -94,10 +94,10 @@ def objects_of(target: Any) -> Family | Documents:
     return known
 
 
-def read_object(ref: Ref[Any], stored: Json) -> Any:
+def read_object(ref: Ref[Any], stored: Json, made: dict[int, object] | None = None) -> Any:
     try:
         if "value" not in stored:
             raise WrongTypeError(stored["why"])
-        return objects_of(ref.target).read_object(stored["type"], stored["value"], Reading())
+        return objects_of(ref.target).read_object(stored["type"], stored["value"], Reading(made))
     except WrongTypeError as error:
         raise WrongTypeError(f"Cannot read object {ref.id}: {error}") from None

@@ -1,7 +1,9 @@
 """What turns the bridge's JSON into values of one declared type, and back."""
 
+import copy
 import reprlib
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from typing import Any
 
 from ._errors import WrongTypeError
@@ -12,9 +14,20 @@ Json = Any
 class Reading:
     """One decoding of stored JSON."""
 
-    def __init__(self) -> None:
+    def __init__(self, made: dict[int, object] | None = None) -> None:
+        """Decodings of one value as one class that share `made` get equal values from factories."""
         self.losses: list[str] = []
         """What the decoded value does not hold of the stored one, in words."""
+        self._made = made
+        self._calls = 0
+
+    def make_default(self, factory: Callable[[], object]) -> object:
+        if self._made is None or factory in (list, set, dict, tuple, frozenset):
+            return factory()
+        self._calls += 1
+        if self._calls not in self._made:
+            self._made.setdefault(self._calls, factory())
+        return copy.deepcopy(self._made[self._calls])
 
     def note_record(self, record: object, stored: Json) -> None:
         """Is told of each dataclass instance, and of the fields that it was made from."""

@@ -19,19 +19,24 @@ _ENTRY_BYTES = 64
 
 
 class Copy:
-    __slots__ = ("_decoded", "stamp", "stored", "weight")
+    __slots__ = ("_decoded", "_made", "stamp", "stored", "weight")
 
     def __init__(self, stored: Json) -> None:
         self.stored = stored
         self.stamp: int = stored["stamp"]
         self.weight: int = stored["size"] + _ENTRY_BYTES
         self._decoded: tuple[Any, Any] = (None, None)
+        self._made: dict[object, dict[int, object]] = {}
+
+    def made_for(self, ref: Ref[Any]) -> dict[int, object]:
+        """What factories gave for its absent fields, so that a write can tell what is unchanged."""
+        return self._made.setdefault(ref.target, {})
 
     def read(self, ref: Ref[Any]) -> Any:
         """A value that could be changed is never shared."""
         target, value = self._decoded
         if target is not ref.target:
-            value = read_object(ref, self.stored)
+            value = read_object(ref, self.stored, self.made_for(ref))
             if ref.target is Document or is_immutable(value):
                 self._decoded = (ref.target, value)
         return value

@@ -109,7 +109,7 @@ class RecordCodec(Codec):
         for key, (name, codec) in self._fields.items():
             try:
                 if key not in stored:
-                    values[name] = self._default(name, codec)
+                    values[name] = self._default(name, codec, reading)
                 elif type(found := stored[key]) is codec.plain:
                     values[name] = found
                 else:
@@ -130,7 +130,9 @@ class RecordCodec(Codec):
         """Whether this is what the constructor is given if the field is not stored."""
         name, codec = self._fields[key]
         try:
-            return content(_encode_field(codec, self._default(name, codec))) == content(encoded)
+            return content(_encode_field(codec, self._default(name, codec, Reading()))) == content(
+                encoded
+            )
         except TypeError:
             return False  # The default is a placeholder, which the constructor replaces.
 
@@ -148,12 +150,12 @@ class RecordCodec(Codec):
         """Whether this reads as `None`, as both a null and an empty number can."""
         return isinstance(self._fields[key].codec, OptionalCodec) and encoded in (None, EMPTY)
 
-    def _default(self, name: str, codec: Codec) -> Any:
+    def _default(self, name: str, codec: Codec, reading: Reading) -> Any:
         declared = self._declared[name]
         if declared.default is not dataclasses.MISSING:
             return declared.default
         if declared.default_factory is not dataclasses.MISSING:
-            return declared.default_factory()
+            return reading.make_default(declared.default_factory)
         if isinstance(codec, OptionalCodec):
             return None
         raise WrongTypeError("the stored object has no such field. Give it a default")

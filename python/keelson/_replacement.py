@@ -5,7 +5,8 @@ Java has the same rules in `NestedAbsences` and `Carriers`.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from typing import NamedTuple
 
 from ._codec import Json, Reading, marked, unescape
 from ._containers import TextMap, TextPairs, as_pairs
@@ -19,8 +20,10 @@ _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 class Original(Reading):
     """A stored object, and what the program's class makes of it."""
 
-    def __init__(self, objects: Family | Documents, name: str, stored: Json) -> None:
-        super().__init__()
+    def __init__(
+        self, objects: Family | Documents, name: str, stored: Json, made: dict[int, object]
+    ) -> None:
+        super().__init__(made)
         self._stored = stored
         self._sources: dict[int, tuple[object, Json]] = {}
         self._seen = objects.encode_object(objects.read_object(name, stored, self))[1]
@@ -32,7 +35,7 @@ class Original(Reading):
     def fit(self, successor: dict[str, Json]) -> None:
         """Takes out the defaults that nobody stored, or refuses to drop unknown fields."""
         if isinstance(successor, Fields):
-            _check_unknown_fields(list(_records(successor)), list(_records(self._seen)))
+            _check_unknown_fields(successor, self._seen)
             for record, seen in list(_counterparts(successor, self._seen)):
                 _keep_blanks(record, seen, self._source(seen), is_nested=record is not successor)
             _keep_pairs([successor], [self._seen])
@@ -123,9 +126,7 @@ def _keep_blanks(record: Fields, seen: Fields, source: Json, *, is_nested: bool)
         if key in source:
             if codec.is_none(key, source[key]) and codec.is_none(key, record[key]):
                 record[key] = source[key]
-        elif codec.is_default(key, record[key]) and not (
-            is_written and codec.default_may_vary(key)
-        ):
+        elif not is_written if codec.default_may_vary(key) else codec.is_default(key, record[key]):
             del record[key]
 
 
@@ -143,30 +144,91 @@ def _keep_pairs(new: list[Json], old: list[Json]) -> None:
                 entries.update(pairs)
 
 
-def _check_unknown_fields(new: list[Fields], old: list[Fields]) -> None:
+class _Placed(NamedTuple):
+    """A record, and the field of another that holds it, alone or in a collection."""
+
+    place: Hashable
+    record: Fields
+
+    def content(self) -> Hashable:
+        return content(self.record)
+
+    def unknown(self) -> Hashable:
+        return content(self.record.unknown)
+
+    def identity(self) -> Hashable:
+        """A record is known by its unknown fields, or if it has none, by all its content."""
+        return content(self.record.unknown or self.record)
+
+    def content_in_place(self) -> Hashable:
+        return self.place, self.content()
+
+    def unknown_in_place(self) -> Hashable:
+        return self.place, self.unknown()
+
+
+def _check_unknown_fields(new: Json, old: Json) -> None:
     """Refuses if a record goes with its unknown fields, and one of its class comes without them."""
-    carriers = {record.codec for record in old if record.unknown}
-    for codec, (after, before) in _grouped(_by_class(new), _by_class(old)).items():
-        if codec in carriers:
-            gone = {key for record in _unmatched(before, after) for key in record.unknown}
-            for record in _unmatched(after, before):
-                if omitted := sorted(map(unescape, gone - record.unknown.keys())):
-                    raise WrongTypeError(
-                        f"a stored {record.codec.name} has the fields {', '.join(omitted):.200},"
-                        " which this value would omit. Pass on its UnknownFields, as `replace`"
-                        " does. To exchange it for another, remove it in one put and add in the"
-                        " next. To discard them, force the write"
-                    )
+    for after, before in _grouped(_by_class(new), _by_class(old)).values():
+        keys = {key for each in before for key in each.record.unknown}
+        if any(keys - each.record.unknown.keys() for each in after):
+            appeared = _appeared(before, after)
+            _check_none_omits(appeared, _unmatched(before, after, _Placed.unknown))
+            for there, gone in _grouped(
+                _by_place(appeared), _by_place(_left_their_places(before, after))
+            ).values():
+                _check_none_omits(there, gone)
 
 
-def _unmatched(records: list[Fields], others: list[Fields]) -> Iterator[Fields]:
-    """A record is known by its unknown fields, or if it has none, by all its content."""
-    left = Counter(content(other.unknown or other) for other in others)
+def _appeared(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
+    """The new records that stand for no old one. An ancestor stays itself when it loses a child."""
+    skipped = {key for each in before for key in _keys_to_unknown(each.record)}
+    changed = _unmatched(before, after, _Placed.identity)
+    return _unmatched(
+        _unmatched(after, before, _Placed.identity),
+        [each for each in changed if _keys_to_unknown(each.record)],
+        lambda each: content(
+            {key: part for key, part in each.record.items() if key not in skipped}
+        ),
+    )
+
+
+def _keys_to_unknown(record: Fields) -> list[str]:
+    return [key for key in record.codec.keys if any(each.unknown for each in _records(record[key]))]
+
+
+def _left_their_places(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
+    """The old records that are not there unchanged, and whose place has no changed one instead."""
+    left = _unmatched(before, after, _Placed.content_in_place)
+    came = _unmatched(after, before, _Placed.content_in_place)
+    old = {each.content() for each in before}
+    changed = [each for each in came if each.content() not in old]
+    return _unmatched(_unmatched(left, came, _Placed.content), changed, _Placed.unknown_in_place)
+
+
+def _check_none_omits(appeared: list[_Placed], gone: list[_Placed]) -> None:
+    keys = {key for each in gone for key in each.record.unknown}
+    for _, record in appeared:
+        if omitted := sorted(map(unescape, keys - record.unknown.keys())):
+            raise WrongTypeError(
+                f"a stored {record.codec.name} has the fields {', '.join(omitted):.200},"
+                " which this value would omit. Pass on its UnknownFields, as `replace`"
+                " does. To exchange it for another, remove it in one put and add in the"
+                " next. To discard them, force the write"
+            )
+
+
+def _unmatched(
+    records: list[_Placed], others: list[_Placed], identity: Callable[[_Placed], Hashable]
+) -> list[_Placed]:
+    left = Counter(map(identity, others))
+    unmatched = []
     for record in records:
-        identity = content(record.unknown or record)
-        left[identity] -= 1
-        if left[identity] < 0:
-            yield record
+        key = identity(record)
+        left[key] -= 1
+        if left[key] < 0:
+            unmatched.append(record)
+    return unmatched
 
 
 class _MapKey(tuple[Hashable]): ...
@@ -202,8 +264,19 @@ def _records(value: Json) -> Iterator[Fields]:
         level = [part for _, part in _parts(level)]
 
 
-def _by_class(values: Iterable[Json]) -> Iterator[tuple[Hashable, Json]]:
-    return ((value.codec, value) for value in values if isinstance(value, Fields))
+def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
+    pending: list[tuple[Hashable, Json]] = [(None, value)]
+    while pending:
+        place, value = pending.pop()
+        if isinstance(value, Fields):
+            yield value.codec, _Placed(place, value)
+            pending += _parts([value])
+        else:
+            pending += ((place, part) for _, part in _parts([value]))
+
+
+def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:
+    return ((each.place, each) for each in records)
 
 
 def _by_field(values: list[Json]) -> Iterator[tuple[Hashable, Json]]:

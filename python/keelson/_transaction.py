@@ -184,11 +184,14 @@ class Transaction(View):
         It also fits the fields that are to replace the object, if there are any, to what is stored.
         """
         ((_, copy),) = self._fetch([ref])
-        stored = (copy or _missing(ref)).stored
+        copy = copy or _missing(ref)
+        stored = copy.stored
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
-            original = Original(objects_of(ref.target), stored["type"], stored["value"])
+            original = Original(
+                objects_of(ref.target), stored["type"], stored["value"], copy.made_for(ref)
+            )
             if successor is not None:
                 original.fit(successor)
             return original.as_read()

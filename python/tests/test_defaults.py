@@ -3,6 +3,7 @@
 import copy
 import unittest
 from dataclasses import dataclass, field, replace
+from uuid import UUID, uuid4
 
 from keelson import Document, KeyIndex, Ref
 
@@ -69,6 +70,21 @@ class DefaultsTest(unittest.TestCase):
         for result in ("passed", "failed"):
             stored = stored_after_putting(Survey(result, by="ann"))
             self.assertEqual(stored, {"result": result, "by": "ann"})
+
+    def test_an_untouched_element_stores_nothing_that_a_factory_gave(self):
+        @dataclass
+        class Inspection:
+            result: str
+            serial: UUID = field(default_factory=uuid4)
+
+        @dataclass
+        class Weld:
+            tag: str
+            inspections: list[Inspection]
+
+        weld = self.store(Weld, tag="W-1", inspections=[{"result": "failed"}])
+        self.db.write(lambda tx: tx.modify(weld, lambda old: replace(old, tag="W-2")))
+        self.assertEqual(self.stored(weld), {"tag": "W-2", "inspections": ({"result": "failed"},)})
 
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}

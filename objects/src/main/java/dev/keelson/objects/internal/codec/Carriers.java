@@ -3,12 +3,14 @@ package dev.keelson.objects.internal.codec;
 import dev.keelson.objects.WrongTypeException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The records in one value that end with {@code UnknownFields}, by type.
@@ -17,14 +19,43 @@ import java.util.function.Function;
  * without the fields, it may be the same one, rebuilt. Such a write is refused.
  */
 final class Carriers {
-  private record Carrier(RecordBinding binding, Object record, CarriedFields unknown) {
+  /**
+   * @param place the field of another record that holds it, alone or in a collection
+   * @param isAncestor whether a record inside it has unknown fields
+   */
+  private record Carrier(
+      RecordBinding binding,
+      Object record,
+      CarriedFields unknown,
+      String place,
+      boolean isAncestor) {
+    Object content() {
+      return Content.ofValue(binding, record);
+    }
+
     /** A record is known by its unknown fields, or if it has none, by all its content. */
     Object identity() {
-      return unknown.isEmpty() ? Content.ofValue(binding, record) : unknown;
+      return unknown.isEmpty() ? content() : unknown;
+    }
+
+    Object unknownInPlace() {
+      return List.of(place, unknown);
+    }
+
+    Object contentInPlace() {
+      return List.of(place, content());
     }
   }
 
   private final Map<Declared, List<Carrier>> byType = new LinkedHashMap<>();
+
+  /** The places of the record that is being read, and of those around it. */
+  private final List<String> path = new ArrayList<>();
+
+  /** The places that have a record with unknown fields in them, at any depth. */
+  private final Set<String> leadToUnknown = new HashSet<>();
+
+  private int withUnknown;
 
   /** Those of the record that comes next, itself included. */
   static Carriers of(RecordBinding record, Decoding in) {
@@ -34,10 +65,24 @@ final class Carriers {
     return carriers;
   }
 
-  void add(RecordBinding binding, Object record, CarriedFields unknown) {
-    byType
-        .computeIfAbsent(binding.declared(), type -> new ArrayList<>())
-        .add(new Carrier(binding, record, unknown));
+  /** Constructs the record whose fields come next, and takes note of it. */
+  Object read(RecordBinding binding, Decoding in) {
+    int earlier = withUnknown;
+    path.add(in.holder == null ? "" : in.holder.place());
+    Object record = binding.construct(in);
+    if (binding.carries()) {
+      byType
+          .computeIfAbsent(binding.declared(), type -> new ArrayList<>())
+          .add(
+              new Carrier(
+                  binding, record, in.lastUnknownFields, path.getLast(), withUnknown > earlier));
+      if (!in.lastUnknownFields.isEmpty()) {
+        withUnknown++;
+        leadToUnknown.addAll(path);
+      }
+    }
+    path.removeLast();
+    return record;
   }
 
   /** Refuses a next value that may have lost the unknown fields of one of these records. */
@@ -45,21 +90,60 @@ final class Carriers {
     byType.forEach((type, before) -> checkKept(before, next.byType.getOrDefault(type, List.of())));
   }
 
-  private static void checkKept(List<Carrier> before, List<Carrier> after) {
-    Set<String> gone = new TreeSet<>();
-    unmatched(before, after, Carrier::unknown).forEach(each -> gone.addAll(each.unknown.names()));
-    if (gone.isEmpty()) {
+  private void checkKept(List<Carrier> before, List<Carrier> after) {
+    Set<String> names = unknownNames(before);
+    if (after.stream().allMatch(each -> each.unknown.names().containsAll(names))) {
       return;
     }
-    for (Carrier changed : unmatched(after, before, Carrier::identity)) {
-      Set<String> omitted = new TreeSet<>(gone);
-      changed.unknown.names().forEach(omitted::remove);
+    List<Carrier> appeared = appeared(before, after);
+    checkNoneOmits(appeared, unmatched(before, after, Carrier::unknown));
+    leftTheirPlaces(before, after).stream()
+        .collect(Collectors.groupingBy(Carrier::place))
+        .forEach(
+            (place, gone) ->
+                checkNoneOmits(
+                    appeared.stream().filter(each -> each.place.equals(place)).toList(), gone));
+  }
+
+  /** The new records that stand for no old one. An ancestor stays itself when it loses a child. */
+  private List<Carrier> appeared(List<Carrier> before, List<Carrier> after) {
+    List<Carrier> ancestors = unmatched(before, after, Carrier::identity);
+    ancestors.removeIf(each -> !each.isAncestor);
+    return unmatched(unmatched(after, before, Carrier::identity), ancestors, this::ownContent);
+  }
+
+  private Object ownContent(Carrier carrier) {
+    return Content.ofFields(
+        carrier.binding, carrier.record, field -> !leadToUnknown.contains(field.place()));
+  }
+
+  /** The old records that are not there unchanged, and whose place has no changed one instead. */
+  private static List<Carrier> leftTheirPlaces(List<Carrier> before, List<Carrier> after) {
+    List<Carrier> left = unmatched(before, after, Carrier::contentInPlace);
+    List<Carrier> came = unmatched(after, before, Carrier::contentInPlace);
+    List<Carrier> notMoved = unmatched(left, came, Carrier::content);
+    Set<Object> old = before.stream().map(Carrier::content).collect(Collectors.toSet());
+    came.removeIf(each -> old.contains(each.content()));
+    return unmatched(notMoved, came, Carrier::unknownInPlace);
+  }
+
+  private static Set<String> unknownNames(List<Carrier> records) {
+    Set<String> names = new TreeSet<>();
+    records.forEach(each -> names.addAll(each.unknown.names()));
+    return names;
+  }
+
+  private static void checkNoneOmits(List<Carrier> appeared, List<Carrier> gone) {
+    Set<String> names = unknownNames(gone);
+    for (Carrier record : appeared) {
+      Set<String> omitted = new TreeSet<>(names);
+      record.unknown.names().forEach(omitted::remove);
       if (!omitted.isEmpty()) {
         throw new WrongTypeException(
             ("a stored %s has the fields %.200s, which this value would omit. Pass on its"
                     + " UnknownFields. To exchange it for another, remove it in one put and add in"
                     + " the next. To discard them, use forcePut")
-                .formatted(changed.binding.name(), omitted));
+                .formatted(record.binding.name(), omitted));
       }
     }
   }

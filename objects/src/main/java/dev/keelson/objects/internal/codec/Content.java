@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,18 @@ final class Content {
   private Content() {}
 
   static Object ofValue(Binding binding, @Nullable Object value) {
+    return of(binding, written(binding, value));
+  }
+
+  /** That of some of a record's declared fields, and all its unknown ones. */
+  static Object ofFields(RecordBinding record, Object value, Predicate<RecordField> wanted) {
+    return of(record, written(record, value), wanted);
+  }
+
+  private static JsonNode written(Binding binding, @Nullable Object value) {
     Encoding out = new Encoding(0);
     Items.write(binding, out, value);
-    return of(binding, new CborInput(out.toArray(), 0).node());
+    return new CborInput(out.toArray(), 0).node();
   }
 
   /** Equal for equal values, in whatever order their sets and maps are. */
@@ -48,19 +58,23 @@ final class Content {
         }
         yield map.isSorted() ? List.copyOf(entries.entrySet()) : entries;
       }
-      case RecordBinding record -> {
-        List<Object> parts = new ArrayList<>(List.of(record.name()));
-        for (RecordField field : record.fields()) {
-          parts.add(of(field.binding(), node.path(field.name())));
-        }
-        if (record.carries()) {
-          ObjectNode unknown = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) node);
-          record.fields().forEach(field -> unknown.remove(field.name()));
-          parts.add(unknown);
-        }
-        yield parts;
-      }
+      case RecordBinding record -> of(record, node, field -> true);
     };
+  }
+
+  private static Object of(RecordBinding record, JsonNode node, Predicate<RecordField> wanted) {
+    List<Object> parts = new ArrayList<>(List.of(record.name()));
+    for (RecordField field : record.fields()) {
+      if (wanted.test(field)) {
+        parts.add(of(field.binding(), node.path(field.name())));
+      }
+    }
+    if (record.carries()) {
+      ObjectNode unknown = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) node);
+      record.fields().forEach(field -> unknown.remove(field.name()));
+      parts.add(unknown);
+    }
+    return parts;
   }
 
   private static Map<Object, Integer> counted(List<Object> items) {

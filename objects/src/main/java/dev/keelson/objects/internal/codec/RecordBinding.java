@@ -196,10 +196,7 @@ public final class RecordBinding implements Binding {
     if (named && in.entriesLeft > 0 && in.take(typeEntry)) {
       in.entriesLeft--;
     }
-    Object record = construct(in);
-    if (in.carriers != null && carries()) {
-      in.carriers.add(this, record, in.lastUnknownFields);
-    }
+    Object record = in.carriers == null ? construct(in) : in.carriers.read(this, in);
     if (in.entriesLeft > 0 || in.places != null) {
       stored.finish(in);
     }
@@ -267,7 +264,7 @@ public final class RecordBinding implements Binding {
             .formatted(name));
   }
 
-  private Object construct(Decoding in) {
+  Object construct(Decoding in) {
     try {
       return access.read(in);
     } catch (WrongTypeException | CborInput.Irregular | DeepStack.Needed | VirtualMachineError e) {
