@@ -1,5 +1,7 @@
 # A merge's base was older than what the edit had read
 
+The rule chosen here has since been [replaced](a-merge-by-field-undid-a-colleagues-change.md).
+
 Found by an independent model tester. Ada displayed a pipe of length 1, Bo made it 2, Ada's `modify` changed the bore, and Bo made it 3. The base had length 1 and hers 2, so a merge by field saved 2 over his 3.
 
 **Cause.** An edit's version of an object is lowered to the displayed one, so that it clashes. The base went by that version.

@@ -103,11 +103,11 @@ public interface EditingSession extends AutoCloseable {
     /**
      * The value to save.
      *
-     * @param base what the session's value was made from: the value that the edit read before it
-     *     wrote, or else the one that was last displayed, or else the one that it replaced. If the
-     *     edit read a later value than was displayed, but has the fields that differ as they were
-     *     displayed, it is the displayed one. It is also null if that holds for only some of those
-     *     fields, or if it is no longer known.
+     * @param base what the session's value was made from, or null if that is not known. If the
+     *     display and the edits saw several versions, any of them may be the source, so each field
+     *     in which they differ counts as changed by the colleague. Its base is mine if one of them
+     *     has that value. Otherwise both sides have changed it: its base differs from both, and
+     *     mine may already contain the colleague's change.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */

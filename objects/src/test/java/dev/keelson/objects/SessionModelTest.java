@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,6 +55,9 @@ class SessionModelTest {
 
     /** The items whose committed values it replaced, although the display had shown others. */
     final Set<Item> unseen = new HashSet<>();
+
+    /** The parts that the display had shown in their place. */
+    final List<Part> outdated = new ArrayList<>();
 
     @Nullable Item resolves;
     boolean hasBody;
@@ -210,6 +214,7 @@ class SessionModelTest {
         tx -> {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
+          made.outdated.clear();
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -222,6 +227,9 @@ class SessionModelTest {
         && shown.containsKey(written)
         && !shown.get(written).equals(committed.get(written))) {
       made.unseen.add(written);
+      if (shown.get(written) instanceof Part part) {
+        made.outdated.add(part);
+      }
     }
     edits.add(made);
   }
@@ -292,7 +300,7 @@ class SessionModelTest {
           Part.class,
           (base, own, other) -> {
             assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
-            checkBase(item, base, (Part) mine);
+            checkBase(item, base, (Part) mine, (Part) theirs);
             return part;
           });
     } else if (item.kind() == Kind.FOUND || merged.equals(mine)) {
@@ -372,20 +380,33 @@ class SessionModelTest {
     return items;
   }
 
-  /** Every body reads what it writes, so the base is what the first of them read. */
-  private void checkBase(Item item, @Nullable Part base, Part mine) {
-    edits.stream()
-        .filter(made -> made.writes.containsKey(item))
-        .reduce((first, later) -> later.resolves == null ? first : later)
-        .ifPresent(
-            first -> {
-              Part read = (Part) SessionYard.valueIn(first.reads, item);
-              // Moving a part back to where it was displayed looks like a write from the display.
-              boolean mayBeUnknown = first.wasContested && !mine.span().equals(read.span());
-              if (base != null || !mayBeUnknown) {
-                assertThat(base).isEqualTo(read);
-              }
-            });
+  /**
+   * Every body reads what it writes, so the base is what the first of them read, unless the session
+   * has also seen an earlier value.
+   */
+  private void checkBase(Item item, @Nullable Part base, Part mine, Part theirs) {
+    Made first =
+        edits.stream()
+            .filter(made -> made.writes.containsKey(item))
+            .reduce((earlier, later) -> later.resolves == null ? earlier : later)
+            .orElse(null);
+    if (first == null) {
+      return;
+    }
+    Part read = (Part) SessionYard.valueIn(first.reads, item);
+    if (!first.wasContested) {
+      assertThat(base).isEqualTo(read);
+    }
+    for (var field : List.<Function<Part, Object>>of(Part::mark, Part::span)) {
+      Object value = field.apply(Objects.requireNonNull(base));
+      List<Object> sources =
+          Stream.concat(first.outdated.stream(), Stream.of(read)).map(field).distinct().toList();
+      if (sources.contains(field.apply(mine))) {
+        assertThat(value).isEqualTo(field.apply(mine));
+      } else if (!sources.equals(List.of(field.apply(theirs)))) {
+        assertThat(value).isNotEqualTo(field.apply(theirs));
+      }
+    }
   }
 
   /** The database with the first so many edits laid over it. */

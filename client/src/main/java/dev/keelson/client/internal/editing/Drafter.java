@@ -208,8 +208,9 @@ final class Drafter {
                     accepted.versionOf(host.deletedParts.getOrDefault(id, id)),
                     state.shownVersions.of(id).orElse(version));
             versions[i + 1] = Math.min(version, known);
-            if (known < version && !host.draft.wasReadByBody(id)) {
-              madeFrom[write] = known == 0 ? RecordedEdit.NO_BASE : known;
+            if (known < version) {
+              long source = host.draft.wasReadByBody(id) ? version : known;
+              madeFrom[write] = source == 0 ? RecordedEdit.NO_BASE : source;
             }
           }
         }

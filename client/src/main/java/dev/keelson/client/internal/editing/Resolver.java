@@ -21,7 +21,7 @@ import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
-import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.MergeBase;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.txn.Attempt;
@@ -32,6 +32,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -41,7 +42,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +146,8 @@ final class Resolver {
     }
     UnsavedObjects.State unsaved = log.objects.latest(id);
     byte[] mine = unsaved == null ? theirs : log.objects.isDeleted(id) ? null : unsaved.value();
-    byte[] merged = copy(apply(merge, copy(base(unsaved)), copy(mine), copy(theirs)));
+    byte[] base = unsaved == null ? replacedValue() : base(unsaved, mine, theirs);
+    byte[] merged = copy(apply(merge, copy(base), copy(mine), copy(theirs)));
     List<Write> writes = List.of();
     if (unsaved != null || !Arrays.equals(merged, theirs)) {
       writes = List.of(write(merged));
@@ -183,16 +184,12 @@ final class Resolver {
             });
     checkAsListed(leaf.target == entry.currentId(), leaf.version);
     UnsavedStructures.KeyState unsaved = log.soFar().find(index, key);
+    long mine = unsaved == null ? leaf.target : unsaved.id();
     long base =
         unsaved == null || unsaved.replaced() == EntryRead.UNKNOWN
             ? entry.readId()
-            : unsaved.replaced();
-    Long merged =
-        apply(
-            merge,
-            orNull(base),
-            orNull(unsaved == null ? leaf.target : unsaved.id()),
-            orNull(leaf.target));
+            : MergeBase.ofAtom(sourcesOf(index, unsaved), mine, leaf.target);
+    Long merged = apply(merge, orNull(base), orNull(mine), orNull(leaf.target));
     if (merged != null && index.type().equals(IndexId.SET) && !merged.equals(key)) {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
@@ -213,35 +210,40 @@ final class Resolver {
     return record(footprint(List.of(), new long[0], leaf.version), Map.of(index, use), List.of());
   }
 
-  /** The committed value that the session's own was made from, or null if that is not known. */
-  private byte @Nullable [] base(UnsavedObjects.@Nullable State unsaved) {
-    RecordedEdit first = firstWriter(unsaved);
-    if (unsaved != null && first.versionMadeFrom(id) != RecordedEdit.REPLACED) {
-      return valueOf(first, first.versionMadeFrom(id));
-    }
-    byte[] replaced = replacedValue();
-    // A body may read an object only to check it, and then write a value from the display.
-    if (unsaved != null
-        && replaced != null
-        && versionRead(first) < first.versionReplaced(id)
-        && StoredForms.ifInstalled().orElse(null) instanceof StoredForms forms
-        && valueOf(first, versionRead(first)) instanceof byte[] shown) {
-      Set<List<String>> unseen = differingFields(forms, shown, replaced);
-      Set<List<String>> own = differingFields(forms, shown, unsaved.value());
-      if (!own.containsAll(unseen)) {
-        // With only some of those fields as they were shown, it may have been made from either.
-        return Collections.disjoint(own, unseen) ? shown : null;
-      }
-    }
-    return replaced;
+  /** The committed entries that a key was displayed with, or that the edits found under it. */
+  private List<Long> sourcesOf(IndexId index, UnsavedStructures.KeyState unsaved) {
+    Stream<Long> found =
+        log.edits().stream()
+            .filter(edit -> !log.isResolved(edit, index, unsaved.key()))
+            .flatMap(edit -> Stream.ofNullable(edit.indexes.get(index)))
+            .map(use -> use.looked().getOrDefault(unsaved.key(), EntryRead.UNKNOWN))
+            .filter(target -> target != EntryRead.UNKNOWN);
+    return Stream.concat(Stream.of(unsaved.replaced()), found).toList();
   }
 
-  private static Set<List<String>> differingFields(StoredForms forms, byte[] before, byte[] after) {
-    var old = forms.fieldsByPath(before);
-    var fresh = forms.fieldsByPath(after);
-    return Stream.concat(old.keySet().stream(), fresh.keySet().stream())
-        .filter(path -> !Objects.equals(old.get(path), fresh.get(path)))
-        .collect(Collectors.toSet());
+  /** See {@link MergeBase}. Null if one of the sources is no longer known. */
+  private byte @Nullable [] base(
+      UnsavedObjects.State unsaved, byte @Nullable [] mine, byte @Nullable [] theirs) {
+    RecordedEdit first = firstWriter(unsaved);
+    Map<Long, RecordedEdit> readers = new TreeMap<>();
+    long madeFrom = first.versionMadeFrom(id);
+    readers.put(madeFrom == RecordedEdit.REPLACED ? first.versionReplaced(id) : madeFrom, first);
+    log.edits().stream()
+        .takeWhile(edit -> edit.serial <= first.serial) // Later ones were given the unsaved value.
+        .filter(edit -> edit.reads.contains(id) && !log.isResolved(edit, id))
+        .forEach(edit -> readers.putIfAbsent(versionRead(edit), edit));
+    List<byte[]> sources = new ArrayList<>();
+    readers.forEach(
+        (version, edit) -> {
+          byte[] value =
+              version == first.versionReplaced(id) ? replacedValue() : valueOf(edit, version);
+          if (value != null) {
+            sources.add(value);
+          }
+        });
+    return madeFrom == RecordedEdit.NO_BASE || sources.size() < readers.size()
+        ? null
+        : MergeBase.ofObject(sources, mine, theirs).orElse(null);
   }
 
   /** The committed value that the edits replaced or else read, or null if that is not known. */

@@ -51,6 +51,9 @@ public interface StoredForms {
    */
   void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told);
 
+  /** Applies {@link MergeBase} to each field of typed values. Empty if no base is safe. */
+  Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs);
+
   /** For the stored type of an index's nodes. */
   Nodes nodes(String type);
 

@@ -14,6 +14,7 @@ import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -62,6 +63,11 @@ public final class TypedForms implements TableForms {
   @Override
   public void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told) {
     DocumentPaths.forEachPlace(value, isTarget, told);
+  }
+
+  @Override
+  public Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs) {
+    return DocumentBase.of(sources, mine, theirs);
   }
 
   @Override

@@ -60,8 +60,8 @@ public final class RecordedEdit implements Edit {
   final long[] replaced;
 
   /**
-   * For each write, {@link #REPLACED}, {@link #NO_BASE}, or the earlier version that the display
-   * showed, if the body replaced a later one without reading it.
+   * For each write, {@link #REPLACED} unless it replaces a later version than the display showed.
+   * Then it is the latest version that the body can have used, or {@link #NO_BASE}.
    */
   final long[] madeFrom;
 
