@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
-import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.Index;
@@ -58,7 +57,6 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = DatabaseReplacedException.class)
   void aSessionInAFileCanBeSavedAfterARestoreToo() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));

@@ -60,7 +60,26 @@ public interface EditingSession extends AutoCloseable {
     /** The type of a clash for which {@link #isSavedCopy} holds. */
     public static final String SAVED_COPY = "Saved copy";
 
-    /** Whether a copy of the session's file has been saved. The edit can then only be discarded. */
+    /**
+     * The type of a clash over a new object's id, which a copy of the session's file has also given
+     * out offline, and saved. {@link #keepMine} gives all such objects other ids, and changes the
+     * references in the edits, which can then not be redone. It refuses if plain bytes may hold
+     * one.
+     */
+    public static final String TAKEN_ID = "Taken id";
+
+    /**
+     * The type of a clash that only the user can judge. Either release 0.5.0 made the edit before a
+     * restore, and the backup may have it already. Or it was imported, and its query of a table or
+     * of part of a set may have another result now. Discard those that are not wanted, and then
+     * give the others to {@link #keepMine}, which accepts several together.
+     */
+    public static final String UNVERIFIED = "Unverified";
+
+    /**
+     * Whether a copy of the session's file has saved the edit. Discard it: that keeps the unsaved
+     * edits that rest on it.
+     */
     public boolean isSavedCopy() {
       return type.equals(SAVED_COPY);
     }
@@ -79,6 +98,12 @@ public interface EditingSession extends AutoCloseable {
       if (isSavedCopy()) {
         return "\"%s\" is in a file of which %s has saved a copy"
             .formatted(edit.label(), ConflictException.commit(currentVersion, author));
+      } else if (type.equals(TAKEN_ID)) {
+        return "\"%s\" creates object %d, and a copy of its file has used that id"
+            .formatted(edit.label(), id);
+      } else if (type.equals(UNVERIFIED)) {
+        return "\"%s\" is from before a restore or an import. Check that it is still wanted"
+            .formatted(edit.label());
       }
       return "\"%s\" rests on %s, which %s has changed"
           .formatted(

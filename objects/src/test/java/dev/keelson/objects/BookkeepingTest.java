@@ -67,7 +67,6 @@ class BookkeepingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anAlternativeThatReadASumDoesNotClashWithTheUndoOfItsMerge() {
     trial.write("double", tx -> zone.weight().add(tx, zone.weight().get(tx)));
     db.history().undo(trial.save());
@@ -117,6 +116,17 @@ class BookkeepingTest {
                 each.after() instanceof byte[] value
                     && new String(value, StandardCharsets.ISO_8859_1).contains(label))
         .getFirst();
+  }
+
+  @Test
+  void aDropIsNotUndoneAgainOnceTheAlternativeHasBeenMerged() {
+    db.dropAlternative("trial");
+    long drop = db.history().newest();
+    db.history().undo(drop);
+    long merge = db.alternative("trial").save();
+
+    assertThatThrownBy(() -> db.history().undo(drop)).hasMessageContaining("commit " + merge);
+    assertThat(db.alternatives()).isEmpty();
   }
 
   @Test
@@ -176,7 +186,6 @@ class BookkeepingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLargePieceIsGuardedThoughItsWriterHasNotFetchedIt() {
     trial.write("scan", tx -> tx.raw().create(new byte[100_000]));
     long piece =
@@ -185,6 +194,10 @@ class BookkeepingTest {
             .changes(db.history().newest(), each -> each.before() == null)
             .getFirst()
             .id();
+    try (Database other = database.connect()) {
+      assertThatThrownBy(() -> other.write(tx -> tx.overwrite(piece, new byte[1])))
+          .hasMessageContaining("only Keelson writes");
+    }
     try (Database other = database.connect()) {
       assertThatThrownBy(() -> other.write(tx -> tx.delete(piece)))
           .hasMessageContaining("only Keelson writes");

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions in files: reopening, damage, copies, other databases and working offline. */
 class SessionFileTest {
@@ -122,7 +121,6 @@ class SessionFileTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anEditThatRestsOnOneThatACopyHasSavedCanBeKept() throws IOException {
     ObjectEditingSession session = ann.edit(file);
     session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
@@ -131,6 +129,95 @@ class SessionFileTest {
     bob.edit(copy).save();
 
     assertThat(session.discard(session.clashes().getFirst().edit())).hasToString("[widen]");
+    session.save();
+    assertThat(bob.<Pipe>read(view -> view.get(zone.main)).bore).isEqualTo(3);
+  }
+
+  @Test
+  void editsGoOnFromTheObjectsAndEntriesThatACopyHasSaved() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    Zone deck = session.update("lay out", Zone::create);
+    Ref<Pipe> pipe = session.update("route", tx -> deck.route(tx, 5));
+    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    for (int i = 0; i < 2; i++) {
+      session.write(
+          "follow",
+          tx -> {
+            assertThat(deck.pipes.stream(tx)).containsExactly(pipe);
+            tx.modify(deck.tags.get(tx, "P-5").orElseThrow(), old -> new Pipe(old.bore + 1));
+            tx.modify(zone.main, old -> new Pipe(old.bore + 1));
+          });
+    }
+    session.write("route more", tx -> deck.route(tx, 10));
+    bob.edit(copy).save();
+
+    discardSaved(session);
+    assertThat(session.edits()).hasToString("[follow, follow, route more]");
+    session.write("tag", tx -> zone.tags.put(tx, "far", pipe));
+    session.close();
+    ann.edit(file).save();
+    assertThat(
+            bob.<List<Object>>read(
+                view -> List.of(view.get(pipe), view.get(zone.main), deck.weight.get(view))))
+        .containsExactly(new Pipe(7), new Pipe(4), 15L);
+  }
+
+  @Test
+  void anEditThatRestedOnASavedOneClashesWithLaterChanges() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    Ref<Pipe> pipe = session.update("route", tx -> zone.route(tx, 5));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    Edit match =
+        session.write(
+            "match", tx -> tx.put(zone.main, tx.get(zone.tags.get(tx, "P-5").orElseThrow())));
+    bob.edit(copy).save();
+    bob.write(tx -> tx.put(pipe, new Pipe(6)));
+    bob.write(tx -> zone.tags.remove(tx, "P-5"));
+
+    discardSaved(session);
+    assertThat(session.clashes()).extracting(Clash::type).containsExactly("Pipe", "Index<String>");
+    assertThat(session.discard(match)).hasToString("[match]");
+  }
+
+  @Test
+  void aCopyIsToldApartAfterAnyNumberOfEditsAndDiscards() throws IOException {
+    ObjectEditingSession session = ann.edit(file);
+    for (int i = 0; i < 4200; i++) {
+      session.write("weigh", tx -> zone.weight.add(tx, 1));
+    }
+    ObjectEditingSession copy = bob.edit(Files.copy(file, folder.resolve("copy")));
+    session.write("weigh more", tx -> zone.weight.add(tx, 10_000));
+    copy.discard(copy.edits().get(4150));
+    copy.save();
+
+    assertThat(session.clashes())
+        .hasSize(4199)
+        .extracting(Clash::edit)
+        .doesNotContain(session.edits().get(4150), session.edits().getLast());
+  }
+
+  @Test
+  void theNumberOfEditsAndOfRunsTakesNothingFromTheLimit() {
+    for (int run = 0; run < 10; run++) {
+      try (ObjectEditingSession session = ann.edit(file)) {
+        session.write("one", tx -> tx.create(tx.get(zone.main)));
+        session.write("another", tx -> createPipes(tx, 1));
+      }
+    }
+    try (ObjectEditingSession session = ann.edit(file)) {
+      session.write("many", tx -> createPipes(tx, Limits.TRANSACTION_WRITES - 22));
+    }
+    bob.write(tx -> tx.put(zone.main, new Pipe(3)));
+    ObjectEditingSession full = ann.edit(file);
+    full.keepMine(full.clashes().getFirst());
+    assertThat(full.save()).isPositive();
+  }
+
+  private static void discardSaved(ObjectEditingSession session) {
+    session.clashes().stream()
+        .filter(Clash::isSavedCopy)
+        .forEach(clash -> session.discard(clash.edit()));
   }
 
   @Test
@@ -176,6 +263,10 @@ class SessionFileTest {
     assertThat(ann.raw().history().changes(saved))
         .extracting(History.Change::id)
         .containsExactly(zone.main.id());
+    try (var snapshot = ann.raw().snapshot()) {
+      snapshot.scan(
+          (id, _) -> assertThat(snapshot.version(id) == saved).isEqualTo(id == zone.main.id()));
+    }
     bob.history().undo(saved);
     assertThat(bob.<Pipe>read(view -> view.get(zone.main)).bore).isEqualTo(1);
   }
@@ -413,13 +504,13 @@ class SessionFileTest {
     }
   }
 
-  /** Their seals differ, since each is the first id after its edit's objects. */
   @Test
-  void twoCopiesThatGaveOutOneIdOfflineAreNotBothSaved() throws IOException {
+  void twoCopiesThatGaveOutOneIdOfflineAreSavedUnderDifferentIds() throws IOException {
     try (TestDatabase yard = TestDatabase.start()) {
       ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+      Zone tank = Keelson.of(yard.connect()).update(Zone::create);
       try (Keelson db = Keelson.connect(laptop)) {
-        db.update(Zone::create);
+        db.read(tank::bores);
         db.edit(file).close();
       }
       Path copy = Files.copy(file, folder.resolve("copy"));
@@ -428,8 +519,7 @@ class SessionFileTest {
       try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
         pipe = db.edit(file).update("one", tx -> tx.create(new Pipe(1)));
         List<Ref<Pipe>> others =
-            db.edit(copy)
-                .update("two", tx -> List.of(tx.create(new Pipe(2)), tx.create(new Pipe(3))));
+            db.edit(copy).update("two", tx -> List.of(tank.route(tx, 2), tank.route(tx, 3)));
         assertThat(others).contains(pipe);
       }
       yard.startNode(1);
@@ -438,8 +528,9 @@ class SessionFileTest {
 
       ObjectEditingSession late = db.edit(copy);
       assertThatThrownBy(late::save).isInstanceOf(ConflictException.class);
-      assertThatThrownBy(() -> late.raw().keepMine(late.clashes().getFirst()))
-          .hasMessageContaining("copy");
+      late.clashes().forEach(late::keepMine);
+      late.save();
+      assertThat(db.<List<Integer>>read(tank::bores)).containsExactly(2, 3);
       assertThat(db.<Pipe>read(view -> view.get(pipe)).bore).isEqualTo(1);
     }
   }

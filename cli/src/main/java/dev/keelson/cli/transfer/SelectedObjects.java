@@ -60,6 +60,7 @@ final class SelectedObjects {
         }
       }
       roots.remove(Upkeep.ROOT);
+      roots.remove(ReservedRoots.SEALS);
       CopyJournal.all(snapshot)
           .forEach(
               (name, journal) -> {

@@ -6,6 +6,7 @@ import dev.keelson.client.History;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
@@ -119,6 +120,7 @@ final class ClientHistory implements History {
         each ->
             BaseView.isObject(each.id())
                 && (each.before() != null || each.after() != null)
+                && !SealFormat.isOne(each.id(), each.after())
                 && wanted.test(each);
     List<Change> known = ahead.changesOf(reads, commit);
     if (known != null) {
@@ -182,6 +184,7 @@ final class ClientHistory implements History {
           }
         };
     forEachChange(reads, commit, ids, Undo::fingerprint, keep);
+    changes.removeIf(change -> SealFormat.isOne(change.id(), change.after()));
     return ChangeList.inOrder(changes);
   }
 

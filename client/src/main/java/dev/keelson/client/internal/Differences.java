@@ -2,6 +2,7 @@ package dev.keelson.client.internal;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.internal.cache.Copy;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Streams;
@@ -63,7 +64,9 @@ final class Differences {
                       .mapToLong(Version::id)
                       .filter(BaseView::isObject)
                       .toArray(),
-                  change -> !Arrays.equals(change.before(), change.after()),
+                  change ->
+                      !Arrays.equals(change.before(), change.after())
+                          && !SealFormat.isOne(change.id(), change.after()),
                   reads.cache().budget.changesBytes)
               .iterator();
       nextId = scanned.nextId();

@@ -3,7 +3,7 @@ package dev.keelson.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
@@ -28,7 +28,7 @@ class LastingWorkTest {
 
   /** The commit numbers of the other history overtake those that the edit has read. */
   @Test
-  void aFileIsRefusedAfterAllDisksAreRolledBack(@TempDir Path folder) {
+  void aFileClashesByValueAfterAllDisksAreRolledBack(@TempDir Path folder) {
     Scene scene = new Scene();
     Path file = folder.resolve("work");
     Scene.User ann = scene.connect(scene.leader());
@@ -58,7 +58,7 @@ class LastingWorkTest {
                         return session.save();
                       }
                     }))
-        .isInstanceOf(DatabaseReplacedException.class);
+        .isInstanceOf(ConflictException.class);
     assertThat(later.read(id)).isEqualTo(50);
   }
 }

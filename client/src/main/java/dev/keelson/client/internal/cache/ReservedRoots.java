@@ -9,6 +9,9 @@ public final class ReservedRoots {
 
   public static final String ALTERNATIVES = "keelson.alternatives";
 
+  /** Is set when the first session's file is opened after a restore or a rollback, and stays. */
+  public static final String SEALS = "keelson.seals";
+
   /** A root while a restore is under way, or after it was interrupted. */
   public static final String UNFINISHED_RESTORE = "keelson.unfinished-restore";
 
@@ -24,7 +27,10 @@ public final class ReservedRoots {
   private ReservedRoots() {}
 
   public static boolean contains(String name) {
-    return name.equals(TABLES) || name.equals(ALTERNATIVES) || isOfJournal(name);
+    return name.equals(TABLES)
+        || name.equals(ALTERNATIVES)
+        || name.equals(SEALS)
+        || isOfJournal(name);
   }
 
   /** Whether it is the root of an unfinished import, copy or restore. */

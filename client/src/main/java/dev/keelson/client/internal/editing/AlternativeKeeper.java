@@ -4,19 +4,22 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.Evidences;
+import dev.keelson.client.internal.editing.log.Rebase;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.StoredAlternative;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -39,14 +42,23 @@ final class AlternativeKeeper implements Keeper {
         new StoredSteps(
             state,
             stored,
-            change -> change.toStep(List.of(state.position()), 0, 0, null, Step.Shown.NOTHING));
+            change -> change.toStep(List.of(state.position()), 0, 0, 0, null, Step.Shown.NOTHING));
     long identity = state.position().identity();
-    renumber(
-        replay.edits().stream()
-            .filter(found -> found.identity() != identity)
-            .map(Replay.Found::edit)
-            .toList());
-    replay.edits().forEach(found -> state.log.add(StoredEdits.load(found.edit())));
+    Map<Long, RecordedEdit> edits = new LinkedHashMap<>();
+    List<RecordedEdit> foreign = new ArrayList<>();
+    for (Replay.Found found : replay.edits()) {
+      RecordedEdit edit = StoredEdits.load(found.edit());
+      edits.put(edit.serial, edit);
+      if (found.identity() != identity) {
+        foreign.add(edit);
+      }
+    }
+    if (!foreign.isEmpty()) {
+      state.shared.runner.read(state.log.cache, view -> Rebase.onto(view, foreign)).stream()
+          .map(EditRevision::toEdit)
+          .forEach(edit -> edits.put(edit.serial, edit));
+    }
+    edits.values().forEach(state.log::add);
   }
 
   @Override
@@ -82,7 +94,10 @@ final class AlternativeKeeper implements Keeper {
   public Step.Evidence evidence(Footprint objects, EditLog log, long seal) {
     Session session = state.shared.session;
     return new Step.Evidence(
-        0, Evidences.bases(session, objects, log), Evidences.digests(session, log.cache, objects));
+        0,
+        0,
+        Evidences.bases(session, objects, log),
+        Evidences.digests(session, log.cache, objects));
   }
 
   @Override
@@ -128,18 +143,5 @@ final class AlternativeKeeper implements Keeper {
       stored.release();
     }
     isClosed = true;
-  }
-
-  private void renumber(List<Step.Edit> restored) {
-    if (!restored.isEmpty()) {
-      long[] ids = restored.stream().flatMapToLong(edit -> Arrays.stream(edit.readIds())).toArray();
-      state.shared.runner.read(
-          state.log.cache,
-          view -> {
-            view.prefetch(ids);
-            restored.forEach(edit -> Evidences.renumber(edit, (BaseView) view));
-            return true;
-          });
-    }
   }
 }

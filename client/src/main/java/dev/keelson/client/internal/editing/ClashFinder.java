@@ -10,6 +10,7 @@ import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.RootIndex;
+import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
@@ -62,8 +63,22 @@ final class ClashFinder {
     long outer = now.viewLock.acquire();
     try {
       finder.prefetch(edits);
+      Map<Long, Long> saved = Seals.findSaved(now, log);
       for (int i = 0; i < edits.size(); i++) {
-        finder.check(edits.get(i), new EditLog.Prefix(log, i));
+        RecordedEdit edit = edits.get(i);
+        if (saved.get(edit.serial) instanceof Long version) {
+          finder.found.add(
+              new Clash(
+                  edit,
+                  edit.evidence.seal(),
+                  Clash.SAVED_COPY,
+                  Optional.empty(),
+                  0,
+                  version,
+                  Optional.empty()));
+        } else {
+          finder.check(edit, new EditLog.Prefix(log, i));
+        }
       }
     } finally {
       now.viewLock.holder = outer;
@@ -110,13 +125,6 @@ final class ClashFinder {
   }
 
   private void check(RecordedEdit edit, EditLog.Prefix earlier) {
-    long seal = edit.evidence.seal();
-    long saved = seal == 0 ? 0 : now.committedVersion(seal);
-    if (saved != 0) {
-      found.add(
-          new Clash(edit, seal, Clash.SAVED_COPY, Optional.empty(), 0, saved, Optional.empty()));
-      return;
-    }
     PageMasks stale = new PageMasks();
     long[] versions = edit.objects.versions();
     // A sum clashes as one object, whose version is the newest of its root and its parts.
@@ -277,7 +285,11 @@ final class ClashFinder {
   }
 
   private void onObject(RecordedEdit edit, long id, long versionRead, long current) {
-    found.add(new Clash(edit, id, "", Optional.empty(), versionRead, current, Optional.empty()));
+    String type =
+        id == edit.evidence.seal()
+            ? Clash.UNVERIFIED
+            : edit.objects.created().contains(id) ? Clash.TAKEN_ID : "";
+    found.add(new Clash(edit, id, type, Optional.empty(), versionRead, current, Optional.empty()));
   }
 
   private CommittedIndex tree(IndexId index) {

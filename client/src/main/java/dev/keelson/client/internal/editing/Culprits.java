@@ -107,7 +107,9 @@ public final class Culprits implements AutoCloseable {
     if (search != null) {
       commit = search.found() == 0 ? commit : search.found();
       author = search.found() == 0 ? Optional.empty() : authorOf(commit);
-    } else if (clash.isSavedCopy()) {
+    } else if (type.equals(Clash.UNVERIFIED)) {
+      author = Optional.empty();
+    } else if (clash.isSavedCopy() || type.equals(Clash.TAKEN_ID)) {
       author = authorOf(commit);
     } else {
       type = types.get(clash.id()) instanceof String known ? known : typeAround(clash.id(), commit);

@@ -162,7 +162,9 @@ final class Drafter {
       restOnDisplay(host, objects, replaced, madeFrom);
       long seal = redone == null ? state.keeper.seal() : redone.evidence.seal();
       Step.Evidence evidence = state.keeper.evidence(objects, log, seal);
-      Evidences.complete(evidence.digests(), objects, past::asOf);
+      if (!state.keeper.takesEditsOffline()) {
+        Evidences.complete(evidence.digests(), objects, past::asOf);
+      }
       return new RecordedEdit(
           redone == null ? ++state.lastSerial : redone.serial,
           label,

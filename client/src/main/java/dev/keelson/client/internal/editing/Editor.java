@@ -121,6 +121,17 @@ public final class Editor implements EditingSession {
     return lock.locally(
         () -> {
           state.keeper.checkWritable();
+          if (edit instanceof RecordedEdit given
+              && state.log.find(given.serial) instanceof RecordedEdit own
+              && own.equals(given)
+              && own.isSavedByCopy()
+              && !state.log.cache.isVoid()) {
+            List<Edit> saved = Copies.discardSaved(state, own);
+            if (state.log.isEmpty()) {
+              outcomes.dropDoubt();
+            }
+            return saved;
+          }
           EditLog kept = new EditLog(state.log.cache);
           List<RecordedEdit> dropped = new ArrayList<>();
           Withdrawn withdrawn = new Withdrawn();
@@ -193,6 +204,15 @@ public final class Editor implements EditingSession {
 
   @Override
   public Edit keepMine(Clash clash) {
+    if (clash.type().equals(Clash.TAKEN_ID)) {
+      return lock.online(
+          () -> {
+            saver.checkNoDoubt();
+            state.keeper.checkWritable();
+            Copies.moveTakenIds(state);
+            return clash.edit();
+          });
+    }
     return resolveWith(
         clash,
         resolver ->

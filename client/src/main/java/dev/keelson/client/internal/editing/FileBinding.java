@@ -4,6 +4,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.work.Step;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Ties a session's file to the history of the database in which its edits were made (I10). */
 final class FileBinding {
@@ -15,9 +16,13 @@ final class FileBinding {
   private volatile boolean isForeign;
   private volatile Cache cache;
 
-  FileBinding(SessionState state, List<Step.Position> stored) {
+  /** See {@link Step#origin}. */
+  private long origin;
+
+  FileBinding(SessionState state, @Nullable Step last) {
     this.state = state;
-    unverified = stored;
+    unverified = last == null ? List.of() : last.basis();
+    origin = last == null ? 0 : last.origin();
     cache = state.log.cache;
   }
 
@@ -37,8 +42,30 @@ final class FileBinding {
     return isForeign;
   }
 
-  /** For a file without edits, which may move to any database. */
+  /** For a file that has just been opened and is foreign: the identity of its database. */
+  long identity() {
+    return unverified.getFirst().identity();
+  }
+
+  /** Whether restores connect such a file's database with this one, so that ids mean the same. */
+  boolean isRelatedTo(Lineage lineage) {
+    return lineage.identities().contains(identity()) || lineage.identities().contains(origin);
+  }
+
+  long origin() {
+    return origin;
+  }
+
+  /** For a file that is not foreign. */
+  void learnOrigin() {
+    if (origin == 0) {
+      origin = Lineage.ask(state).identities().getLast();
+    }
+  }
+
+  /** For a file that has nothing of another history left. */
   void moveToPresent() {
+    origin = 0;
     unverified = List.of();
     cache = state.log.cache;
     isForeign = false;

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
@@ -15,6 +16,7 @@ import dev.keelson.client.internal.editing.log.Receipts;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.editing.log.SaveSize;
+import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Transactions;
@@ -24,20 +26,18 @@ import dev.keelson.client.internal.work.WorkFile;
 import dev.keelson.protocol.Reply;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a session in a file. {@link Receipts} and seals see to it that no edit is saved twice. */
+/**
+ * Keeps a session in a file. {@link Receipts} and {@link Seals} see to it that no edit is saved
+ * twice.
+ */
 final class FileKeeper implements Keeper {
   private static final System.Logger LOG = System.getLogger(FileKeeper.class.getName());
 
   /** For the ids of objects that are created offline. */
   private static final int SPARE_PAGES = 512;
-
-  /**
-   * A copy of the file may end after any edit, so each has a seal of its own. A seal is one more
-   * write of the save, so the later edits of a run share the last of these.
-   */
-  private static final int MOST_SEALS = 4096;
 
   private final SessionState state;
   private final Transactions shared;
@@ -50,7 +50,10 @@ final class FileKeeper implements Keeper {
   /** False while a copy of the file from an earlier run may have the same spare pages. */
   private boolean ownsSpares;
 
-  /** That of the last edit, or 0 if the next one must not share it. */
+  /** See {@link Step.Evidence#run}. It is above all ids, and leaves room for serial numbers. */
+  private long run;
+
+  /** That of all new edits until the next save, or 0 if none has been chosen. */
   private long seal;
 
   private boolean hasStoredEdits;
@@ -64,7 +67,8 @@ final class FileKeeper implements Keeper {
     file = WorkFile.open(path, replay);
     steps = new StoredSteps(state, file, this::toStep);
     Step last = replay.last();
-    binding = new FileBinding(state, last == null ? List.of() : last.basis());
+    binding = new FileBinding(state, last);
+
     try {
       replay.edits().forEach(found -> state.log.add(StoredEdits.load(found.edit())));
     } catch (RuntimeException | Error e) {
@@ -88,10 +92,16 @@ final class FileKeeper implements Keeper {
   void start(SaveOutcomes outcomes) {
     try {
       if (shared.session.isOpen()) {
+        if (!state.log.isEmpty() && binding.isForeign(true)) {
+          rebase(outcomes);
+        }
         outcomes.settle();
         prepareEdit(true);
       }
-    } catch (UnavailableException | OverloadedException | DatabaseReplacedException e) {
+    } catch (UnavailableException
+        | OverloadedException
+        | InDoubtException
+        | DatabaseReplacedException e) {
       LOG.log(System.Logger.Level.DEBUG, "The next call that needs the cluster will try again", e);
     }
     if (file.isUncertain()) {
@@ -110,29 +120,34 @@ final class FileKeeper implements Keeper {
   public void verify(boolean mayAsk) {
     if (!state.log.isEmpty() && binding.isForeign(mayAsk)) {
       throw new DatabaseReplacedException(
-          ("The edits in %s were made in another database, or before this one was restored. Here"
-                  + " they can only be listed and discarded.")
+          ("The edits in %s were made in another database, or before this one was restored. After a"
+                  + " restore and its promotion, close the session and open it again online. Otherwise they"
+                  + " can only be listed and discarded here.")
               .formatted(file.path()));
     }
   }
 
   @Override
   public void checkUnsavedIn(View view, EditLog log) {
-    for (long id : log.seals) {
-      long saved = view.version(id);
-      if (saved != 0) {
-        throw new ConflictException(id, 0, saved, SessionState.SAVED_FROM_A_COPY);
-      }
-    }
+    Seals.findSaved(view, log)
+        .forEach(
+            (serial, version) -> {
+              long id = Objects.requireNonNull(log.find(serial)).evidence.seal();
+              throw new ConflictException(id, 0, version, SessionState.SAVED_FROM_A_COPY);
+            });
   }
 
   @Override
   public void prepareEdit(boolean isOnline) {
     moveIfEmpty(isOnline);
     if (isOnline && (!ownsSpares || spareEnd - sparePage < SPARE_PAGES / 2)) {
+      binding.learnOrigin();
       Reply.Allocated pages = shared.allocate(state.log.cache, SPARE_PAGES);
       sparePage = pages.firstPage();
       spareEnd = sparePage + pages.pages();
+      if (!ownsSpares) {
+        state.spareIds.clear();
+      }
       ownsSpares = true;
       steps.write(Change.NONE);
     }
@@ -151,17 +166,27 @@ final class FileKeeper implements Keeper {
 
   @Override
   public long seal() {
-    int count = state.log.seals.size();
-    boolean hasRoom = count < MOST_SEALS && state.log.size.hasRoomForSeals(count + 1);
-    if (seal == 0 || (state.log.seals.contains(seal) && hasRoom)) {
-      seal = state.spareIds.take();
+    if (seal == 0) {
+      run = (shared.session.platform.randomLong() >>> 2) | (1L << 61);
+      // A copy that release 0.5.0 saves would take all edits with its seal for saved.
+      boolean hasRoom = state.log.size.hasRoomForSeals(state.log.seals.size() + 1);
+      seal =
+          state.log.edits().reversed().stream()
+              .filter(edit -> edit.evidence.run() != 0 || !hasRoom)
+              .map(edit -> edit.evidence.seal())
+              .findFirst()
+              .orElseGet(state.spareIds::takeSeal);
     }
     return seal;
   }
 
   @Override
   public Step.Evidence evidence(Footprint objects, EditLog log, long editSeal) {
-    return new Step.Evidence(editSeal, Evidences.bases(shared.session, objects, log), new long[0]);
+    return new Step.Evidence(
+        editSeal,
+        run,
+        Evidences.bases(shared.session, objects, log),
+        Evidences.digests(shared.session, log.cache, objects));
   }
 
   @Override
@@ -181,7 +206,6 @@ final class FileKeeper implements Keeper {
     }
     steps.replace(next, abandoned);
     hasStoredEdits = !next.isEmpty();
-    seal = next.seals.contains(seal) ? seal : 0;
   }
 
   @Override
@@ -210,7 +234,7 @@ final class FileKeeper implements Keeper {
       steps.rewrite();
     }
     Receipts.sign(tx, noted);
-    state.log.seals.forEach(id -> Receipts.useUp(tx, id));
+    Seals.record(tx, state.log, noted);
   }
 
   /** A save in another history is nothing to this one. */
@@ -274,12 +298,8 @@ final class FileKeeper implements Keeper {
   private void moveIfEmpty(boolean mayAsk) {
     verify(mayAsk);
     if (state.log.isEmpty() && binding.isForeign(mayAsk)) {
-      binding.moveToPresent();
-      sparePage = spareEnd;
-      seal = 0;
-      saving = null;
+      leaveOtherHistory();
       state.lastSave = new SaveAttempt();
-      state.spareIds.clear();
       state.abandoned.clear();
       state.shownVersions.clear();
       state.shownEntries.clear();
@@ -287,11 +307,45 @@ final class FileKeeper implements Keeper {
     }
   }
 
+  /** A rehearsal is refused, since a save there would take the edits from the live database. */
+  private void rebase(SaveOutcomes outcomes) {
+    Lineage lineage = Lineage.ask(state);
+    if (lineage.database().rehearsal() || !binding.isRelatedTo(lineage)) {
+      return;
+    }
+    FileRebase rebase = new FileRebase(state);
+    EditLog next = rebase.onto(binding.identity() != lineage.database().identity());
+    if (next == null) {
+      return;
+    }
+    long saved =
+        saving instanceof Step.Saving interrupted
+            ? shared.runner.read(next.cache, view -> Seals.versionOfSave(view, next, interrupted))
+            : 0;
+    rebase.rebaseDisplay(next);
+    state.log = next;
+    leaveOtherHistory();
+    if (saved != 0) {
+      outcomes.onSaved(state.lastSave, saved);
+    } else {
+      state.lastSave.state = new SaveAttempt.Lost();
+    }
+    steps.rewrite();
+  }
+
+  private void leaveOtherHistory() {
+    binding.moveToPresent();
+    sparePage = spareEnd;
+    seal = 0;
+    saving = null;
+    state.spareIds.clear();
+  }
+
   private Step toStep(Change change) {
     Step.Shown shown =
         new Step.Shown(
             state.shownVersions.takeChanges(change.isWhole()),
             state.shownEntries.takeChanges(change.isWhole()));
-    return change.toStep(binding.basis(), sparePage, spareEnd, saving, shown);
+    return change.toStep(binding.basis(), binding.origin(), sparePage, spareEnd, saving, shown);
   }
 }

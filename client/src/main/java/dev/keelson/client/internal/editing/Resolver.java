@@ -400,7 +400,7 @@ final class Resolver {
         Step.Growth.NONE,
         Creations.NONE,
         Step.Origin.RESOLVED,
-        new Step.Evidence(kept.seal(), bases, kept.digests()));
+        new Step.Evidence(kept.seal(), kept.run(), bases, kept.digests()));
   }
 
   private Write write(byte @Nullable [] value) {

@@ -36,13 +36,14 @@ final class StoredSteps {
 
     Step toStep(
         List<Step.Position> basis,
+        long origin,
         long sparePage,
         long spareEnd,
         Step.@Nullable Saving saving,
         Step.Shown shown) {
       List<Step.Edit> stored = edits.stream().map(StoredEdits::store).toList();
       return new Step(
-          basis, clears, dropped, stored, abandoned, sparePage, spareEnd, saving, shown);
+          basis, origin, clears, dropped, stored, abandoned, sparePage, spareEnd, saving, shown);
     }
   }
 
@@ -70,12 +71,13 @@ final class StoredSteps {
   }
 
   /** Stores the difference between the session's log and this one. */
+  @SuppressWarnings("ReferenceEquality") // A revised edit equals the one that it replaces.
   void replace(EditLog next, PageMasks abandoned) {
     Map<Long, RecordedEdit> before = new LinkedHashMap<>();
     state.log.edits().forEach(edit -> before.put(edit.serial, edit));
     List<RecordedEdit> changed = new ArrayList<>();
     for (RecordedEdit edit : next.edits()) {
-      if (!edit.equals(before.remove(edit.serial))) {
+      if (edit != before.remove(edit.serial)) {
         changed.add(edit);
       }
     }

@@ -61,6 +61,11 @@ public final class Transactions {
     return spaceIn(cache).allocate(new Request.Allocate(0, pages));
   }
 
+  /** Takes one such page, on this object's shard if that has room. */
+  public void allocateNear(Cache cache, long id) {
+    spaceIn(cache).allocate(new Request.Allocate(id, 1));
+  }
+
   /** How long a commit usually takes to be answered. */
   public long commitNanos() {
     return hotUsage.commitNanos(false);

@@ -366,8 +366,16 @@ public sealed class Tx extends Attempt
   }
 
   private void guardAtCursor(long id) {
-    if (!allowsReserved && at.length > 0 && writes.get(id) == null) {
+    if (allowsReserved || writes.get(id) != null) {
+      return;
+    } else if (at.length > 0) {
       guard(id, at.bytes, at.offset, at.offset + at.length);
+    } else if (at.length == Cursor.WITHHELD
+        && Ids.slot(id) == WriteGuard.SLOT_OF_LARGE_VALUES
+        && !isOffline()
+        && inspectVersion(Ids.of(Ids.page(id), 0)) == 0
+        && replacedValue(id) instanceof byte[] value) {
+      guard(id, value, 0, value.length);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.EntryDifference;
 import dev.keelson.client.internal.index.IndexId;
@@ -172,6 +173,7 @@ public final class Undo implements Function<Tx, Boolean> {
               || IndexNodes.isNode(value)
               || IndexNodes.isOfSum(value)
               || Membership.isInternal(value)
+              || SealFormat.isOne(id, value)
           ? value
           : MessageDigest.getInstance("SHA-256").digest(value);
     } catch (NoSuchAlgorithmException e) {

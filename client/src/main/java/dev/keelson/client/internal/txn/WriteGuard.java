@@ -1,11 +1,18 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.protocol.Ids;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an application from changing the objects that the library stores for itself. */
 public interface WriteGuard {
+  /**
+   * A write does not fetch a large value that it replaces. So the library puts its own in this slot
+   * of an empty page, which an application's objects fill from the first.
+   */
+  int SLOT_OF_LARGE_VALUES = Ids.SLOTS - 1;
+
   /** A quick test of a value that is about to be replaced. If it is false, the write is allowed. */
   boolean isSuspect(long id, byte[] bytes, int from, int to);
 

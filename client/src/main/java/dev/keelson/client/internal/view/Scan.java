@@ -2,6 +2,7 @@ package dev.keelson.client.internal.view;
 
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Exchange;
 import dev.keelson.client.internal.session.Session;
@@ -37,7 +38,10 @@ public final class Scan {
         0,
         Long.MAX_VALUE,
         Request.Scan.LIVE_OBJECTS,
-        stretch -> stretch.forEach(version -> visitor.visit(version.id(), version.bytes())));
+        stretch ->
+            stretch.stream()
+                .filter(version -> !SealFormat.isOne(version.id(), version.bytes()))
+                .forEach(version -> visitor.visit(version.id(), version.bytes())));
   }
 
   /**

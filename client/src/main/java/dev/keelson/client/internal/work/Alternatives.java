@@ -11,6 +11,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.WriteGuard;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
@@ -184,12 +185,19 @@ public final class Alternatives {
     return true;
   }
 
+  /** Creates an object where {@link WriteGuard} suspects one without having its value. */
+  long createAlone(Tx tx, byte[] value) {
+    long id = Ids.of(shared.takeEmptyPage(cache), WriteGuard.SLOT_OF_LARGE_VALUES);
+    tx.createAt(id, value);
+    return id;
+  }
+
   private long findOrCreate(Tx tx, String name) {
     Map<String, Long> heads = heads(tx);
     if (heads.get(name) instanceof Long found) {
       return found;
     }
-    long head = tx.createApart(new Head(0, "", 0, new long[0], 0).encode());
+    long head = createAlone(tx, new Head(0, "", 0, new long[0], 0).encode());
     heads.put(name, head);
     store(tx, heads);
     tx.setMessage("Begin the alternative \"" + name + "\"");
@@ -200,8 +208,7 @@ public final class Alternatives {
     tx.allowReserved();
     long id = tx.root(ROOT).orElse(0);
     if (!(tx.get(id) instanceof byte[] stored) || !isOriginal(tx, id, decode(DIRECTORY, stored))) {
-      id = Ids.of(shared.takeEmptyPage(cache), Ids.SLOTS - 1);
-      tx.createAt(id, new byte[0]);
+      id = createAlone(tx, new byte[0]);
       tx.setRoot(ROOT, id);
     }
     List<Named> entries = new ArrayList<>();

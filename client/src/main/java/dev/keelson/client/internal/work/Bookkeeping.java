@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.work;
 
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.CopyJournal.Run;
 import dev.keelson.client.internal.txn.WriteGuard;
@@ -29,6 +30,7 @@ public final class Bookkeeping {
           return begins(bytes, from, to, ALTERNATIVE)
               || begins(bytes, from, to, RESTORE_MARK)
               || ImportEntry.isOne(bytes, from, to)
+              || SealFormat.isOne(id, bytes, from, to)
               || CopyJournal.isOne(id, bytes, from, to);
         }
 
@@ -104,6 +106,8 @@ public final class Bookkeeping {
       return "the journal of " + load;
     } else if (isDirectory(id)) {
       return "the list of alternatives";
+    } else if (SealFormat.isOne(id, valueOf(id))) {
+      return "the record of saved sessions";
     }
     for (Map.Entry<Long, String> each : alternatives.entrySet()) {
       if (each.getKey() == id

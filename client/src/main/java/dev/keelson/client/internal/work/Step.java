@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * steps. A change to any of these records needs a new format in {@link StepCodec}.
  *
  * @param basis the commits that the database's history must contain for the edits to fit it
+ * @param origin the identity of the earliest database that restores have led from to that one, or 0
+ *     if it is not known
  * @param clears whether all earlier edits are gone
  * @param dropped the serial numbers of edits that are gone
  * @param edits each replaces the one with its serial number, or else comes last
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
 public record Step(
     List<Position> basis,
+    @Since(FormatVersion.V0_6) long origin,
     boolean clears,
     long[] dropped,
     List<Edit> edits,
@@ -120,13 +123,15 @@ public record Step(
   /**
    * What only a stored edit needs.
    *
-   * @param seal an unused id that a save of this edit uses up, from whichever copy of the file; or
-   *     0
+   * @param seal the object in which a save records this edit, from whichever copy of the file; or 0
+   * @param run a random number that a session chooses anew after its opening and after each save; 0
+   *     in release 0.5.0
    * @param bases the committed values that it is the first to replace, in order of id
-   * @param digests in an alternative, one for the value of each object that was read
+   * @param digests one for the value of each object that was read. A file of 0.5.0 has none.
    */
-  public record Evidence(long seal, List<Write> bases, long[] digests) {
-    public static final Evidence NONE = new Evidence(0, List.of(), new long[0]);
+  public record Evidence(
+      long seal, @Since(FormatVersion.V0_6) long run, List<Write> bases, long[] digests) {
+    public static final Evidence NONE = new Evidence(0, 0, List.of(), new long[0]);
   }
 
   /** What an edit read and changed of one index. */
@@ -168,6 +173,7 @@ public record Step(
   /** The same, with version numbers that count for nothing in any database. */
   Step ofNoDatabase() {
     List<Position> nowhere = List.of(new Position(0, 0, 0));
-    return new Step(nowhere, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
+    return new Step(
+        nowhere, origin, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
   }
 }

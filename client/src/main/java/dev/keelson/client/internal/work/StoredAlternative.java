@@ -11,6 +11,7 @@ import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.txn.Doubt;
 import dev.keelson.client.internal.txn.Runner;
 import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Alternatives.Head;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
@@ -224,7 +225,11 @@ public final class StoredAlternative implements StepStore {
     for (int at = 0; at < content.length; at += CHUNK_BYTES) {
       Output chunk = WorkFormat.begin();
       chunk.append(content, at, Math.min(CHUNK_BYTES, content.length - at));
-      chunks.add(tx.create(chunk.toArray(), id));
+      byte[] value = chunk.toArray();
+      chunks.add(
+          value.length > Limits.SMALL_OBJECT_BYTES
+              ? all.createAlone((Tx) tx, value)
+              : tx.create(value, id));
     }
     return chunks.build().toArray();
   }

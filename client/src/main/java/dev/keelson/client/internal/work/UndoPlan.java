@@ -56,6 +56,17 @@ public final class UndoPlan {
       all.releaseLeftOverClaims();
     }
     return tx -> {
+      returning.forEach(
+          (name, head) -> {
+            long last = tx.version(head);
+            if (last != commit) {
+              throw new UndoRefusedException(
+                  commit,
+                  "The alternative \"%s\" has returned since, and commit %d has changed or ended it"
+                      .formatted(name, last),
+                  List.of(head));
+            }
+          });
       boolean result = undo.apply(tx);
       returning.forEach(
           (name, head) -> {

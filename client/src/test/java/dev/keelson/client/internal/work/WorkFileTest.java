@@ -64,6 +64,6 @@ class WorkFileTest {
 
   private static Step step(List<Step.Position> basis) {
     return new Step(
-        basis, false, new long[0], List.of(), ObjectSet.EMPTY, 0, 0, null, Step.Shown.NOTHING);
+        basis, 0, false, new long[0], List.of(), ObjectSet.EMPTY, 0, 0, null, Step.Shown.NOTHING);
   }
 }

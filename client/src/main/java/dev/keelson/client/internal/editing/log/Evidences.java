@@ -4,25 +4,27 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.index.SumObject;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
-import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Notes the committed values that a stored edit rests on, which the history will not keep. */
 public final class Evidences {
-  private static final long UNKNOWN = 0;
+  static final long UNKNOWN = 0;
   private static final long ABSENT = 1;
 
   private Evidences() {}
@@ -45,14 +47,44 @@ public final class Evidences {
   }
 
   public static long[] digests(Session session, Cache cache, Footprint objects) {
+    Map<Long, Copy> ofSums = new HashMap<>();
     long[] digests = new long[objects.versions().length / 2];
-    Arrays.setAll(
-        digests,
-        i ->
-            read(session, cache, objects, i) instanceof Copy copy && !copy.isWithheld()
-                ? digest(copy.value())
-                : UNKNOWN);
+    for (int i = 0; i < digests.length; i++) {
+      if (read(session, cache, objects, i) instanceof Copy copy && !copy.isWithheld()) {
+        digests[i] = digest(copy.value());
+        if (IndexNodes.isOfSum(copy.value())) {
+          ofSums.put(objects.versions()[2 * i], copy);
+        }
+      }
+    }
+    for (int i = 0; i < digests.length && !ofSums.isEmpty(); i++) {
+      long id = objects.versions()[2 * i];
+      long total = digestOfSum(id, part -> ofSums.getOrDefault(part, Copy.NEVER_USED).value());
+      if (total != UNKNOWN && RecordedEdit.indexOf(objects.writes(), id) < 0) {
+        digests[i] = total;
+      }
+    }
     return digests;
+  }
+
+  /** That of a sum's total, however it is spread. Unknown unless the values have all of a sum. */
+  static long digestOfSum(long id, LongFunction<byte @Nullable []> values) {
+    byte[] root = values.apply(id);
+    if (root == null || !IndexNodes.isOfSum(root) || StoredForms.ifInstalled().isEmpty()) {
+      return UNKNOWN;
+    }
+    StoredForms.Sums form = StoredForms.installed().sums();
+    SumObject sum = form.decode(root);
+    long total = sum.value();
+    for (long part : sum.parts()) {
+      if (!(values.apply(part) instanceof byte[] value)) {
+        return UNKNOWN;
+      }
+      total += form.decode(value).value();
+    }
+    return sum.root() == 0
+        ? digest(ByteBuffer.allocate(Long.BYTES).putLong(total).array())
+        : UNKNOWN;
   }
 
   /** Fills in, from the history, the digests of the values that the cache no longer had. */
@@ -68,34 +100,6 @@ public final class Evidences {
       }
     } catch (SnapshotTooOldException expired) {
       // The rest will clash after a restore.
-    }
-  }
-
-  /**
-   * Gives an edit, in place, the version numbers of a restored database, where every object has a
-   * new one. A read is current there if the object has the same value. Any other read clashes.
-   */
-  public static void renumber(Step.Edit edit, BaseView restored) {
-    long outer = restored.viewLock.acquire();
-    try {
-      for (int i = 0; i < edit.readIds().length; i++) {
-        long id = edit.readIds()[i];
-        restored.locate(id, BaseView.Need.VALUE);
-        Cursor at = restored.at;
-        boolean isSame =
-            edit.evidence().digests()[i] == digest(at.exists() ? at.copyOfValue() : null);
-        // A backup leaves deleted objects out, so those are back at version 0.
-        edit.readVersions()[i] = isSame ? at.number() : -1;
-        int write = RecordedEdit.indexOf(edit.writes(), id);
-        if (write >= 0) {
-          edit.replaced()[write] = edit.readVersions()[i];
-        }
-      }
-      long[] madeFrom = edit.madeFrom();
-      Arrays.setAll(
-          madeFrom, i -> madeFrom[i] == RecordedEdit.REPLACED ? madeFrom[i] : RecordedEdit.NO_BASE);
-    } finally {
-      restored.viewLock.holder = outer;
     }
   }
 

@@ -12,8 +12,9 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Write;
 
 /**
- * Lets the database itself say whether a file's edits were saved. A save deletes ids that never had
- * an object. That leaves nothing to read, export or undo, but the id has a version for ever.
+ * Lets the database itself say whether a file's last save has committed. A save deletes ids that
+ * never had an object. That leaves nothing to read, export or undo, but the id has a version for
+ * ever.
  *
  * <p>Each save has a page with two such ids. It uses up the first, the receipt, and commits only
  * while the second is unused. After a crash, using up the second settles its outcome for good.
@@ -25,7 +26,7 @@ public final class Receipts {
 
   private Receipts() {}
 
-  public static void useUp(Tx tx, long id) {
+  private static void useUp(Tx tx, long id) {
     if (tx.version(id) == 0) {
       tx.repeat(new Write(id, Write.Kind.DELETE, new byte[0]), true);
     }

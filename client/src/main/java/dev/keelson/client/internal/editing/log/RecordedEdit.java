@@ -75,6 +75,14 @@ public final class RecordedEdit implements Edit {
 
   private final String label;
 
+  /**
+   * Shared with its {@linkplain EditRevision revisions}, which the application takes for this edit.
+   */
+  Object identity = new Object();
+
+  /** Whether a copy of its file has been found to have saved it. */
+  volatile boolean isSavedByCopy;
+
   public RecordedEdit(
       long serial,
       String label,
@@ -161,6 +169,20 @@ public final class RecordedEdit implements Edit {
     return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
         ? null
         : writes.get(index).value().clone();
+  }
+
+  public boolean isSavedByCopy() {
+    return isSavedByCopy;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordedEdit edit && identity.equals(edit.identity);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(serial);
   }
 
   @Override

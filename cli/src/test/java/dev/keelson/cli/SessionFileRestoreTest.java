@@ -1,0 +1,192 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.Outcome;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.objects.ObjectView;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
+import dev.keelson.objects.Sum;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The edits in a session's file can be saved after a restore, and none is saved twice. */
+class SessionFileRestoreTest extends RestoreFixture {
+  record Pipe(int bore) {}
+
+  record Zone(Ref<Pipe> main, Ref<Pipe> spare, RefSet<Pipe> pipes, Sum weight) {
+    Ref<Pipe> route(ObjectTransaction tx, int bore) {
+      Ref<Pipe> pipe = tx.create(new Pipe(bore));
+      pipes.add(tx, pipe);
+      weight.add(tx, bore);
+      return pipe;
+    }
+
+    List<Integer> bores(ObjectView view) {
+      return pipes.stream(view).map(pipe -> view.get(pipe).bore).sorted().toList();
+    }
+  }
+
+  Cluster original;
+  Keelson db;
+  Zone zone;
+  Path file;
+
+  @BeforeEach
+  void startOriginal() throws IOException {
+    original = cluster(1);
+    db = Keelson.of(connect(original.options()));
+    zone = db.update(SessionFileRestoreTest::createZone);
+    file = scratch.resolve("ann.work");
+  }
+
+  @Test
+  void editsClashWhereTheBackupHasOtherValuesThanTheyRead() throws IOException {
+    Path backup = backup(original);
+    db.write(tx -> tx.put(zone.spare, new Pipe(20)));
+    Ref<Pipe> routed;
+    try (ObjectEditingSession session = db.edit(file)) {
+      routed = session.update("route", tx -> zone.route(tx, tx.get(zone.main).bore));
+      session.write("widen", tx -> tx.modify(zone.spare, pipe -> new Pipe(pipe.bore + 5)));
+    }
+
+    Keelson restored = restore(backup);
+    try (ObjectEditingSession session = restored.edit(file)) {
+      assertThat(session.clashes()).extracting(Clash::id).containsExactly(zone.spare.id());
+      session.resolve(
+          session.clashes().getFirst(),
+          Pipe.class,
+          (base, mine, theirs) -> new Pipe(theirs.bore + mine.bore - base.bore));
+      session.write("route more", tx -> zone.route(tx, 3));
+    }
+    restored.edit(file).save();
+    assertThat(restored.<List<Pipe>>read(view -> List.of(view.get(routed), view.get(zone.spare))))
+        .containsExactly(new Pipe(1), new Pipe(7));
+    assertThat(restored.<List<Integer>>read(zone::bores)).containsExactly(1, 3);
+  }
+
+  @Test
+  void onlyTheSavesThatTheBackupLacksAreMadeAgain() throws IOException {
+    ObjectEditingSession session = db.edit(file);
+    session.write("weigh", tx -> zone.weight.add(tx, 5));
+    Path early = copy("early");
+    session.save();
+    Path backup = backup(original);
+    session.write("weigh more", tx -> zone.weight.add(tx, 100));
+    Path late = copy("late");
+    Path twin = copy("twin");
+    session.save();
+
+    Keelson restored = restore(backup);
+    restored.edit(late).save();
+    for (Path saved : List.of(early, twin)) {
+      assertThat(restored.edit(saved).clashes()).singleElement().matches(Clash::isSavedCopy);
+    }
+    assertThat(restored.<Long>read(zone.weight::get)).isEqualTo(105);
+  }
+
+  @Test
+  void aSaveThatTheFileNeverHeardOfIsFoundInTheBackup() throws IOException {
+    Path crashed = scratch.resolve("crashed");
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("scan", tx -> tx.raw().create(new byte[2 << 20]));
+      session.write("weigh", tx -> zone.weight.add(tx, 5));
+      Files.createLink(crashed, file); // It outlives the rewrite that follows a large save.
+      session.save();
+    }
+
+    ObjectEditingSession session = restore(backup(original)).edit(crashed);
+    assertThat(session.edits()).isEmpty();
+    assertThat(session.resolve()).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
+  void whatWasShownStillProtectsColleagues() throws IOException {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.read(view -> view.get(zone.main));
+      session.write("weigh", tx -> zone.weight.add(tx, 5));
+    }
+    db.write(tx -> tx.put(zone.main, new Pipe(9)));
+
+    ObjectEditingSession session = restore(backup(original)).edit(file);
+    session.write("widen", tx -> tx.put(zone.main, new Pipe(2)));
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(zone.main.id());
+  }
+
+  /** A backup of an empty database has none of the pages that the file was given. */
+  @Test
+  void newObjectsMoveIfTheRestoredDatabaseLacksTheirPages() throws IOException {
+    original = cluster(1);
+    Path backup = backup(original);
+    try (ObjectEditingSession session = Keelson.of(connect(original.options())).edit(file)) {
+      Zone deck = session.update("lay out", SessionFileRestoreTest::createZone);
+      session.write("name", tx -> tx.raw().setRoot("deck", tx.create(deck).id()));
+      session.write("route", tx -> deck.route(tx, 5));
+      session.write("route more", tx -> deck.route(tx, deck.bores(tx).getFirst() + 1));
+    }
+    Path twin = copy("twin");
+
+    Keelson restored = restore(backup);
+    restored.edit(file).save();
+    assertThat(
+            restored.<List<Integer>>read(
+                view ->
+                    view.get(Ref.of(Zone.class, view.raw().root("deck").orElseThrow()))
+                        .bores(view)))
+        .containsExactly(5, 6);
+    assertThat(restored.edit(twin).clashes()).hasSize(4).allMatch(Clash::isSavedCopy);
+  }
+
+  @Test
+  void editsGoFromOneRestoreOfABackupToAnother() throws IOException {
+    Path backup = backup(original);
+    original = restored(original, backup);
+    try (ObjectEditingSession session = Keelson.of(connect(original.options())).edit(file)) {
+      session.write("route", tx -> zone.route(tx, tx.get(zone.main).bore));
+    }
+
+    Keelson again = restore(backup);
+    again.edit(file).save();
+    assertThat(again.<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+
+  @Test
+  void aRehearsalLeavesTheEditsToTheLiveDatabase() throws IOException {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("route", tx -> zone.route(tx, 5));
+    }
+    Cluster rehearsal = successor(original, addresses(1));
+    keelson("restore", backup(original), rehearsal.at()).succeeds();
+    try (EditingSession session = connect(rehearsal.options().withRehearsal(true)).edit(file)) {
+      assertThatThrownBy(session::save).isInstanceOf(DatabaseReplacedException.class);
+    }
+
+    db.edit(file).save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(5);
+  }
+
+  private static Zone createZone(ObjectTransaction tx) {
+    return new Zone(
+        tx.create(new Pipe(1)), tx.create(new Pipe(2)), tx.createSet(Pipe.class), tx.createSum());
+  }
+
+  private Path copy(String name) throws IOException {
+    return Files.copy(file, scratch.resolve(name));
+  }
+
+  private Keelson restore(Path backup) throws IOException {
+    return Keelson.of(connect(restored(original, backup).options()));
+  }
+}

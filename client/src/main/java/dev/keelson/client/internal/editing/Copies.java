@@ -1,0 +1,97 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EditRevision;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.Renumbering;
+import dev.keelson.client.internal.editing.log.SavedWork;
+import dev.keelson.protocol.ObjectSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Keeps the work in a session's file when a copy of the file has been saved first. */
+final class Copies {
+  private Copies() {}
+
+  /**
+   * Takes out an edit that the copy has saved, and those saved ones that rest on it. Their objects
+   * exist, and the other edits go on from there.
+   */
+  static List<Edit> discardSaved(SessionState state, RecordedEdit first) {
+    EditLog log = state.log;
+    Set<RecordedEdit> dropped = new LinkedHashSet<>();
+    Withdrawn withdrawn = new Withdrawn();
+    for (RecordedEdit edit : log.edits()) {
+      if (edit.equals(first) || (edit.isSavedByCopy() && withdrawn.support(edit))) {
+        dropped.add(edit);
+        withdrawn.add(edit);
+      }
+    }
+    EditLog next =
+        state.shared.runner.read(
+            log.cache,
+            view -> {
+              EditLog kept = new EditLog(log.cache);
+              SavedWork saved = new SavedWork();
+              Withdrawn affected = new Withdrawn();
+              for (RecordedEdit edit : log.edits()) {
+                if (dropped.contains(edit)) {
+                  saved.addSaved(edit);
+                  affected.add(edit);
+                } else if (affected.support(edit)) {
+                  kept.add(saved.revise(edit, view));
+                  saved.addKept(edit);
+                  affected.add(edit);
+                } else {
+                  kept.add(edit);
+                  saved.addKept(edit);
+                }
+              }
+              return kept;
+            });
+    state.replace(next, state.abandoned);
+    return List.copyOf(dropped);
+  }
+
+  /** Gives other ids to the new objects whose ids the copy has used. Both had them offline. */
+  static void moveTakenIds(SessionState state) {
+    List<Clash> clashes = state.findClashes();
+    if (clashes.stream().anyMatch(Clash::isSavedCopy)) {
+      throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
+    }
+    List<Clash> taken =
+        clashes.stream().filter(clash -> clash.type().equals(Clash.TAKEN_ID)).toList();
+    if (taken.isEmpty()) {
+      return;
+    }
+    List<RecordedEdit> edits = state.log.edits();
+    ObjectSet moved = ObjectSet.of(taken.stream().mapToLong(Clash::id).toArray());
+    if (!Renumbering.canMove(edits, moved) || mayMeanTheCopys(state, taken, moved)) {
+      throw new KeelsonException(
+          "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
+              .formatted(taken.getFirst().edit().label()));
+    }
+    Renumbering moves = Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state));
+    EditLog next = new EditLog(state.log.cache);
+    for (RecordedEdit each : edits) {
+      EditRevision edit = new EditRevision(each);
+      moves.apply(edit);
+      next.add(edit.toEdit());
+    }
+    state.replace(next, state.abandoned);
+    state.spareIds.clear();
+  }
+
+  /** An edit that has seen the copy's save may have come by one of these ids from there. */
+  private static boolean mayMeanTheCopys(SessionState state, List<Clash> taken, ObjectSet ids) {
+    long firstSave = taken.stream().mapToLong(Clash::currentVersion).min().orElseThrow();
+    return state.log.edits().stream()
+        .map(edit -> edit.objects)
+        .anyMatch(
+            objects -> objects.snapshot() >= firstSave && objects.readUnsaved().intersects(ids));
+  }
+}

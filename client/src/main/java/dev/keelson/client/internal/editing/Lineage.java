@@ -1,0 +1,40 @@
+package dev.keelson.client.internal.editing;
+
+import dev.keelson.client.internal.session.Caller;
+import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What a database was restored from, and which ids it can store, as its gateway describes it. */
+record Lineage(Reply.Described database) {
+  private static final Pattern SOURCE = Pattern.compile("database (\\p{XDigit}{16}) as of commit");
+
+  static Lineage ask(SessionState state) {
+    Caller caller = new Caller(state.shared.session, state.shared.fetcher.newDeadline());
+    return new Lineage(caller.call(state.log.cache, new Request.Describe(), Reply.Described.class));
+  }
+
+  /**
+   * Its own identity, and then those of the databases that restores have led from, latest first.
+   */
+  List<Long> identities() {
+    return Stream.concat(
+            Stream.of(database.identity()),
+            SOURCE
+                .matcher(database.source())
+                .results()
+                .map(match -> HexFormat.fromHexDigitsToLong(match.group(1))))
+        .toList();
+  }
+
+  /** Whether the id's page has been handed out or skipped, so that nobody will be given it. */
+  boolean hasPageOf(long id) {
+    int shard = Ids.shard(id);
+    return shard < database.nextPages().size()
+        && Ids.pageNumber(Ids.page(id)) < database.nextPages().get(shard);
+  }
+}

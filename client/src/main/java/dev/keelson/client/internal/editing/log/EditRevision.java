@@ -1,0 +1,118 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.txn.Footprint;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * A recorded edit taken apart, to be given other reads, ids or evidence without running its body.
+ */
+public final class EditRevision {
+  /** As the version of a read, it makes the read clash whatever the object's version is. */
+  static final long STALE = -1;
+
+  record Read(long version, long digest) {}
+
+  record Written(Write write, long replaced, long madeFrom) {}
+
+  final RecordedEdit original;
+  final Map<Long, Read> reads = new LinkedHashMap<>();
+  final Map<Long, Written> writes = new TreeMap<>();
+  final Map<Long, Write> bases = new TreeMap<>();
+  final Map<IndexId, IndexUse> indexes;
+  final Map<Long, Long> added;
+  final Map<Long, List<Long>> sumsRead;
+  final Set<Long> restsOn;
+  ObjectSet created;
+  ObjectSet readUnsaved;
+  ObjectSet nodes;
+  long snapshot;
+  long newestRead;
+  long seal;
+  boolean keepsBody = true;
+
+  public EditRevision(RecordedEdit edit) {
+    original = edit;
+    Footprint objects = edit.objects;
+    long[] digests = edit.evidence.digests();
+    for (int i = 0; i < objects.versions().length / 2; i++) {
+      reads.merge(
+          objects.versions()[2 * i],
+          new Read(
+              objects.versions()[2 * i + 1], digests.length == 0 ? Evidences.UNKNOWN : digests[i]),
+          (one, other) -> one.version <= other.version ? one : other);
+    }
+    for (int i = 0; i < objects.writes().size(); i++) {
+      Write write = objects.writes().get(i);
+      writes.put(write.id(), new Written(write, edit.replaced[i], edit.madeFrom[i]));
+    }
+    edit.evidence.bases().forEach(base -> bases.put(base.id(), base));
+    indexes = new LinkedHashMap<>(edit.indexes);
+    added = new LinkedHashMap<>(edit.added);
+    sumsRead = new HashMap<>(edit.sumsRead);
+    restsOn = new HashSet<>(objects.restsOn());
+    created = objects.created();
+    readUnsaved = objects.readUnsaved();
+    nodes = objects.nodes();
+    snapshot = objects.snapshot();
+    newestRead = objects.newestRead();
+    seal = edit.evidence.seal();
+  }
+
+  public void setSeal(long id) {
+    seal = id;
+  }
+
+  /** Makes it clash until the user accepts it, through a stale read of its seal. */
+  public void markUnverified() {
+    reads.put(seal, new Read(STALE, Evidences.UNKNOWN));
+  }
+
+  /** The result equals the original, so the application's references to that stay valid. */
+  public RecordedEdit toEdit() {
+    Footprint objects =
+        new Footprint(
+            snapshot,
+            writes.values().stream().map(Written::write).toList(),
+            created,
+            reads.entrySet().stream()
+                .flatMapToLong(read -> LongStream.of(read.getKey(), read.getValue().version))
+                .toArray(),
+            readUnsaved,
+            nodes,
+            Set.copyOf(restsOn),
+            newestRead,
+            original.objects.message());
+    RecordedEdit edit =
+        new RecordedEdit(
+            original.serial,
+            original.label(),
+            keepsBody ? original.body : null,
+            objects,
+            writes.values().stream().mapToLong(Written::replaced).toArray(),
+            writes.values().stream().mapToLong(Written::madeFrom).toArray(),
+            indexes,
+            added,
+            sumsRead,
+            original.growth,
+            keepsBody ? original.creations : Creations.NONE,
+            original.origin,
+            new Step.Evidence(
+                seal,
+                original.evidence.run(),
+                List.copyOf(bases.values()),
+                reads.values().stream().mapToLong(Read::digest).toArray()));
+    edit.identity = original.identity;
+    return edit;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keelson.client.internal.editing.log;
+
+import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
+
+import dev.keelson.client.View;
+import dev.keelson.client.internal.editing.log.EditRevision.Read;
+import dev.keelson.client.internal.editing.log.EditRevision.Written;
+import dev.keelson.client.internal.index.StoredSums;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.Write;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/**
+ * Gives edits the version numbers of another history, where the same number may mean another value.
+ * A read is current there if the object has the same value. Any other read clashes.
+ */
+public final class Rebase {
+  private Rebase() {}
+
+  public static List<EditRevision> onto(View present, List<RecordedEdit> edits) {
+    present.prefetch(
+        edits.stream().flatMapToLong(edit -> LongStream.of(edit.reads.toArray())).toArray());
+    List<EditRevision> revised = edits.stream().map(EditRevision::new).toList();
+    revised.forEach(edit -> compareReads(edit, present));
+    long now = present.commitNumber();
+    for (EditRevision edit : revised) {
+      edit.snapshot = Math.min(edit.snapshot, now);
+      edit.newestRead = now;
+    }
+    return revised;
+  }
+
+  /** The read of an object that should have a value with this digest. */
+  static Read read(View present, long id, long digest) {
+    BaseView view = (BaseView) present; // It may be a bucket of roots, which is no object.
+    long outer = view.viewLock.acquire();
+    try {
+      view.locate(id, BaseView.Need.VALUE);
+      boolean isSame = digest == Evidences.digest(view.at.exists() ? view.at.copyOfValue() : null);
+      return new Read(isSame ? view.at.number() : STALE, digest);
+    } finally {
+      view.viewLock.holder = outer;
+    }
+  }
+
+  private static void compareReads(EditRevision edit, View present) {
+    edit.reads.replaceAll((id, read) -> read(present, id, digestOf(edit, id, read)));
+    for (long sum : List.copyOf(edit.sumsRead.keySet())) {
+      if (edit.reads.get(sum) instanceof Read read
+          && read.digest() != Evidences.UNKNOWN
+          && read.digest() == Evidences.digestOfSum(sum, present::get)) {
+        List<Long> parts = StoredSums.partsIn(present.get(sum));
+        Objects.requireNonNull(edit.sumsRead.put(sum, parts)).forEach(edit.reads::remove);
+        edit.reads.put(sum, new Read(present.version(sum), read.digest()));
+        parts.forEach(
+            part -> edit.reads.put(part, new Read(present.version(part), Evidences.UNKNOWN)));
+      }
+    }
+    edit.writes.replaceAll(
+        (id, written) ->
+            new Written(
+                written.write(),
+                edit.reads.get(id) instanceof Read read ? read.version() : STALE,
+                written.madeFrom() == RecordedEdit.REPLACED
+                    ? RecordedEdit.REPLACED
+                    : RecordedEdit.NO_BASE));
+  }
+
+  /** A file of release 0.5.0 has no digests, but it has the values that its edits replaced. */
+  private static long digestOf(EditRevision edit, long id, Read read) {
+    if (read.digest() != Evidences.UNKNOWN) {
+      return read.digest();
+    } else if (read.version() == 0) {
+      return Evidences.digest(null);
+    } else if (read.version() != STALE
+        && edit.bases.get(id) instanceof Write base
+        && edit.writes.get(id) instanceof Written written
+        && read.version() >= written.replaced()) {
+      return Evidences.digest(base.kind() == Write.Kind.DELETE ? null : base.value());
+    }
+    return Evidences.UNKNOWN;
+  }
+}

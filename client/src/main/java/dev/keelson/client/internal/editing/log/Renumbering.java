@@ -1,0 +1,175 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.internal.editing.log.EditRevision.Read;
+import dev.keelson.client.internal.editing.log.EditRevision.Written;
+import dev.keelson.client.internal.index.Cut;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.StoredForms;
+import dev.keelson.client.internal.table.TableForms;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+
+/** Gives the objects of edits other ids, also in the references of typed values and in entries. */
+public final class Renumbering {
+  private final LongUnaryOperator newIds;
+  private final boolean reordersSets;
+
+  private Renumbering(LongUnaryOperator newIds, boolean reordersSets) {
+    this.newIds = newIds;
+    this.reordersSets = reordersSets;
+  }
+
+  /** For some objects that have never been committed. */
+  public static Renumbering ofNewObjects(ObjectSet moved, LongSupplier unusedIds) {
+    Map<Long, Long> ids = new HashMap<>();
+    moved.forEach(id -> ids.put(id, unusedIds.getAsLong()));
+    return new Renumbering(id -> ids.getOrDefault(id, id), false);
+  }
+
+  /** For committed objects too, so that the members of sets come in another order. */
+  static Renumbering ofAll(LongUnaryOperator newIds) {
+    return new Renumbering(newIds, true);
+  }
+
+  /**
+   * Whether all references to these new objects can be found. Plain bytes may hold an id in any
+   * form, but only those of an edit that created or used the object.
+   */
+  public static boolean canMove(List<RecordedEdit> edits, ObjectSet moved) {
+    return edits.stream()
+        .map(edit -> edit.objects)
+        .filter(
+            objects ->
+                objects.created().intersects(moved) || objects.readUnsaved().intersects(moved))
+        .flatMap(objects -> objects.writes().stream())
+        .map(Write::value)
+        .allMatch(value -> value.length == 0 || isTyped(value));
+  }
+
+  /** The edit loses its body, which knows the old ids. */
+  public void apply(EditRevision edit) {
+    edit.keepsBody = false;
+    edit.seal = idOf(edit.seal);
+    edit.created.forEach(
+        id -> {
+          if (idOf(id) != id) {
+            edit.reads.replace(id, new Read(0, Evidences.digest(null)));
+          }
+        });
+    edit.created = idsOf(edit.created);
+    edit.readUnsaved = idsOf(edit.readUnsaved);
+    edit.nodes = idsOf(edit.nodes);
+    rekey(edit.reads, this::idOf, read -> read);
+    rekey(
+        edit.writes,
+        this::idOf,
+        each -> new Written(relinked(each.write()), each.replaced(), each.madeFrom()));
+    rekey(edit.bases, this::idOf, this::relinked);
+    rekey(edit.added, this::idOf, amount -> amount);
+    rekey(edit.sumsRead, this::idOf, parts -> parts.stream().map(this::idOf).toList());
+    edit.indexes.replaceAll(
+        (index, use) -> renumbered(edit, use, index.type().equals(IndexId.SET)));
+    rekey(edit.indexes, index -> new IndexId(idOf(index.root()), index.type()), use -> use);
+  }
+
+  byte[] relinked(byte[] value) {
+    return isTyped(value) ? TableForms.installed().relink(value, this::idOf) : value;
+  }
+
+  private IndexUse renumbered(EditRevision edit, IndexUse old, boolean isSet) {
+    UnaryOperator<Object> keyOf = key -> isSet ? idOf((Long) key) : key;
+    IndexUse use = new IndexUse();
+    old.looked().forEach((key, id) -> use.looked().put(keyOf.apply(key), idOf(id)));
+    old.changed().forEach((key, id) -> use.changed().put(keyOf.apply(key), idOf(id)));
+    old.unseen()
+        .forEach(
+            (key, sight) ->
+                use.unseen()
+                    .put(
+                        keyOf.apply(key),
+                        new ShownEntries.Sight(
+                            idOf(sight.id()), sight.asOf(), sight.isForgotten())));
+    old.leaves().forEach((leaf, bytes) -> use.leaves().put(idOf(leaf), bytes));
+    List<EntryRead> scanned = old.scanned();
+    if (!isSet || !reordersSets) {
+      scanned.forEach(
+          read -> use.scanned().add(entryRead(read.range(), entriesOf(List.of(read), keyOf))));
+    } else if (coverAllKeys(scanned)) {
+      use.scanned().add(entryRead(KeyRange.ALL, entriesOf(scanned, keyOf)));
+    } else if (!scanned.isEmpty()) {
+      entriesOf(scanned, keyOf).forEach(use.looked()::putIfAbsent);
+      edit.markUnverified(); // No range of the new order has just the members of the old one.
+    }
+    return use;
+  }
+
+  private NavigableMap<Object, Long> entriesOf(
+      List<EntryRead> scanned, UnaryOperator<Object> keyOf) {
+    NavigableMap<Object, Long> entries = new TreeMap<>();
+    for (EntryRead read : scanned) {
+      for (int i = 0; i < read.found().size(); i++) {
+        entries.merge(keyOf.apply(read.found().key(i)), idOf(read.found().id(i)), Math::max);
+      }
+    }
+    return entries;
+  }
+
+  private static EntryRead entryRead(KeyRange range, NavigableMap<Object, Long> entries) {
+    Node.Builder found = new Node.Builder(0, entries.size());
+    entries.keySet().removeIf(key -> !range.contains(key));
+    entries.forEach(found::add);
+    return new EntryRead(range, found.build());
+  }
+
+  private static boolean coverAllKeys(List<EntryRead> scanned) {
+    Cut reached = Cut.FIRST;
+    for (KeyRange range :
+        scanned.stream()
+            .map(EntryRead::range)
+            .sorted(Comparator.comparing(KeyRange::from))
+            .toList()) {
+      if (range.from().compareTo(reached) <= 0 && range.to().compareTo(reached) > 0) {
+        reached = range.to();
+      }
+    }
+    return reached.equals(Cut.LAST);
+  }
+
+  private Write relinked(Write write) {
+    return new Write(idOf(write.id()), write.kind(), relinked(write.value()));
+  }
+
+  /** Numbers that are no object's id stay, such as those for no entry or a bucket of roots. */
+  private long idOf(long id) {
+    return BaseView.isObject(id) ? newIds.applyAsLong(id) : id;
+  }
+
+  private ObjectSet idsOf(ObjectSet ids) {
+    return ObjectSet.of(LongStream.of(ids.toArray()).map(this::idOf).toArray());
+  }
+
+  private static boolean isTyped(byte[] value) {
+    return StoredForms.ifInstalled().filter(forms -> !forms.typeOf(value).isEmpty()).isPresent();
+  }
+
+  private static <K, V> void rekey(
+      Map<K, V> map, UnaryOperator<K> keyOf, UnaryOperator<V> valueOf) {
+    Map<K, V> old = new LinkedHashMap<>(map);
+    map.clear();
+    old.forEach((key, value) -> map.put(keyOf.apply(key), valueOf.apply(value)));
+  }
+}

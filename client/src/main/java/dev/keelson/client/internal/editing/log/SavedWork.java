@@ -1,0 +1,106 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditRevision.Read;
+import dev.keelson.client.internal.editing.log.EditRevision.Written;
+import dev.keelson.client.internal.index.Changes;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What the edits that a copy of the file has saved made of each object and key, going through the
+ * log in order. A later edit that used this work comes to rest on the committed objects and entries
+ * instead, and clashes where those have other values.
+ */
+public final class SavedWork {
+  /** The objects and keys that a saved edit was the last to change. */
+  private final Map<Long, Write> objects = new HashMap<>();
+
+  private final Changes keys = new Changes();
+
+  /** Also has those that a kept edit has written since. */
+  private final PageMasks everWritten = new PageMasks();
+
+  private final Set<Long> serials = new HashSet<>();
+
+  public void addSaved(RecordedEdit edit) {
+    serials.add(edit.serial);
+    for (Write write : edit.objects.writes()) {
+      objects.put(write.id(), write);
+      everWritten.add(write.id());
+    }
+    edit.indexes.forEach((index, use) -> keys.of(index).putAll(use.changed()));
+  }
+
+  public void addKept(RecordedEdit edit) {
+    edit.objects.writes().forEach(write -> objects.remove(write.id()));
+    edit.indexes.forEach((index, use) -> use.changed().keySet().forEach(keys.of(index)::remove));
+  }
+
+  /** Returns the edit as it is without the saved ones so far. */
+  public RecordedEdit revise(RecordedEdit kept, View present) {
+    EditRevision edit = new EditRevision(kept);
+    edit.restsOn.removeIf(serials::contains);
+    PageMasks committed = new PageMasks();
+    for (long id : edit.readUnsaved.toArray()) {
+      if (objects.get(id) instanceof Write saved) {
+        committed.add(id);
+        restOn(edit, saved, present);
+      } else if (everWritten.contains(id) && kept.origin != Step.Origin.RESOLVED) {
+        edit.reads.remove(id); // The kept edit that wrote it first has that read.
+      }
+    }
+    edit.readUnsaved = edit.readUnsaved.without(committed.toSet());
+    edit.indexes.replaceAll(this::withSavedEntries);
+    edit.newestRead = present.commitNumber();
+    return edit.toEdit();
+  }
+
+  private static void restOn(EditRevision edit, Write saved, View present) {
+    long id = saved.id();
+    byte[] value = saved.kind() == Write.Kind.DELETE ? null : saved.value();
+    Written own = edit.writes.get(id);
+    boolean readsTotal = edit.sumsRead.containsKey(id);
+    if (own == null && !readsTotal && (IndexNodes.isNode(value) || IndexNodes.isOfSum(value))) {
+      return; // It used entries or made additions, which do not rest on the object's bytes.
+    }
+    Read read = Rebase.read(present, id, readsTotal ? Evidences.UNKNOWN : Evidences.digest(value));
+    edit.reads.put(id, read);
+    if (own != null) {
+      edit.writes.put(id, new Written(own.write(), read.version(), RecordedEdit.REPLACED));
+      edit.bases.putIfAbsent(id, value == null ? saved : new Write(id, Write.Kind.PUT, value));
+    }
+  }
+
+  private IndexUse withSavedEntries(IndexId index, IndexUse use) {
+    Map<Object, Long> saved = keys.of(index);
+    NavigableMap<Object, Long> looked = new TreeMap<>(use.looked());
+    looked.replaceAll(saved::getOrDefault);
+    List<EntryRead> scanned = new ArrayList<>();
+    for (EntryRead read : use.scanned()) {
+      Node then = read.found();
+      Node.Builder found = new Node.Builder(0, then.size());
+      for (int i = 0; i < then.size(); i++) {
+        long id = saved.getOrDefault(then.key(i), then.id(i));
+        if (id != Entry.NONE) {
+          found.add(then.key(i), id);
+        }
+      }
+      scanned.add(new EntryRead(read.range(), found.build()));
+    }
+    return new IndexUse(looked, scanned, use.unseen(), use.changed(), use.leaves());
+  }
+}
