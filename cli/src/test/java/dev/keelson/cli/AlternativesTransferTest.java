@@ -10,11 +10,21 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
+import dev.keelson.objects.Sum;
+import dev.keelson.objects.Table;
+import dev.keelson.protocol.Limits;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,6 +32,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
   record Pipe(int bore) {}
+
+  record Group(Set<Ref<Pipe>> members) {}
+
+  record Deck(
+      Ref<Group> group,
+      Index<String, Pipe> tags,
+      RefSet<Pipe> pipes,
+      RefSet<Pipe> scrap,
+      Sum weight) {}
 
   @Test
   void aRestoredOneHasTheClashesThatItHadAndCanBeMerged() throws IOException {
@@ -72,9 +91,9 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  void anImportedOneCanOnlyBeDropped() throws IOException {
+  void oneThatWasNotCarriedOverCanOnlyBeDropped() throws IOException {
     Cluster original = cluster(1);
-    connect(original.options()).alternative("trial").write("create", tx -> tx.create(VALUE));
+    makeTooLarge(connect(original.options()).alternative("trial"));
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, original.at()).succeeds();
     Cluster other = cluster(1);
@@ -100,13 +119,16 @@ class AlternativesTransferTest extends RestoreFixture {
     keelson("import", "--replace-roots", export, cluster.at()).succeeds();
 
     assertThat(db.viewAlternative("trial").edits()).hasSize(1);
+    assertThat(db.alternatives())
+        .extracting(Alternative::name)
+        .containsExactly("trial", "trial (2)", "trial (3)");
   }
 
   @Test
   void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
     Cluster cluster = cluster(1);
     Database db = connect(cluster.options());
-    db.alternative("trial").write("create", tx -> tx.create(VALUE));
+    makeTooLarge(db.alternative("trial"));
     EditingSession merged = db.alternative("merged");
     merged.write("create", tx -> tx.create(VALUE));
     merged.save();
@@ -125,15 +147,150 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KeelsonException.class)
   void anImportedOneHasItsEdits() throws IOException {
     Cluster original = cluster(1);
     connect(original.options()).alternative("trial").write("create", tx -> tx.create(VALUE));
-    Path export = scratch.resolve("export.jsonl");
-    keelson("export", export, original.at()).succeeds();
-    Cluster other = cluster(1);
-    keelson("import", export, other.at()).succeeds();
 
-    assertThat(connect(other.options()).viewAlternative("trial").edits()).hasSize(1);
+    assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KeelsonException.class)
+  void aVeryLargeOneIsCarriedOverToo() throws IOException {
+    Cluster original = cluster(1);
+    makeTooLarge(connect(original.options()).alternative("trial"));
+
+    assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
+        .hasSize(1);
+  }
+
+  @Test
+  void anImportedOneHasTheClashesThatItHadAndMergesIntoTheImportedObjects() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    List<Ref<Pipe>> pipes =
+        db.update(
+            tx -> IntStream.range(0, 600).mapToObj(bore -> tx.create(new Pipe(bore))).toList());
+    db.write(
+        tx -> {
+          Deck deck =
+              new Deck(
+                  tx.create(new Group(Set.copyOf(pipes.subList(3, 9)))),
+                  tx.createIndex(String.class, Pipe.class),
+                  tx.createSet(Pipe.class),
+                  tx.createSet(Pipe.class),
+                  tx.createSum());
+          deck.tags.put(tx, "first", pipes.get(1));
+          pipes.forEach(pipe -> deck.pipes.add(tx, pipe));
+          pipes.forEach(pipe -> deck.scrap.add(tx, pipe));
+          deck.weight.add(tx, 7);
+          tx.raw().setRoot("deck", tx.create(deck).id());
+        });
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      trial.write(
+          "route",
+          tx -> {
+            Deck deck = deckIn(tx);
+            Ref<Pipe> pipe = tx.create(new Pipe(1000 + (int) deck.pipes.stream(tx).count()));
+            deck.pipes.add(tx, pipe);
+            deck.pipes.remove(tx, pipes.get(0));
+            deck.tags.put(tx, "new", pipe);
+            deck.weight.add(tx, deck.weight.get(tx));
+            tx.put(deck.group, new Group(Set.of(pipe, pipes.get(2))));
+            tx.raw().setRoot("newest", pipe.id());
+          });
+      trial.write(
+          "widen",
+          tx ->
+              tx.modify(
+                  deckIn(tx).tags.get(tx, "first").orElseThrow(),
+                  pipe -> new Pipe(pipe.bore + 2000)));
+      trial.write("tidy", tx -> deckIn(tx).scrap.delete(tx));
+    }
+    db.write(tx -> tx.put(pipes.get(1), new Pipe(21)));
+
+    Keelson imported = Keelson.of(connect(transferred(transferred(original)).options()));
+    ObjectEditingSession trial = imported.alternative("trial");
+    assertThat(trial.clashes()).extracting(clash -> clash.edit().label()).containsExactly("widen");
+    trial.resolve(
+        trial.clashes().getFirst(),
+        Pipe.class,
+        (base, mine, theirs) -> new Pipe(theirs.bore + mine.bore - base.bore));
+    trial.save();
+    imported.read(
+        view -> {
+          Deck deck = deckIn(view);
+          assertThat(deck.pipes.stream(view).map(pipe -> view.get(pipe).bore))
+              .hasSize(600)
+              .contains(1600, 2021)
+              .doesNotContain(0);
+          assertThat(view.get(deck.group).members)
+              .extracting(pipe -> view.get(pipe).bore)
+              .containsOnly(2, 1600);
+          assertThat(view.raw().root("newest"))
+              .hasValue(deck.tags.get(view, "new").orElseThrow().id());
+          assertThat(view.raw().roots()).containsOnlyKeys("deck", "newest", "keelson.alternatives");
+          return assertThat(deck.weight.get(view)).isEqualTo(14);
+        });
+  }
+
+  @Test
+  void anImportedOneKeepsItsTablesAndAsksAboutItsQueries() throws IOException {
+    record Lists(Table<Pipe> stock, Table<Pipe> spares) {}
+    KeyIndex<Pipe, Integer> byBore = KeyIndex.of(Pipe.class, "bore", Integer.class).unique();
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class, byBore));
+    Ref<Pipe> first = db.update(tx -> stock.create(tx, new Pipe(1)));
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      trial.write("widen", tx -> tx.put(first, new Pipe(2)));
+      trial.write(
+          "list",
+          tx -> {
+            Table<Pipe> spares = tx.createTable(Pipe.class, byBore);
+            spares.create(tx, new Pipe(30));
+            tx.raw().setRoot("lists", tx.create(new Lists(stock, spares)).id());
+          });
+      trial.write("count", tx -> stock.create(tx, new Pipe(10 + (int) stock.all(tx).count())));
+    }
+
+    Cluster other = transferred(transferred(original));
+    Keelson imported = Keelson.of(connect(other.options()));
+    ObjectEditingSession trial = imported.alternative("trial");
+    assertThat(trial.clashes())
+        .extracting(clash -> clash.edit() + ": " + clash.type())
+        .containsExactly("count: Unverified");
+    trial.keepMine(trial.clashes().getFirst());
+    trial.save();
+    assertThat(
+            imported.<Boolean>read(
+                view -> {
+                  Lists lists =
+                      view.get(Ref.of(Lists.class, view.raw().root("lists").orElseThrow()));
+                  return Stream.of(
+                          lists.stock.find(view, byBore, 2),
+                          lists.stock.find(view, byBore, 11),
+                          lists.spares.find(view, byBore, 30))
+                      .allMatch(Optional::isPresent);
+                }))
+        .isTrue();
+    keelson("check", other.at()).succeeds();
+  }
+
+  private static Deck deckIn(ObjectView view) {
+    return view.get(Ref.of(Deck.class, view.raw().root("deck").orElseThrow()));
+  }
+
+  private static void makeTooLarge(EditingSession alternative) {
+    alternative.write("scan", tx -> tx.create(new byte[Limits.OBJECT_BYTES]));
+  }
+
+  private Cluster transferred(Cluster from) throws IOException {
+    Path export = Files.createTempDirectory(scratch, "export").resolve("export.jsonl");
+    keelson("export", export, from.at()).succeeds();
+    Cluster to = cluster(1);
+    keelson("import", export, to.at()).succeeds();
+    return to;
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.objects.Document;
@@ -8,12 +9,10 @@ import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 0.5.0's import took a field {@code @table} that names no table for an ordinary one. */
 class ForeignTableFieldTest {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anExportWithSuchAFieldCanBeImported(@TempDir Path folder) {
     Path file = folder.resolve("ship.jsonl");
     byte[] row =
@@ -24,6 +23,8 @@ class ForeignTableFieldTest {
       keelson("export", file, "--cluster", source.addresses().getFirst()).succeeds();
 
       keelson("import", file, "--cluster", target.addresses().getFirst()).succeeds();
+      assertThat(target.connect().<byte[]>read(view -> view.get(view.root("row").orElseThrow())))
+          .isEqualTo(row);
     }
   }
 }

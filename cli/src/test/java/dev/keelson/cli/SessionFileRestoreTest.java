@@ -8,6 +8,8 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.client.internal.work.WorkFile;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectTransaction;
@@ -18,6 +20,7 @@ import dev.keelson.objects.Sum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -175,6 +178,52 @@ class SessionFileRestoreTest extends RestoreFixture {
 
     db.edit(file).save();
     assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(5);
+  }
+
+  @Test
+  void anEditOfAnEarlierReleaseIsSavedOnlyOnceTheUserHasAcceptedIt() throws IOException {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("widen", tx -> tx.put(zone.main, new Pipe(5)));
+    }
+    stripToFormat1();
+
+    Cluster target = restored(original, backup(original));
+    Keelson restored = Keelson.of(connect(target.options()));
+    ObjectEditingSession session = restored.edit(file);
+    assertThat(session.clashes()).extracting(Clash::type).containsExactly(Clash.UNVERIFIED);
+    assertThatThrownBy(session::save).hasMessageContaining("still wanted");
+    session.keepMine(session.clashes().getFirst());
+    session.save();
+    assertThat(restored.<Pipe>read(view -> view.get(zone.main)).bore).isEqualTo(5);
+    keelson("check", target.at()).succeeds();
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, target.at()).succeeds();
+    assertThat(export).content().doesNotContain("keelson.seals", "\"bytes\"");
+  }
+
+  /** Takes out the runs and digests, which release 0.5.0 did not store. */
+  private void stripToFormat1() {
+    List<Step> steps = new ArrayList<>();
+    try (WorkFile work = WorkFile.open(file, steps::add)) {
+      Step step = steps.stream().filter(each -> !each.edits().isEmpty()).findFirst().orElseThrow();
+      Step.Edit edit = step.edits().getFirst();
+      Step.Evidence old =
+          new Step.Evidence(edit.evidence().seal(), 0, edit.evidence().bases(), new long[0]);
+      work.rewrite(with(step, "edits", List.of(with(edit, "evidence", old))));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // It calls the constructor of the record's own class.
+  private static <R extends Record> R with(R record, String field, Object value) {
+    try {
+      List<Object> values = new ArrayList<>();
+      for (var each : record.getClass().getRecordComponents()) {
+        values.add(each.getName().equals(field) ? value : each.getAccessor().invoke(record));
+      }
+      return (R) record.getClass().getConstructors()[0].newInstance(values.toArray());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static Zone createZone(ObjectTransaction tx) {

@@ -77,6 +77,9 @@ final class Block {
   boolean isExport;
   boolean hasEnd;
 
+  /** The first line that has the field for a table, but no reference in it. */
+  long strayMarkLine = NONE;
+
   private final Map<String, Name> byText = new HashMap<>();
   private final LineReader reader;
   private long nameChars;
@@ -177,7 +180,9 @@ final class Block {
     int offset = templates.size();
     int reference = references.size();
     ImportJournal.checkMayCopy(document);
-    TableLines.normalizeMark(document);
+    if (!TableLines.normalizeMark(document) && strayMarkLine == NONE) {
+      strayMarkLine = lastLine;
+    }
     Template.write(lastLine, document, references::add, templates);
     Name name = name(id);
     define(name, Graph.kindOf(name.index, document), offset, reference);

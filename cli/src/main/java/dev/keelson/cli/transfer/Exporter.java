@@ -2,13 +2,16 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Writes one snapshot, or a selection from it, as the lines that import reads or as CSV. */
 public final class Exporter {
@@ -82,16 +85,22 @@ public final class Exporter {
     IdSet written = new IdSet(scratch);
     IdSet otherTypes = new IdSet(scratch);
     IdSet referenced = new IdSet(scratch);
-    Map<String, Long> roots = selected.roots();
+    Map<String, Long> roots = new LinkedHashMap<>(selected.roots());
+    var alternatives =
+        new CarriedAlternatives(
+            snapshot, selected.isAll() ? roots.getOrDefault(ReservedRoots.ALTERNATIVES, 0L) : 0);
+    roots.putAll(alternatives.roots());
     try (LineWriter writer = new LineWriter(output, referenced::add)) {
       // The header waits for the first object, so that an unknown type writes nothing.
       selected.forEach(
           "Exported",
           (id, bytes) -> {
-            if (objects++ == 0) {
+            if (alternatives.leavesOut(id)) {
+              return;
+            } else if (objects++ == 0) {
               writer.header(snapshot.commitNumber());
             }
-            plainObjects += writer.object(id, bytes) ? 0 : 1;
+            plainObjects += writer.object(id, alternatives.asExported(id, bytes)) ? 0 : 1;
             written.add(id);
           },
           otherTypes::add);
@@ -110,7 +119,7 @@ public final class Exporter {
         leftOut,
         roots.size(),
         snapshot.commitNumber(),
-        selected.omissions());
+        Stream.concat(alternatives.omissions().stream(), selected.omissions().stream()).toList());
   }
 
   /**

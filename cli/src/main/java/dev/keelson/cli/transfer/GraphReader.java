@@ -125,6 +125,9 @@ final class GraphReader {
       }
       isExport = block.isExport;
     }
+    if (!isExport && block.strayMarkLine != Block.NONE) {
+      throw LineReader.error(block.strayMarkLine, TableLines.BAD_MARK);
+    }
     for (Block.Root root : block.roots) {
       if (roots.put(root.name(), totals.references + root.reference()) != null) {
         throw LineReader.error(root.line(), "the root \"" + root.name() + "\" is set twice");

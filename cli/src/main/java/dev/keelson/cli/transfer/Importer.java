@@ -10,6 +10,7 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,6 +112,7 @@ public final class Importer {
     Loader loader = new Loader(graph, layout, pages, journal, reporter);
     return graph.roots().entrySet().stream()
         .filter(root -> !root.getKey().equals(ReservedRoots.ALTERNATIVES))
+        .filter(root -> !root.getKey().startsWith(AlternativeLine.ROOT))
         .allMatch(root -> view.root(root.getKey()).orElse(0) == loader.idOf(root.getValue()));
   }
 
@@ -135,16 +137,26 @@ public final class Importer {
                 .formatted(layout.startOf(stored)));
       }
       load(loader, stored, layout.batches());
+      var carried = new ImportedAlternatives((Client) database, graph, loader::idOf);
       complete = true;
       journal.complete(
           tx -> {
             checkRootsAreFree(tx, graph);
-            // The file's alternatives are of no use, so they must not displace the database's own.
+            // The file's directory has only names, so it must not displace the database's own.
             OptionalLong alternatives = tx.root(ReservedRoots.ALTERNATIVES);
-            graph.roots().forEach((name, object) -> tx.setRoot(name, loader.idOf(object)));
+            graph
+                .roots()
+                .forEach(
+                    (name, object) -> {
+                      if (!name.startsWith(AlternativeLine.ROOT)) {
+                        tx.setRoot(name, loader.idOf(object));
+                      }
+                    });
             alternatives.ifPresent(id -> tx.setRoot(ReservedRoots.ALTERNATIVES, id));
+            carried.addIn(tx);
             tx.setMessage("Set the roots of an import");
           });
+      carried.renamed().forEach(notes);
     } catch (InDoubtException doubt) {
       Outcome outcome = complete ? settle(doubt) : new Outcome.Aborted();
       if (outcome instanceof Outcome.Unknown) {
@@ -271,6 +283,7 @@ public final class Importer {
     for (String name : graph.roots().keySet()) {
       if (!replaceRoots
           && !name.equals(ReservedRoots.ALTERNATIVES)
+          && !name.startsWith(AlternativeLine.ROOT)
           && view.root(name).isPresent()) {
         throw new CommandException(
             "The root \"" + name + "\" exists. Rename it in the file, or give --replace-roots.");

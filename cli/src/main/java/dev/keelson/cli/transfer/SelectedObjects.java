@@ -10,7 +10,6 @@ import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
-import dev.keelson.client.internal.work.ExportedAlternatives;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.io.IOException;
@@ -34,7 +33,6 @@ final class SelectedObjects {
 
   private static final int TYPES_TO_SUGGEST = 20;
 
-  private final Snapshot snapshot;
   private final Selection selection;
   private final Reporter reporter;
   private final Consumer<Snapshot.Visitor> candidates;
@@ -47,7 +45,6 @@ final class SelectedObjects {
       Database database, Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
       throws IOException {
     UnfinishedRestore.refuse(snapshot);
-    this.snapshot = snapshot;
     this.selection = selection;
     this.reporter = reporter;
     String root = selection.root();
@@ -88,6 +85,10 @@ final class SelectedObjects {
       roots = Map.of(root, id.getAsLong());
       candidates = new Reachable(snapshot, id.getAsLong(), scratch, reporter)::scan;
     }
+  }
+
+  boolean isAll() {
+    return selection.root() == null && selection.type() == null;
   }
 
   /** The roots that belong in the export. That of one type has none. */
@@ -137,10 +138,6 @@ final class SelectedObjects {
       TableDefinition table = TableForms.installed().definitions().decode(stored);
       omissions.addAll(Omissions.ofTable(id, table));
       return table.detached().encode();
-    } else if (id == roots.getOrDefault(ReservedRoots.ALTERNATIVES, 0L)) {
-      byte[] directory = ExportedAlternatives.withoutEnded(snapshot, id, stored);
-      omissions.addAll(Omissions.ofAlternatives(directory));
-      return directory;
     }
     return stored;
   }

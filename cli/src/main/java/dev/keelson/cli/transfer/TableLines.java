@@ -19,16 +19,25 @@ final class TableLines {
 
   private TableLines() {}
 
-  /** Gives the field that names a table, if there is one, the form of a mark, or refuses it. */
-  static void normalizeMark(Document document) {
+  /**
+   * Gives the field that names a table, if there is one, the form of a mark, or refuses it. Returns
+   * false if it holds no reference at all. In an export, that was an ordinary field.
+   */
+  static boolean normalizeMark(Document document) {
     JsonNode mark = document.fields().path(Membership.FIELD);
     if (mark instanceof ArrayNode tables
         && tables.size() <= 1
         && tables.valueStream().allMatch(Document::isReference)) {
       document.fields().set(Membership.FIELD, Document.list().addAll(tables));
-    } else if (!mark.isMissingNode()) {
+      return true;
+    } else if (holdsReference(mark)) {
       throw new IllegalArgumentException(BAD_MARK);
     }
+    return mark.isMissingNode();
+  }
+
+  private static boolean holdsReference(JsonNode node) {
+    return Document.isReference(node) || node.valueStream().anyMatch(TableLines::holdsReference);
   }
 
   /** Whether these are a member or a part of a table, which must never be loaded as plain bytes. */

@@ -213,6 +213,11 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     return inOneHistory(cache -> keptSessions.viewAlternative(name));
   }
 
+  /** For an import, which adds alternatives in a transaction of its own. */
+  public Alternatives alternativesIn(Tx tx) {
+    return new Alternatives(transactions, tx.cache);
+  }
+
   @Override
   public List<Alternative> alternatives() {
     return inOneHistory(cache -> new Alternatives(transactions, cache).list());

@@ -5,7 +5,6 @@ import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.WholeBuckets;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +27,8 @@ final class Replay implements Consumer<Step> {
 
   @Override
   public void accept(Step step) {
-    if (step.clears()) {
-      edits.clear();
-    }
-    Arrays.stream(step.dropped()).forEach(edits::remove);
-    for (Step.Edit edit : step.edits()) {
-      edits.put(edit.serial(), new Found(edit, step.basis().getFirst().identity()));
-      state.lastSerial = Math.max(state.lastSerial, edit.serial());
-    }
+    step.applyTo(edits, edit -> new Found(edit, step.basis().getFirst().identity()));
+    step.edits().forEach(edit -> state.lastSerial = Math.max(state.lastSerial, edit.serial()));
     state.abandoned.addAll(step.abandoned());
     state.shownVersions.load(step.shown().objects());
     loadShownBuckets(step.shown().objects());

@@ -100,7 +100,11 @@ final class SessionState {
             named.id(),
             named.versionRead(),
             named.currentVersion(),
-            named.isSavedCopy() ? SAVED_FROM_A_COPY : advice.formatted(named.edit().label()))
+            named.isSavedCopy()
+                ? SAVED_FROM_A_COPY
+                : named.type().equals(Clash.UNVERIFIED)
+                    ? named + ", and then keep or discard it."
+                    : advice.formatted(named.edit().label()))
         .naming(named.type(), named.key(), named.author());
   }
 

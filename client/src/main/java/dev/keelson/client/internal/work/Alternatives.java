@@ -16,6 +16,7 @@ import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import java.util.ArrayList;
@@ -31,12 +32,13 @@ import org.jspecify.annotations.Nullable;
  * The alternatives of one database. One root leads to a {@link Directory}, and that to each one's
  * {@link Head}. A root for each would clash with every session that has read a root in its bucket.
  *
- * <p>They are plain bytes, in which an import cannot renumber ids. So the directory lies alone in
- * the last slot of a page, and holds its own id. A restore keeps that, and no import does.
+ * <p>An export of 0.5.0 has them as plain bytes, in which an import cannot renumber ids. So the
+ * directory lies alone in the last slot of a page, and holds its own id. A restore keeps that, and
+ * no import does.
  */
 public final class Alternatives {
   private static final String ROOT = ReservedRoots.ALTERNATIVES;
-  private static final long IMPORTED = 0;
+  static final long IMPORTED = 0;
   private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
 
@@ -185,6 +187,25 @@ public final class Alternatives {
     return true;
   }
 
+  /** Adds one from an export, and returns its name. That gains a number if another has it. */
+  public String addImported(Tx tx, String name, String writer, List<Step.Edit> edits) {
+    Roots.checkName("An alternative's", name);
+    Map<String, Long> heads = heads(tx);
+    String free = name;
+    for (int number = 2; heads.containsKey(free); number++) {
+      String suffix = " (" + number + ")";
+      int end = Math.min(name.length(), Limits.NAME_CHARS - suffix.length());
+      free =
+          name.substring(0, Character.isHighSurrogate(name.charAt(end - 1)) ? end - 1 : end)
+              + suffix;
+    }
+    long head = createAlone(tx, new Head(0, writer, edits.size(), new long[0], 0).encode());
+    heads.put(free, head);
+    store(tx, heads);
+    new StoredAlternative(this, free, head).replaceSteps(tx, ExportedAlternatives.encode(edits));
+    return free;
+  }
+
   /** Creates an object where {@link WriteGuard} suspects one without having its value. */
   long createAlone(Tx tx, byte[] value) {
     long id = Ids.of(shared.takeEmptyPage(cache), WriteGuard.SLOT_OF_LARGE_VALUES);
@@ -219,7 +240,7 @@ public final class Alternatives {
   }
 
   /** By name, the id of each head that exists, or {@link #IMPORTED}. */
-  private static Map<String, Long> heads(View view) {
+  static Map<String, Long> heads(View view) {
     Map<String, Long> heads = new TreeMap<>();
     long id = view.root(ROOT).orElse(0);
     if (view.get(id) instanceof byte[] stored) {

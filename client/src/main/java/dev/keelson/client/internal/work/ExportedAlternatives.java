@@ -1,34 +1,91 @@
 package dev.keelson.client.internal.work;
 
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.work.Alternatives.Directory;
 import dev.keelson.client.internal.work.Alternatives.Named;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 
-/** The directory of alternatives as an export carries it. Only its names mean anything there. */
+/** Alternatives as an export reads them, and as an import stores them. */
 public final class ExportedAlternatives {
   private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
 
+  /** One alternative, and the objects that hold it. */
+  public record Found(String name, String writer, long head, List<Long> pieces) {
+    /** Empty if it is damaged, or of a later format. */
+    public Optional<List<Step.Edit>> edits(View view) {
+      Output steps = new Output();
+      for (byte[] piece : view.getMany(pieces.stream().mapToLong(id -> id).toArray())) {
+        if (piece == null || piece.length < WorkFormat.BYTES) {
+          return Optional.empty();
+        }
+        steps.append(piece, WorkFormat.BYTES, piece.length - WorkFormat.BYTES);
+      }
+      try {
+        return Optional.of(decode(name, steps.toArray()));
+      } catch (KeelsonException unreadable) {
+        return Optional.empty();
+      }
+    }
+  }
+
   private ExportedAlternatives() {}
 
-  /** A stored directory without the entries that merged and dropped alternatives have left. */
-  public static byte[] withoutEnded(View view, long id, byte[] stored) {
-    if (namesIn(stored).isEmpty()) {
-      return stored;
+  /** Those that a stored directory leads to. */
+  public static List<Found> in(View view, byte[] directory) {
+    List<Found> all = new ArrayList<>();
+    if (!namesIn(directory).isEmpty()) {
+      Alternatives.heads(view)
+          .forEach(
+              (name, headId) -> {
+                if (headId != Alternatives.IMPORTED
+                    && Alternatives.head(view, headId) instanceof Alternatives.Head head) {
+                  all.add(
+                      new Found(
+                          name,
+                          head.writer(),
+                          headId,
+                          LongStream.of(head.chunks()).boxed().toList()));
+                }
+              });
     }
-    Directory directory = DIRECTORY.decode(WorkFormat.skip(stored));
-    Set<Long> heads = Alternatives.namesByHead(id, stored).keySet();
-    List<Named> live =
-        directory.entries().stream()
-            .filter(entry -> !heads.contains(entry.head()) || view.get(entry.head()) != null)
+    return all;
+  }
+
+  /**
+   * A directory that has only the names of the alternatives that exist and are not carried over.
+   */
+  public static byte[] without(View view, byte[] directory, Set<String> carried) {
+    if (namesIn(directory).isEmpty()) {
+      return directory;
+    }
+    List<Named> left =
+        Alternatives.heads(view).keySet().stream()
+            .filter(name -> !carried.contains(name))
+            .map(name -> new Named(name, Alternatives.IMPORTED))
             .toList();
     Output out = WorkFormat.begin();
-    DIRECTORY.write(new Directory(directory.ownId(), live), out);
+    DIRECTORY.write(new Directory(0, left), out);
     return out.toArray();
+  }
+
+  public static byte[] encode(List<Step.Edit> edits) {
+    return Step.CODEC.encode(Step.of(edits));
+  }
+
+  public static List<Step.Edit> decode(String name, byte[] steps) {
+    Map<Long, Step.Edit> edits = new LinkedHashMap<>();
+    Alternatives.decode(name, steps, step -> step.applyTo(edits, edit -> edit));
+    return List.copyOf(edits.values());
   }
 
   /** The names that these bytes list, or none if they are no directory. */

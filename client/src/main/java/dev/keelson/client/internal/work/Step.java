@@ -4,7 +4,10 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Write;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +172,22 @@ public record Step(
       long asOf,
       boolean isForgotten,
       @Since(FormatVersion.V0_6) @Nullable Range occupied) {}
+
+  /** Changes a session's edits, which are in order and by serial number, as this step does. */
+  public <T> void applyTo(Map<Long, T> session, Function<Edit, T> convert) {
+    if (clears) {
+      session.clear();
+    }
+    Arrays.stream(dropped).forEach(session::remove);
+    edits.forEach(edit -> session.put(edit.serial, convert.apply(edit)));
+  }
+
+  /** One that holds just these edits, with version numbers that count for nothing. */
+  static Step of(List<Edit> edits) {
+    return new Step(
+            List.of(), 0, true, new long[0], edits, ObjectSet.EMPTY, 0, 0, null, Shown.NOTHING)
+        .ofNoDatabase();
+  }
 
   /** The same, with version numbers that count for nothing in any database. */
   Step ofNoDatabase() {

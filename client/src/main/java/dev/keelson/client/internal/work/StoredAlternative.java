@@ -180,6 +180,11 @@ public final class StoredAlternative implements StepStore {
     } catch (MalformedException e) {
       throw Alternatives.unreadable(name, e);
     }
+    replaceSteps(tx, steps);
+  }
+
+  /** Leaves it without a writer. */
+  void replaceSteps(Transaction tx, byte[] steps) {
     Head head = head(tx);
     long[] chunks = replaceFrom(tx, head, 0, steps);
     tx.put(id, new Head(0, head.writer(), head.edits(), chunks, 0).encode());

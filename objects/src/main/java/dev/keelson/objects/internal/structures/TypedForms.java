@@ -108,7 +108,8 @@ public final class TypedForms implements TableForms {
 
   @Override
   public byte[] relink(byte[] value, LongUnaryOperator ids) {
-    if (LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
+    if (!Membership.isInternal(value)
+        && LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
       return value;
     } else if (ForeignCbor.firstLoss(value) instanceof Loss loss) {
       throw new WrongTypeException("Cannot copy a " + storedType(value) + ": " + loss.explain());

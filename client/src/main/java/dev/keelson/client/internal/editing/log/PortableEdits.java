@@ -1,0 +1,146 @@
+package dev.keelson.client.internal.editing.log;
+
+import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.editing.log.EditRevision.Read;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An alternative's edits as an export carries them. An import gives them new ids, and keeps their
+ * clashes: a read is current there if the imported object, with its old ids put back, is what it
+ * read.
+ *
+ * @param ids all that the edits, and the objects that they read, refer to
+ */
+public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
+  /** As a digest: the read was current, of an object that an import stores in another form. */
+  private static final long REBUILT = 4;
+
+  /**
+   * Empty if an edit writes what an import could not translate: a committed table's own objects, a
+   * whole bucket of roots, or references in CBOR that Keelson cannot write.
+   *
+   * @param unusedId one that the export has no object for
+   */
+  public static Optional<PortableEdits> of(View snapshot, List<Step.Edit> stored, long unusedId) {
+    WholeBuckets buckets = new WholeBuckets();
+    List<RecordedEdit> loaded = new ArrayList<>();
+    stored.forEach(edit -> loaded.add(StoredEdits.load(buckets.convert(edit, null))));
+    Set<Long> ids = new TreeSet<>();
+    Renumbering trial =
+        Renumbering.ofAll(
+            id -> {
+              ids.add(id);
+              return id ^ 1;
+            });
+    List<Step.Edit> edits = new ArrayList<>();
+    for (EditRevision edit : Rebase.onto(snapshot, loaded)) {
+      if (edit.writes.values().stream().anyMatch(each -> !isPortable(each.write(), snapshot))) {
+        return Optional.empty();
+      }
+      edit.seal = edit.seal == 0 ? unusedId : edit.seal;
+      dropWhatIsNotExported(edit, snapshot);
+      edit.reads.replaceAll((id, read) -> exported(read, snapshot.get(id), trial));
+      edits.add(StoredEdits.store(edit.toEdit()));
+      try {
+        trial.apply(new EditRevision(edit.toEdit()));
+      } catch (KeelsonException foreignCbor) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new PortableEdits(edits, List.copyOf(ids)));
+  }
+
+  /**
+   * The edits for the importing database, to be compared by value when they are opened.
+   *
+   * @param imported has the objects as the import stored them
+   * @param newIds one for each of {@link #ids}
+   */
+  public List<Step.Edit> renumbered(View imported, List<Long> newIds) {
+    Renumbering forth = between(ids, newIds);
+    Renumbering back = between(newIds, ids);
+    List<Step.Edit> renumbered = new ArrayList<>();
+    for (Step.Edit stored : edits) {
+      EditRevision edit = new EditRevision(StoredEdits.load(stored));
+      forth.apply(edit);
+      imported.prefetch(edit.reads.keySet().stream().mapToLong(id -> id).toArray());
+      edit.reads.replaceAll(
+          (id, read) ->
+              imported.get(id) instanceof byte[] value
+                      && (read.digest() == REBUILT
+                          || read.digest() == Evidences.digest(relinked(value, back)))
+                  ? new Read(STALE, Evidences.digest(value))
+                  : read);
+      renumbered.add(StoredEdits.store(edit.toEdit()));
+    }
+    return renumbered;
+  }
+
+  private static boolean isPortable(Write write, View snapshot) {
+    return BaseView.isObject(write.id()) && !Membership.isInternal(snapshot.get(write.id()));
+  }
+
+  /** An import builds the indexes of tables anew, under keys that hold the new ids. */
+  private static void dropWhatIsNotExported(EditRevision edit, View snapshot) {
+    Predicate<IndexId> isOfTable = index -> index.type().equals(IndexId.TABLE);
+    boolean readsBuckets = edit.reads.keySet().removeIf(id -> !BaseView.isObject(id));
+    if (readsBuckets
+        || edit.indexes.entrySet().stream()
+            .anyMatch(use -> isOfTable.test(use.getKey()) && use.getValue().canClash())) {
+      edit.markUnverified();
+    }
+    edit.indexes.keySet().removeIf(isOfTable);
+    edit.reads
+        .keySet()
+        .removeIf(
+            id ->
+                Membership.isInternal(snapshot.get(id))
+                    && !Membership.isDefinition(snapshot.get(id)));
+    edit.nodes = ObjectSet.EMPTY;
+    edit.snapshot = 0;
+  }
+
+  private static Read exported(Read read, byte @Nullable [] value, Renumbering trial) {
+    if (read.version() == STALE) {
+      return new Read(STALE, Evidences.UNKNOWN);
+    } else if (value != null) {
+      var unused = relinked(value, trial);
+    }
+    return new Read(
+        STALE,
+        IndexNodes.isNode(value) || Membership.isDefinition(value) ? REBUILT : read.digest());
+  }
+
+  private static byte[] relinked(byte[] value, Renumbering ids) {
+    try {
+      return ids.relinked(value);
+    } catch (KeelsonException foreignCbor) {
+      return value; // It is exported as plain bytes.
+    }
+  }
+
+  private static Renumbering between(List<Long> from, List<Long> to) {
+    Map<Long, Long> ids = new HashMap<>();
+    IntStream.range(0, from.size()).forEach(i -> ids.put(from.get(i), to.get(i)));
+    return Renumbering.ofAll(id -> ids.getOrDefault(id, id));
+  }
+}
