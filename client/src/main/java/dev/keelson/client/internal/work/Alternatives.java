@@ -11,10 +11,12 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.txn.WriteGuard;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import java.util.ArrayList;
@@ -30,12 +32,13 @@ import org.jspecify.annotations.Nullable;
  * The alternatives of one database. One root leads to a {@link Directory}, and that to each one's
  * {@link Head}. A root for each would clash with every session that has read a root in its bucket.
  *
- * <p>They are plain bytes, in which an import cannot renumber ids. So the directory lies alone in
- * the last slot of a page, and holds its own id. A restore keeps that, and no import does.
+ * <p>An export of 0.5.0 has them as plain bytes, in which an import cannot renumber ids. So the
+ * directory lies alone in the last slot of a page, and holds its own id. A restore keeps that, and
+ * no import does.
  */
 public final class Alternatives {
   private static final String ROOT = ReservedRoots.ALTERNATIVES;
-  private static final long IMPORTED = 0;
+  static final long IMPORTED = 0;
   private static final Codec<Directory> DIRECTORY = Codec.of(Directory.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
 
@@ -184,12 +187,38 @@ public final class Alternatives {
     return true;
   }
 
+  /** Adds one from an export, and returns its name. That gains a number if another has it. */
+  public String addImported(Tx tx, String name, String writer, List<Step.Edit> edits) {
+    Roots.checkName("An alternative's", name);
+    Map<String, Long> heads = heads(tx);
+    String free = name;
+    for (int number = 2; heads.containsKey(free); number++) {
+      String suffix = " (" + number + ")";
+      int end = Math.min(name.length(), Limits.NAME_CHARS - suffix.length());
+      free =
+          name.substring(0, Character.isHighSurrogate(name.charAt(end - 1)) ? end - 1 : end)
+              + suffix;
+    }
+    long head = createAlone(tx, new Head(0, writer, edits.size(), new long[0], 0).encode());
+    heads.put(free, head);
+    store(tx, heads);
+    new StoredAlternative(this, free, head).replaceSteps(tx, ExportedAlternatives.encode(edits));
+    return free;
+  }
+
+  /** Creates an object where {@link WriteGuard} suspects one without having its value. */
+  long createAlone(Tx tx, byte[] value) {
+    long id = Ids.of(shared.takeEmptyPage(cache), WriteGuard.SLOT_OF_LARGE_VALUES);
+    tx.createAt(id, value);
+    return id;
+  }
+
   private long findOrCreate(Tx tx, String name) {
     Map<String, Long> heads = heads(tx);
     if (heads.get(name) instanceof Long found) {
       return found;
     }
-    long head = tx.createApart(new Head(0, "", 0, new long[0], 0).encode());
+    long head = createAlone(tx, new Head(0, "", 0, new long[0], 0).encode());
     heads.put(name, head);
     store(tx, heads);
     tx.setMessage("Begin the alternative \"" + name + "\"");
@@ -200,8 +229,7 @@ public final class Alternatives {
     tx.allowReserved();
     long id = tx.root(ROOT).orElse(0);
     if (!(tx.get(id) instanceof byte[] stored) || !isOriginal(tx, id, decode(DIRECTORY, stored))) {
-      id = Ids.of(shared.takeEmptyPage(cache), Ids.SLOTS - 1);
-      tx.createAt(id, new byte[0]);
+      id = createAlone(tx, new byte[0]);
       tx.setRoot(ROOT, id);
     }
     List<Named> entries = new ArrayList<>();
@@ -212,7 +240,7 @@ public final class Alternatives {
   }
 
   /** By name, the id of each head that exists, or {@link #IMPORTED}. */
-  private static Map<String, Long> heads(View view) {
+  static Map<String, Long> heads(View view) {
     Map<String, Long> heads = new TreeMap<>();
     long id = view.root(ROOT).orElse(0);
     if (view.get(id) instanceof byte[] stored) {
