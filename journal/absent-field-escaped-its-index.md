@@ -13,4 +13,6 @@
 
 **Cost:** The table's definition gains two optional fields, which 0.5.0 passes over. So a 0.5.0 client can leave a missing or stale entry for a member whose stored value differs from its key, and it erases the types when it rewrites the definition. `keelson check` reports the first as faults, and notes an untyped index that may be affected. An index of 0.5.0 stays untyped until it is dropped and added again. Speed was not measured.
 
+**Since then:** [the definition has a new format](an-old-client-spoiled-a-typed-index.md).
+
 **Test:** `TableKeysTest.anAbsentFieldIsIndexedByItsDefault`, which failed without the fix.

@@ -6,6 +6,6 @@
 
 **Fix:** A default reference counts as no value, as in 0.5.0. Storing it was rejected on paper: a table's definition is exported without ids, and an import changes them.
 
-**Still open:** a member that lacks the field is not found under the default reference.
+**Since then:** [it is stored after all](a-query-missed-its-own-default.md).
 
 **Test:** Python's `test_an_indexed_reference_may_have_a_default`, which failed without the fix.

@@ -10,6 +10,6 @@
 
 **Cost:** A query of doubles on an index of floats reads its members. Speed was not measured. After any other change between `float`, `double` and exact numbers, a program must call `addIndex` before it queries.
 
-**Still open:** a default that only one side declares is no ground for refusal, since that would shut most Python classes out of Java's indexes. Members that lack the field then count as the index says. `TableKeysTest.aDefaultThatOnlyTheQueryDeclaresIsFound` is expected to fail.
+**Since then:** [a query's own declaration decides](a-query-missed-its-own-default.md), also for a default that only one side has, and an ordered query is answered.
 
-**Tests:** `TableKeysTest.aQueryWithItsOwnDefaultUsesTheVariantOfItsWidth`, `anIndexOfFloatsAnswersAQueryOfDoublesExactlyOrRefuses`, `anIndexOfDoublesAnswersNoQueryOfFloats`, and Python's `test_an_index_with_another_default_answers_no_query`. All failed without the fix.
+**Tests:** `TableKeysTest.aQueryWithItsOwnDefaultUsesTheVariantOfItsWidth`, `anIndexOfFloatsAnswersAQueryOfDoublesExactly`, `anIndexOfDoublesAnswersNoQueryOfFloats`, and Python's `test_an_index_with_another_default_answers_no_query`. All failed without the fix.

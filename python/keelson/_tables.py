@@ -49,23 +49,22 @@ class TableIndex:
     def _named_for(self, members: Any) -> dict[str, Json]:
         """Names the index in a query, by its fields and by how these members read them."""
         if members not in self._names:
+            followed = [_follow(members, path) for path in self._fields]
+            if sum(any(route.is_many for route in routes) for routes, _ in followed) > 1:
+                raise TypeError(f"At most one of {self._fields} can be in a collection")
             self._names[members] = {
                 "fields": self._fields,
                 "types": self._declaration["types"],
-                "defaults": [each for path in self._fields for each in _follow(members, path)[1]],
+                "defaults": [each for _, defaults in followed for each in defaults],
             }
         return self._names[members]
 
     def _declared_for(self, members: Any) -> Json:
         """Refuses a misspelt field, whose index would stay empty and enforce nothing."""
-        in_collections = 0
         for path, name in self._types.items():
             routes = _follow(members, path)[0]
             if members is not Document and {_java_name(route.hint) for route in routes} != {name}:
                 raise TypeError(f'{members} has no field of just that type stored as "{path}"')
-            in_collections += any(route.is_many for route in routes)
-        if in_collections > 1:
-            raise TypeError(f"At most one of {self._fields} can be in a collection")
         return self._declaration | self._named_for(members)
 
 

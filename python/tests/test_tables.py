@@ -177,6 +177,31 @@ class TableTest(unittest.TestCase):
         self.db.write(lambda tx: hoses.create(tx, Hose("1")))
         self.assertEqual(self.tags(hoses.where(by_article, usual)), ["1"])
 
+    def test_a_member_that_lacks_a_reference_has_its_default(self):
+        usual = self.db.update(lambda tx: tx.create(Article("DN50")))
+
+        @dataclass
+        class Hose:
+            tag: str
+            article: Ref[Article] = usual
+
+        def with_older_hose(index):
+            hoses = self.db.update(lambda tx: tx.create_table(Hose, index))
+            older = keelson.Document("Hose", {"tag": "1"})
+            self.db.write(lambda tx: Table(keelson.Document, hoses.id).create(tx, older))
+            self.assertEqual(self.tags(hoses.where(index, usual)), ["1"])
+            return hoses
+
+        with_older_hose(KeyIndex({"article": Ref[Article]}, restrict=True))
+        hoses = with_older_hose(KeyIndex({"article": Ref[Article]}, unique=True))
+        with self.assertRaises(keelson.ConstraintError):
+            self.db.write(lambda tx: hoses.create(tx, Hose("2")))
+
+    def test_a_query_whose_keys_would_mix_elements_is_refused(self):
+        mixed = KeyIndex({"fittings.tag": str, "fittings.deck": int})
+        with self.assertRaises(TypeError):
+            Table(Skid, self.table.id).where(mixed, ("1", 2))
+
     def test_a_key_has_at_most_one_collection_and_no_dict(self):
         for fields in [{"fittings.tag": str, "fittings.deck": int}, {"spares": int}]:
             with self.subTest(fields), self.assertRaises(TypeError):

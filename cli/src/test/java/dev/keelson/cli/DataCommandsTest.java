@@ -313,7 +313,10 @@ class DataCommandsTest {
                     index.spec(), TableDefinition.State.BUILDING, index.roots());
             tx.put(
                 table,
-                new TableDefinition(List.of(ready.indexes().getFirst(), building), ready.users())
+                new TableDefinition(
+                        ready.format(),
+                        List.of(ready.indexes().getFirst(), building),
+                        ready.users())
                     .encode());
           });
       assertThat(run(0, "export", folder.resolve("building.jsonl").toString()))

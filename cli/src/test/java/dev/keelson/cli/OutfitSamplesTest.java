@@ -5,6 +5,8 @@ import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.table.TableDefinition;
+import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectView;
@@ -22,6 +24,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The baselines, the alternative and the session file that 0.5.0 stored open whole. */
 class OutfitSamplesTest extends SamplesFixture {
+  @Test
+  void tablesKeepTheirFormatUntilOldClientsAreShutOut() throws IOException {
+    unpackCluster(Release.FIFTH);
+    runCluster(
+        options -> {
+          String at = "--cluster=" + String.join(",", options.addresses());
+          try (Keelson db = Keelson.connect(options)) {
+            assertFormats(db, TableFormat.UNTYPED, TableFormat.UNTYPED);
+            keelson("status", "--wait", at).succeeds();
+            keelson("upgrade", "finish", at).succeeds();
+            assertFormats(db, TableFormat.TYPED, TableFormat.UNTYPED);
+            keelson("upgrade", "oldest-client", "0.6", at).succeeds();
+            assertFormats(db, TableFormat.TYPED, TableFormat.TYPED);
+            assertWholeAndWritable(Release.FIFTH, db);
+            keelson("check", at).succeeds();
+          }
+        });
+  }
+
+  private static void assertFormats(Keelson db, TableFormat ofNew, TableFormat afterAddIndex) {
+    var created = db.update(tx -> tx.createTable(SampleOutfit.Fitting.class, SampleOutfit.BY_BOX));
+    var old = db.read(view -> view.root(SampleOutfit.OUTFIT));
+    db.addIndex(old, SampleOutfit.BY_BOX);
+    assertThat(List.of(created, old))
+        .extracting(table -> db.raw().read(view -> TableDefinition.read(view, table.id())).format())
+        .containsExactly(ofNew, afterAddIndex);
+  }
+
   @Test
   void baselinesOutlastTheEndOfTheUpgrade() throws IOException {
     unpackCluster(Release.FIFTH);

@@ -7,7 +7,6 @@ import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Declared;
@@ -105,8 +104,7 @@ public final class DocumentTable {
   }
 
   /**
-   * What a program reads where a record on the path of an indexed field lacks the next name. A
-   * reference counts as no value, since an index outlasts an import, which changes ids.
+   * What a program reads where a record on the path of an indexed field lacks the next name.
    *
    * @param records the stored types from the member down to that record. An empty one matches any
    * @param value what stands for the absent part, as it would be stored
@@ -114,11 +112,7 @@ public final class DocumentTable {
    */
   public record Default(String field, List<String> records, JsonNode value, boolean optional) {
     private KeyField.Default stored() {
-      List<Object> values =
-          KeyValues.below(value, field, records.size()).stream()
-              .filter(each -> !(each instanceof TableKey.Reference))
-              .toList();
-      return new KeyField.Default(records, optional, values);
+      return new KeyField.Default(records, optional, KeyValues.below(value, field, records.size()));
     }
   }
 

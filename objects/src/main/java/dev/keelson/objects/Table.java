@@ -160,10 +160,7 @@ public final class Table<T> implements Handle {
   /** Whether the table has this index, and it is complete. */
   public boolean has(ObjectView view, TableIndex<T> index) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(view.view(), id)
-          .index(index.spec)
-          .filter(stored -> stored.state() == TableDefinition.State.READY)
-          .isPresent();
+      return TableDefinition.read(view.view(), id).has(index.spec);
     }
   }
 

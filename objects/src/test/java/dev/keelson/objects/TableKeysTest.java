@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.NoSuchObjectException;
-import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.testkit.TestDatabase;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
@@ -122,7 +121,7 @@ class TableKeysTest {
   }
 
   @Test
-  void anIndexOfFloatsAnswersAQueryOfDoublesExactlyOrRefuses() {
+  void anIndexOfFloatsAnswersAQueryOfDoublesExactly() {
     Table<FloatSize> floats = db.update(tx -> tx.createTable(FloatSize.class, FLOAT));
     Table<DoubleSize> wide = as(floats, DoubleSize.class);
     Ref<DoubleSize> whole = store(floats, new DoubleSize(250000));
@@ -130,9 +129,9 @@ class TableKeysTest {
     assertThat(found(view -> wide.where(view, DOUBLE, 250000.004))).containsExactly(fine);
     assertThat(found(view -> wide.range(view, DOUBLE, null, 250000.001))).containsExactly(whole);
     assertThat(found(view -> wide.range(view, DOUBLE, 250000.005, null))).isEmpty();
-    assertThatThrownBy(() -> found(view -> wide.range(view, DOUBLE, null, null)))
-        .isInstanceOf(NoSuchObjectException.class)
-        .hasMessageContaining("Call addIndex");
+    assertThat(found(view -> wide.range(view, DOUBLE, null, null))).containsExactly(whole, fine);
+    assertThat(found(view -> wide.descendingRange(view, DOUBLE, null, null)))
+        .containsExactly(fine, whole);
 
     var bySpan = BoxIndex.of(Beam.class, "span", Span.class);
     var byWideSpan = BoxIndex.of(WideBeam.class, "span", WideSpan.class);
@@ -238,38 +237,10 @@ class TableKeysTest {
     assertThatThrownBy(() -> fromNoon.apply(surveys)).hasMessageContaining("must give the types");
   }
 
-  @Test
-  void anUntypedIndexWorksUntilItIsRebuiltAndTheCheckTellsOfIt() {
-    long id = db.update(tx -> TableDefinition.create(tx.raw(), List.of(APPROVED.spec.untyped())));
-    Table<Drawing> drawings = as(Documents.ref(id), Drawing.class);
-    store(drawings, new Drawing("D-1", 1, false));
-    assertThat(db.<Boolean>read(view -> drawings.has(view, APPROVED))).isTrue();
-    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(1);
-    assertThat(Yard.faults(db)).isEmpty();
-
-    store(drawings, new OlderDrawing("D-2"));
-    assertThat(Yard.faults(db)).singleElement().asString().contains("Note:", "has no approved");
-    assertThat(db.dropIndex(drawings, APPROVED)).isTrue();
-    db.addIndex(drawings, APPROVED);
-    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(2);
-    assertThat(Yard.faults(db)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void addingAnUntypedIndexAgainGivesItItsDefaults() {
-    long id = db.update(tx -> TableDefinition.create(tx.raw(), List.of(APPROVED.spec.untyped())));
-    Table<Drawing> drawings = as(Documents.ref(id), Drawing.class);
-    db.addIndex(drawings, APPROVED);
-    store(drawings, new OlderDrawing("D-1"));
-    assertThat(found(view -> drawings.where(view, APPROVED, false))).hasSize(1);
-  }
-
   @StoredAs("Drawing")
   record StrictDrawing(String number, boolean approved) {}
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aDefaultThatOnlyTheQueryDeclaresIsFound() {
     var strict = KeyIndex.of(StrictDrawing.class, "approved", Boolean.class);
     Table<StrictDrawing> table = db.update(tx -> tx.createTable(StrictDrawing.class, strict));

@@ -36,7 +36,7 @@ public final class Dropper {
           tx -> {
             Upkeep.bypass(tx);
             TableDefinition definition = TableDefinition.read(tx, table);
-            if (definition.indexes().contains(index)) {
+            if (definition.current(index).isPresent()) {
               tx.put(table, definition.without(index).encode());
               countAsDeletion(tx);
             }

@@ -143,6 +143,11 @@ public final class Grid {
     return new int[] {LOWEST_LEVEL - 1, 0, 0, 0, 0, 0};
   }
 
+  /** Whether the box in an entry's key meets this one. */
+  static boolean meets(TableKey key, double[] box) {
+    return meet(box, boxIn(key));
+  }
+
   static String describe(TableKey key) {
     return Arrays.toString(boxIn(key));
   }

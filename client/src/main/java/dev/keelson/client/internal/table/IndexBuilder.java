@@ -40,6 +40,8 @@ import java.util.stream.LongStream;
  * writes few leaves. Entering one twice does no harm, so work that was killed is simply run again.
  */
 public final class IndexBuilder {
+  private static final System.Logger LOG = System.getLogger(IndexBuilder.class.getName());
+
   private static final int MEMBERS_A_READ = 4096;
 
   /** The heap that a waiting entry takes, beside the bytes of its key. */
@@ -75,14 +77,15 @@ public final class IndexBuilder {
 
   /**
    * Adds an index to a table that is in use. From the first commit on, writers maintain it. If a
-   * member does not fit, it is dropped again.
+   * member does not fit, it is dropped again. Once complete, it replaces its untyped forerunner.
    */
   public static void add(Database database, long table, IndexSpec spec) {
     Job job = new Job(database);
     StoredIndex index = job.update(tx -> begin(tx, table, spec));
     if (index.state() == State.DROPPING) {
-      Dropper.drop(job, table, index::equals);
+      Dropper.drop(job, table, index::isAsFarAs);
       add(database, table, spec);
+      return;
     } else if (index.state() != State.READY) {
       try {
         if (index.state() == State.BUILDING) {
@@ -90,12 +93,25 @@ public final class IndexBuilder {
         }
       } catch (ConstraintException | IllegalArgumentException e) {
         // Unless a colleague has mended the member since, and finished the index.
-        Dropper.drop(job, table, index::equals);
+        Dropper.drop(job, table, index::isAsFarAs);
         throw e;
       }
       job.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
       index.trees().forEach(tree -> sweep(job, table, tree));
       job.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
+    }
+    Predicate<StoredIndex> isForerunner =
+        other -> other.spec().equals(spec.untyped()) && !other.roots().equals(index.roots());
+    if (index.spec().isUntyped()) {
+      if (spec.kind() == IndexSpec.Kind.UNIQUE && spec.needsTypes()) {
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "The %s of Table#%d compares values as they are stored, without defaults or rounding. To mend that, %s."
+                .formatted(spec, table, TableFormat.HOW_TO_UPGRADE));
+      }
+    } else if (job.<Boolean>read(
+        view -> TableDefinition.read(view, table).indexes().stream().anyMatch(isForerunner))) {
+      Dropper.drop(job, table, isForerunner);
     }
   }
 
@@ -172,32 +188,38 @@ public final class IndexBuilder {
   private static List<StoredIndex> attach(Transaction tx, long table) {
     Upkeep.bypass(tx);
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
-      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.ready()).encode());
+      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready()).encode());
       Upkeep.noteTable(tx);
     }
     return TableDefinition.read(tx, table).maintained();
   }
 
-  private static StoredIndex begin(Transaction tx, long table, IndexSpec spec) {
+  private static StoredIndex begin(Transaction tx, long table, IndexSpec declared) {
     Upkeep.bypass(tx);
-    TableDefinition definition = TableDefinition.read(tx, table);
-    return definition
-        .index(spec)
-        .orElseGet(
-            () -> {
-              StoredIndex index = StoredIndex.create(tx, spec, State.BUILDING);
-              tx.put(table, definition.with(index).encode());
-              return index;
-            });
+    TableDefinition before = TableDefinition.read(tx, table);
+    TableDefinition definition = before.in(before.format().upgraded(tx));
+    IndexSpec spec = declared.storedIn(definition.format());
+    if (definition.index(spec).orElse(null) instanceof StoredIndex known) {
+      return known;
+    }
+    // An untyped index that has the same keys only needs to be given the types.
+    StoredIndex index =
+        definition
+            .index(spec.untyped())
+            .filter(untyped -> !spec.needsTypes())
+            .map(untyped -> new StoredIndex(spec, untyped.state(), untyped.roots()))
+            .orElseGet(() -> StoredIndex.create(tx, spec, State.BUILDING));
+    tx.put(table, definition.without(index).with(index).encode());
+    return index;
   }
 
   /** Does nothing if another builder has been first. */
   private static void advance(Transaction tx, long table, StoredIndex index, State next) {
     Upkeep.bypass(tx);
     TableDefinition definition = stillWith(tx, table, index);
-    if (definition.indexes().contains(index)) {
-      tx.put(table, definition.without(index).with(index.in(next)).encode());
-    }
+    definition
+        .current(index)
+        .ifPresent(now -> tx.put(table, definition.without(now).with(now.in(next)).encode()));
   }
 
   /**
@@ -210,7 +232,7 @@ public final class IndexBuilder {
             job,
             ENTRIES_A_LIVE_COMMIT,
             (tx, batch) -> {
-              if (!TableDefinition.read(tx, table).indexes().contains(index)) {
+              if (TableDefinition.read(tx, table).current(index).isEmpty()) {
                 return; // Another builder has finished, and writers leave no more tombstones.
               }
               Map<IndexId, List<Object>> keys = new LinkedHashMap<>();

@@ -49,16 +49,12 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
         && (kind == wanted.kind || (kind == Kind.UNIQUE && wanted.kind == Kind.PLAIN));
   }
 
-  /** How many of its first fields are as fine as the other's. */
-  int fieldsAsFineAs(IndexSpec other) {
-    return IntStream.range(0, fields.size())
-        .filter(i -> fields.get(i).isCoarserThan(other.fields.get(i)))
-        .findFirst()
-        .orElse(fields.size());
+  boolean isCoarserThan(IndexSpec other) {
+    return !allFields(other, (own, its) -> !own.isCoarserThan(its));
   }
 
-  boolean isCoarserThan(IndexSpec other) {
-    return fieldsAsFineAs(other) < fields.size();
+  boolean hasDefaultsNotIn(IndexSpec other) {
+    return !allFields(other, (own, its) -> own.defaultsNotIn(its).isEmpty());
   }
 
   /**
@@ -80,12 +76,41 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
   }
 
   /** Whether a member's keys can differ from those in the {@link #untyped} index. */
-  boolean changesValues() {
-    return fields.stream().anyMatch(KeyField::changesValues);
+  boolean needsTypes() {
+    return mayMixElements()
+        || fields.stream()
+            .anyMatch(
+                field ->
+                    !field.defaults().isEmpty()
+                        // The key of a box holds doubles in any case.
+                        || (kind == Kind.BOX
+                            ? field.type() == KeyField.Type.FLOAT
+                            : field.rounds()));
   }
 
-  /** The index as release 0.5.0 maintains it. */
-  public IndexSpec untyped() {
+  /** Whether two fields lie below one, which may be a collection. */
+  private boolean mayMixElements() {
+    return kind != Kind.BOX
+        && !isUntyped()
+        && fields.stream().map(field -> field.path().split("\\.", 2)[0]).distinct().count()
+            < fields.size();
+  }
+
+  /**
+   * The index as a definition of this format keeps it. Only a stored reference restricts: a copy or
+   * an import leaves a default's id as it is, whatever becomes of that object.
+   */
+  IndexSpec storedIn(TableFormat format) {
+    if (format == TableFormat.UNTYPED) {
+      return untyped();
+    }
+    return restricts
+        ? new IndexSpec(kind, List.of(fields.getFirst().withoutDefaults()), true)
+        : this;
+  }
+
+  /** The index as format 1 has it. */
+  IndexSpec untyped() {
     return new IndexSpec(kind, fields.stream().map(KeyField::untyped).toList(), restricts);
   }
 
@@ -153,7 +178,7 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
     List<TableKey> keys = List.of(TableKey.EMPTY);
     for (KeyField field : fields) {
       List<Object> values = stored.at(field);
-      if (keys.size() > 1 && values.size() > 1 && !isUntyped()) {
+      if (keys.size() > 1 && values.size() > 1 && mayMixElements()) {
         throw new IllegalArgumentException("only one field of a key can be in a collection");
       } else if ((long) keys.size() * values.size() > MOST_KEYS) {
         throw new IllegalArgumentException("it has over " + MOST_KEYS + " keys");

@@ -41,7 +41,7 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
 
   /** What the declaring record reads a value as. */
   public enum Type {
-    /** Release 0.5.0 wrote the table's definition. Values count as they are stored. */
+    /** The index was added in format 1. Values count as they are stored. */
     UNSTATED,
     TEXT,
     FLAG,
@@ -61,7 +61,7 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
    *
    * @param records the stored types from the member down to that record. An empty one matches any
    * @param optional whether a stored null is a value of its own. Otherwise it counts as absent
-   * @param values flags, numbers or texts
+   * @param values flags, numbers, texts or references
    */
   public record Default(List<String> records, boolean optional, List<Object> values) {
     public Default {
@@ -87,6 +87,7 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
         case Number number -> new BigDecimal(number.toString()).stripTrailingZeros();
         case Boolean flag -> flag;
         case String text -> text;
+        case TableKey.Reference reference -> reference;
         default ->
             throw new IllegalArgumentException(
                 "%.80s cannot be the default of an indexed field".formatted(value));
@@ -140,6 +141,27 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
     return type == Type.FLOAT && other.type == Type.DOUBLE;
   }
 
+  /** Whether it keeps digits that the other rounds away. */
+  boolean isFinerThan(KeyField other) {
+    return type == Type.UNSTATED && other.rounds();
+  }
+
+  boolean rounds() {
+    return type == Type.FLOAT || type == Type.DOUBLE;
+  }
+
+  /** The next float or double. No number beyond that rounds to this one. */
+  double neighbourOf(Number number, boolean above) {
+    double direction = above ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    return type == Type.FLOAT
+        ? Math.nextAfter(number.floatValue(), direction)
+        : Math.nextAfter(number.doubleValue(), direction);
+  }
+
+  List<Default> defaultsNotIn(KeyField other) {
+    return defaults.stream().filter(own -> !other.defaults.contains(own)).toList();
+  }
+
   /** Whether it is the other's field, rounded alike or more coarsely, with no contrary default. */
   boolean covers(KeyField other) {
     return matches(other)
@@ -150,11 +172,11 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
         && defaults.stream().noneMatch(own -> other.defaults.stream().anyMatch(own::contradicts));
   }
 
-  boolean changesValues() {
-    return type == Type.FLOAT || type == Type.DOUBLE || !defaults.isEmpty();
+  KeyField withoutDefaults() {
+    return new KeyField(path, order, type, List.of());
   }
 
-  /** The field as release 0.5.0 takes it. */
+  /** The field as format 1 has it. */
   KeyField untyped() {
     return new KeyField(path, order, Type.UNSTATED, List.of());
   }

@@ -117,7 +117,7 @@ public final class TableCheck {
               instanceof String doubt) {
         doubted.add(index.id());
         told.accept(
-            "Note: release 0.5.0 stored the %s of Table#%d without its types, and object %d %s."
+            "Note: the %s of Table#%d lacks its types, as in release 0.5.0, and object %d %s."
                 .formatted(index.spec(), table, id, doubt));
       }
     }
@@ -130,14 +130,14 @@ public final class TableCheck {
     for (KeyField field : spec.fields()) {
       List<Object> values = member.at(field);
       if (values.isEmpty() && field.order() != KeyField.Order.NONE) {
-        return "has no %s. If that field has a default, drop the index and add it again"
-            .formatted(field.path());
+        return "has no %s. If that field has a default, %s"
+            .formatted(field.path(), TableFormat.HOW_TO_UPGRADE);
       } else if (values.stream().anyMatch(value -> isRounded(value, Number::doubleValue))) {
-        return "has more digits in %s than a double. If that field is a float or a double, drop the index and add it again"
-            .formatted(field.path());
+        return "has more digits in %s than a double. If that field is a float or a double, %s"
+            .formatted(field.path(), TableFormat.HOW_TO_UPGRADE);
       } else if (values.stream().anyMatch(value -> isRounded(value, Number::floatValue))) {
-        return "has more digits in %s than a float. If that field is one, drop the index and add it again"
-            .formatted(field.path());
+        return "has more digits in %s than a float. If that field is one, %s"
+            .formatted(field.path(), TableFormat.HOW_TO_UPGRADE);
       }
     }
     return null;

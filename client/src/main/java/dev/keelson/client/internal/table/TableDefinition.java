@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param users the object that lists the tables with declared references to its members, or 0 if
  *     the definition is {@linkplain #detached detached}
  */
-public record TableDefinition(List<StoredIndex> indexes, long users) {
+public record TableDefinition(TableFormat format, List<StoredIndex> indexes, long users) {
   /** Writers maintain an index unless it is being dropped. Queries use it only when it is ready. */
   public enum State {
     /**
@@ -66,6 +66,11 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
       return roots.getFirst();
     }
 
+    /** Whether both are one index in one state. It may have gained or lost its types between. */
+    boolean isAsFarAs(StoredIndex other) {
+      return state == other.state && roots.equals(other.roots);
+    }
+
     StoredIndex in(State next) {
       return new StoredIndex(spec, next, roots);
     }
@@ -75,13 +80,20 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
   public static long create(Transaction tx, List<IndexSpec> specs) {
     TableDefinition table =
         withEmptyTrees(
-            tx, Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).distinct().toList());
+            tx,
+            TableFormat.ofNewTable(tx),
+            Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
     return tx.create(table.encode(), table.users);
   }
 
-  static TableDefinition withEmptyTrees(Transaction tx, List<IndexSpec> specs) {
+  static TableDefinition withEmptyTrees(Transaction tx, TableFormat format, List<IndexSpec> specs) {
     return new TableDefinition(
-        specs.stream().map(spec -> StoredIndex.create(tx, spec, State.READY)).toList(),
+        format,
+        specs.stream()
+            .map(spec -> spec.storedIn(format))
+            .distinct()
+            .map(spec -> StoredIndex.create(tx, spec, State.READY))
+            .toList(),
         tx.createApart(TableForms.installed().encodeUsers(List.of())));
   }
 
@@ -100,7 +112,9 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
   /** As an export or a copy carries it: without entries, since those depend on ids. */
   public TableDefinition detached() {
     return new TableDefinition(
-        ready().stream().map(spec -> new StoredIndex(spec, State.READY, List.of())).toList(), 0);
+        format,
+        ready().stream().map(spec -> new StoredIndex(spec, State.READY, List.of())).toList(),
+        0);
   }
 
   public boolean isDetached() {
@@ -122,13 +136,27 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
     return indexes.stream().filter(index -> index.state != State.DROPPING).toList();
   }
 
-  /** The index that was added with this declaration. An untyped one stands for all its variants. */
-  public Optional<StoredIndex> index(IndexSpec spec) {
-    return indexes.stream()
-        .filter(
-            index ->
-                index.spec.isUntyped() ? index.spec.isVariantOf(spec) : index.spec.equals(spec))
-        .findFirst();
+  /**
+   * Whether a client that passes over types would spoil the table: it would derive other keys, or
+   * take two indexes for one.
+   */
+  public boolean needsTypes() {
+    return indexes.stream().anyMatch(index -> index.spec.needsTypes())
+        || indexes.stream().map(index -> index.spec.untyped()).distinct().count() < indexes.size();
+  }
+
+  Optional<StoredIndex> index(IndexSpec stored) {
+    return indexes.stream().filter(index -> index.spec.equals(stored)).findFirst();
+  }
+
+  /** The index as it is now, unless it has left that state. */
+  Optional<StoredIndex> current(StoredIndex index) {
+    return indexes.stream().filter(index::isAsFarAs).findFirst();
+  }
+
+  /** Whether an index that was added with this declaration, in either format, is complete. */
+  public boolean has(IndexSpec declared) {
+    return ready().contains(declared.storedIn(format)) || ready().contains(declared.untyped());
   }
 
   /** The complete index that answers a query: if possible, one that reads the fields as it does. */
@@ -137,15 +165,21 @@ public record TableDefinition(List<StoredIndex> indexes, long users) {
         .filter(index -> index.state == State.READY && index.spec.serves(wanted))
         .max(
             Comparator.comparing((StoredIndex index) -> index.spec.fields().equals(wanted.fields()))
+                .thenComparing(index -> !wanted.hasDefaultsNotIn(index.spec))
                 .thenComparing(index -> !index.spec.isCoarserThan(wanted)));
   }
 
+  TableDefinition in(TableFormat other) {
+    return new TableDefinition(other, indexes, users);
+  }
+
   TableDefinition with(StoredIndex index) {
-    return new TableDefinition(Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
+    return new TableDefinition(
+        format, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
   }
 
   TableDefinition without(StoredIndex index) {
     return new TableDefinition(
-        indexes.stream().filter(other -> !other.equals(index)).toList(), users);
+        format, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
   }
 }

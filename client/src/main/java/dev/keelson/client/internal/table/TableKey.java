@@ -111,6 +111,24 @@ public final class TableKey implements Comparable<TableKey> {
     return new TableKey(Arrays.copyOf(bytes, bytes.length - ID_BYTES));
   }
 
+  /** Each of its values as a key, without the member's id. Not for the key of a box. */
+  List<TableKey> split() {
+    List<TableKey> values = new ArrayList<>();
+    for (int at = 0; at < bytes.length && bytes[at] != MEMBER; at = endOfValue(at)) {
+      values.add(new TableKey(Arrays.copyOfRange(bytes, at, endOfValue(at))));
+    }
+    return values;
+  }
+
+  TableKey followedBy(TableKey values) {
+    return append(values.bytes);
+  }
+
+  /** The nearest double, if its one value is a number. */
+  @Nullable Double number() {
+    return bytes[0] >= MINUS_INFINITY && bytes[0] <= NAN ? Double.valueOf(toString()) : null;
+  }
+
   /** The id in a key that begins with a reference, or else 0. */
   long target() {
     return bytes[0] == REFERENCE ? multiplyPage(ByteBuffer.wrap(bytes).getLong(1), UNSCRAMBLE) : 0;

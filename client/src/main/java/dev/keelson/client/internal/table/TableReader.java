@@ -2,6 +2,7 @@ package dev.keelson.client.internal.table;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -11,6 +12,7 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.index.UnionScan;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,8 @@ public record TableReader(
     LongPredicate isWritten,
     List<MemberWrites> writes,
     Map<MemberIn, Set<TableKey>> knownKeys) {
+  private static final int MEMBERS_A_FETCH = 1024;
+
   /** A member in one index. */
   record MemberIn(long index, long member) {}
 
@@ -97,21 +102,41 @@ public record TableReader(
     }
   }
 
+  /** Fetches the members that have no entry in an index, or given null all, and tells of each. */
+  void forEachMemberNotIn(long table, @Nullable StoredIndex index, LongConsumer told) {
+    PageMasks rest = new PageMasks();
+    forEachMember(table, rest::add);
+    if (index != null) {
+      Entries.Scan all = range(table, index, KeyRange.ALL, true);
+      while (all.next() instanceof Entry entry) {
+        rest.remove(entry.id());
+      }
+    }
+    LongStream.Builder found = LongStream.builder();
+    rest.toSet().forEach(found::add);
+    long[] ids = found.build().toArray();
+    for (int from = 0; from < ids.length; from += MEMBERS_A_FETCH) {
+      long[] some = Arrays.copyOfRange(ids, from, Math.min(ids.length, from + MEMBERS_A_FETCH));
+      internals.prefetch(some);
+      LongStream.of(some).forEach(told);
+    }
+  }
+
   /** The entries whose first values are these. */
   public Entries.Scan startingWith(long table, IndexSpec spec, List<Object> values) {
-    StoredIndex index = ready(table, spec);
-    if (values.isEmpty()) {
-      return range(table, spec, null, null, true);
-    }
-    Entries.Scan found = startingWith(table, index, index.spec().keyOf(values));
-    boolean isOrdered = values.size() < spec.fields().size();
-    return index.spec().isCoarserThan(spec)
-        ? refined(found, index, spec, spec.keyOf(values).extensions(), isOrdered)
-        : found;
+    return values.isEmpty()
+        ? range(table, spec, null, null, true)
+        : KeyQuery.startingWith(this, table, ready(table, spec), spec, spec.keyOf(values));
   }
 
   Entries.Scan startingWith(long table, StoredIndex index, TableKey values) {
-    return scan(table, index, List.of(index.treeFor(values)), values.extensions(), true);
+    return inOneStripe(table, index, values.extensions());
+  }
+
+  /** For a range whose keys share their first value. */
+  Entries.Scan inOneStripe(long table, StoredIndex index, KeyRange range) {
+    TableKey first = (TableKey) Objects.requireNonNull(range.from().key());
+    return scan(table, index, List.of(index.treeFor(first)), range, true);
   }
 
   /** The entries from some first values up to, but not including, others. Null is an open end. */
@@ -121,52 +146,17 @@ public record TableReader(
       @Nullable List<Object> from,
       @Nullable List<Object> to,
       boolean ascending) {
-    StoredIndex index = ready(table, spec);
-    IndexSpec stored = index.spec();
-    if (!stored.isCoarserThan(spec)) {
-      return range(table, index, between(stored, from, to), ascending);
-    }
-    // Behind a rounded value, the other values of a bound say nothing.
-    int usable = stored.fieldsAsFineAs(spec) + 1;
-    Function<List<Object>, KeyRange> around =
-        bound -> stored.keyOf(bound.stream().limit(usable).toList()).extensions();
-    KeyRange wider =
-        KeyRange.halfOpen(
-            from == null ? null : around.apply(from).from().key(),
-            to == null ? null : around.apply(to).to().key());
-    return refined(
-        range(table, index, wider, ascending), index, spec, between(spec, from, to), true);
+    return KeyQuery.between(
+        this,
+        table,
+        ready(table, spec),
+        spec,
+        from == null ? null : spec.keyOf(from),
+        to == null ? null : spec.keyOf(to),
+        ascending);
   }
 
-  private static KeyRange between(
-      IndexSpec spec, @Nullable List<Object> from, @Nullable List<Object> to) {
-    return KeyRange.halfOpen(
-        from == null ? null : spec.keyOf(from), to == null ? null : spec.keyOf(to));
-  }
-
-  /**
-   * Those entries of a coarser index whose members are in a range, as the query reads them. It
-   * throws at a member whose place in the order the index cannot tell.
-   */
-  private Entries.Scan refined(
-      Entries.Scan found, StoredIndex index, IndexSpec spec, KeyRange range, boolean isOrdered) {
-    return only(
-        found,
-        entry -> {
-          TableForms.Fields stored = fieldsOf(entry.id());
-          Set<TableKey> keys = spec.enteredKeysOf(entry.id(), stored);
-          if (keys.stream().noneMatch(range::contains)) {
-            return false;
-          } else if (isOrdered && !keys.equals(index.spec().enteredKeysOf(entry.id(), stored))) {
-            throw new NoSuchObjectException(
-                "The %s holds floats, and cannot order the doubles of object %d. Call addIndex"
-                    .formatted(spec, entry.id()));
-          }
-          return !isOrdered || range.contains(entry.key());
-        });
-  }
-
-  private TableForms.Fields fieldsOf(long member) {
+  TableForms.Fields fieldsOf(long member) {
     return members.get(member) instanceof byte[] value
         ? TableForms.installed().fieldsOf(value)
         : field -> List.of();
@@ -189,27 +179,7 @@ public record TableReader(
 
   /** The entries whose boxes meet the one with these {@linkplain Grid#box corners}. */
   public Entries.Scan meeting(long table, IndexSpec spec, List<? extends Number> numbers) {
-    StoredIndex index = ready(table, spec);
-    List<Number> corners = index.spec().cornersOf(numbers);
-    double[] box = Grid.box(corners);
-    List<IndexId> stripes = index.trees();
-    stripes.forEach(stripe -> Grid.prefetch(box, new Tree(internals, stripe)));
-    Entries.Scan found =
-        Grid.search(
-            box,
-            range -> scan(table, index, stripes, range, true),
-            member -> Grid.meetExactly(corners, cornersOf(member, index.spec())));
-    return index.spec().isCoarserThan(spec)
-        ? only(
-            found, entry -> Grid.meetExactly(spec.cornersOf(numbers), cornersOf(entry.id(), spec)))
-        : found;
-  }
-
-  private List<Number> cornersOf(long member, IndexSpec spec) {
-    TableForms.Fields stored =
-        TableForms.installed().fieldsOf(Objects.requireNonNull(members.get(member)));
-    return spec.cornersOf(
-        spec.fields().stream().map(field -> stored.at(field).getFirst()).toList());
+    return new BoxQuery(this, table, ready(table, spec), spec, numbers).scan();
   }
 
   private StoredIndex ready(long table, IndexSpec spec) {
@@ -223,7 +193,7 @@ public record TableReader(
             .formatted(
                 table,
                 spec,
-                definition.index(spec).isPresent()
+                definition.index(spec.storedIn(definition.format())).isPresent()
                     ? "that is complete"
                     : "with these types and defaults",
                 definition.ready()));
@@ -258,7 +228,7 @@ public record TableReader(
     return only(candidates, entry -> isWritten.test(entry.id()));
   }
 
-  private static Entries.Scan only(Entries.Scan candidates, Predicate<Entry> wanted) {
+  static Entries.Scan only(Entries.Scan candidates, Predicate<Entry> wanted) {
     return () -> {
       Entry entry = candidates.next();
       while (entry != null && !wanted.test(entry)) {

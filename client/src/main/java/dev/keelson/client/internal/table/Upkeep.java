@@ -11,7 +11,6 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -123,12 +122,7 @@ public final class Upkeep {
 
   private void removeKeys(long id, TableForms.Fields fields, long table, StoredIndex index) {
     long removed = index.state() == TableDefinition.State.BUILDING ? table : Entry.NONE;
-    Set<TableKey> keys = new HashSet<>(index.spec().enteredKeysOf(id, fields));
-    if (index.spec().changesValues()) {
-      // A client of release 0.5.0 may have entered the member.
-      keys.addAll(index.spec().untyped().enteredKeysOf(id, fields));
-    }
-    for (TableKey key : keys) {
+    for (TableKey key : index.spec().enteredKeysOf(id, fields)) {
       changes.of(index.treeFor(key)).put(key, removed);
     }
   }

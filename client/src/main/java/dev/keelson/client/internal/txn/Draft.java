@@ -14,6 +14,7 @@ import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
 import dev.keelson.client.internal.view.OfflineView;
 import dev.keelson.client.internal.view.OverlayView;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -218,6 +219,11 @@ public final class Draft extends Tx {
   @Override
   public TableReader tables() {
     return host.tables();
+  }
+
+  @Override
+  public NodeStatus.@Nullable Releases releases() {
+    return isOffline() ? null : super.releases();
   }
 
   @Override

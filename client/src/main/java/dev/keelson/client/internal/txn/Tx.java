@@ -20,14 +20,18 @@ import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.table.MemberWrites;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
@@ -46,6 +50,7 @@ public sealed class Tx extends Attempt
     implements OpenTransaction,
         Structures.Holder,
         TableReader.Holder,
+        TableFormat.Cluster,
         Upkeep.Bypass,
         ReservedRoots.Writer,
         Contention
@@ -86,6 +91,7 @@ public sealed class Tx extends Attempt
   private @Nullable Placement placement;
   private @Nullable RootNames rootNames;
   private @Nullable Additions additions;
+  private NodeStatus.@Nullable Releases releases;
   @Nullable TableWrites tableWrites;
 
   /** The branches of tables' indexes that it has read. */
@@ -579,6 +585,20 @@ public sealed class Tx extends Attempt
     bypassesUpkeep = true;
     allowsReserved = true;
     tableWrites = null;
+  }
+
+  @Override
+  public NodeStatus.@Nullable Releases releases() {
+    checkOpen();
+    if (releases == null) {
+      fetcher.readIndex(cache, deadline()); // A node gives its status from its own ledger.
+      releases =
+          new Caller(session, deadline())
+              .call(cache, new Request.Admin.Status(), Reply.Status.class)
+              .status()
+              .releases();
+    }
+    return releases;
   }
 
   @Override

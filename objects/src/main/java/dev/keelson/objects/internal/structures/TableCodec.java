@@ -10,12 +10,15 @@ import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
+import dev.keelson.client.internal.table.TableFormat;
+import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import dev.keelson.objects.internal.cbor.WrongType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Stores a table's definition and its list of users as {@link Document}s. */
@@ -24,11 +27,23 @@ public final class TableCodec {
   static final Decoder<List<Long>> USERS =
       bytes -> ids(fields(bytes, Membership.USERS).path("tables"));
 
+  /**
+   * Release 0.5.0 passes over the format and the types, but refuses a table that has an index of an
+   * unknown kind, which it quotes. So one of this kind stands first where it could do harm.
+   */
+  private static final String FENCE = "one of format 2, which needs Keelson 0.6.0 or later";
+
   private TableCodec() {}
 
   static byte[] encode(TableDefinition table) {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
+    if (table.format() != TableFormat.UNTYPED) {
+      fields.put("format", table.format().number);
+    }
     ArrayNode indexes = fields.putArray("indexes");
+    if (table.needsTypes()) {
+      indexes.addObject().put("kind", FENCE);
+    }
     for (StoredIndex index : table.indexes()) {
       ObjectNode stored =
           indexes
@@ -46,7 +61,7 @@ public final class TableCodec {
     return new Document(Membership.DEFINITION, fields).encode();
   }
 
-  /** Release 0.5.0 passes over a field's type and defaults, so it can still use the table. */
+  /** A default reference is a constant of the program, so no copy or import may change its id. */
   private static void encode(KeyField field, ObjectNode stored) {
     stored.put("path", field.path()).put("order", field.order().name());
     if (field.type() != KeyField.Type.UNSTATED) {
@@ -61,6 +76,7 @@ public final class TableCodec {
           case Boolean flag -> values.add(flag);
           case BigDecimal number -> values.add(number);
           case Double real -> values.add(real);
+          case TableKey.Reference target -> values.addObject().put("id", target.id());
           default -> values.add((String) value);
         }
       }
@@ -88,13 +104,36 @@ public final class TableCodec {
     return new KeyField.Default(
         stored.path("records").valueStream().map(JsonNode::asText).toList(),
         stored.path("optional").asBoolean(),
-        stored.path("values").valueStream().map(KeyValues::of).toList());
+        stored.path("values").valueStream().map(TableCodec::valueIn).toList());
+  }
+
+  private static Object valueIn(JsonNode stored) {
+    return stored.has("id")
+        ? new TableKey.Reference(stored.path("id").asLong())
+        : KeyValues.of(stored);
+  }
+
+  private static TableFormat formatIn(JsonNode number) {
+    return number.isMissingNode()
+        ? TableFormat.UNTYPED
+        : Stream.of(TableFormat.values())
+            .filter(format -> format.number == number.asInt())
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new WrongTypeException(
+                        "the table has format %.20s, which needs a later release of Keelson"
+                            .formatted(number)));
   }
 
   private static TableDefinition decode(byte[] bytes) {
     ObjectNode fields = fields(bytes, Membership.DEFINITION);
+    TableFormat format = formatIn(fields.path("format"));
     List<StoredIndex> indexes = new ArrayList<>();
     for (JsonNode index : fields.path("indexes")) {
+      if (index.path("kind").asText().equals(FENCE)) {
+        continue;
+      }
       var spec =
           new IndexSpec(
               constant(IndexSpec.Kind.class, index.path("kind")),
@@ -107,7 +146,7 @@ public final class TableCodec {
               ids(index.path("roots"))));
     }
     return new TableDefinition(
-        List.copyOf(indexes), fields.has("users") ? id(fields.path("users")) : 0);
+        format, List.copyOf(indexes), fields.has("users") ? id(fields.path("users")) : 0);
   }
 
   /** A library that cannot maintain one of a table's indexes must not write its members. */
