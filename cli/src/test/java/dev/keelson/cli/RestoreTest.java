@@ -36,6 +36,7 @@ import dev.keelson.protocol.Write;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
@@ -51,8 +52,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.apache.commons.io.FileUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -242,6 +245,46 @@ class RestoreTest extends RestoreFixture {
               }
             })
         .isInstanceOf(DatabaseReplacedException.class);
+  }
+
+  @Test
+  void aFollowedQueryIsNotFooledByAVersionOfAnotherHistory() throws Exception {
+    record Part(String tag) {}
+    Cluster cluster = cluster(1);
+    Keelson db = Keelson.of(connect(cluster.options()));
+    Table<Part> parts = db.update(tx -> tx.createTable(Part.class));
+    Ref<Part> part = db.update(tx -> parts.create(tx, new Part("copied")));
+    cluster.stop();
+    File data = cluster.folder().path().toFile();
+    File copy = scratch.resolve("copy").toFile();
+    FileUtils.copyDirectory(data, copy);
+    restart(cluster);
+
+    BlockingQueue<List<String>> told = new LinkedBlockingQueue<>();
+    Semaphore mayGoOn = new Semaphore(1);
+    try (Watch _ =
+        db.follow(
+            parts::all,
+            matches -> {
+              told.add(
+                  matches.present().stream().map(one -> one.value().orElseThrow().tag()).toList());
+              mayGoOn.acquireUninterruptibly();
+            })) {
+      long lost = db.write(tx -> tx.put(part, new Part("lost")));
+      try {
+        assertThat(List.of(told.take(), told.take()))
+            .containsExactly(List.of("copied"), List.of("lost"));
+        cluster.stop();
+        FileUtils.deleteDirectory(data);
+        FileUtils.moveDirectory(copy, data);
+        restart(cluster);
+        assertThat(db.write(tx -> tx.put(part, new Part("other")))).isEqualTo(lost);
+        db.write(tx -> parts.create(tx, new Part("later")));
+      } finally {
+        mayGoOn.release(Integer.MAX_VALUE);
+      }
+      assertThat(told.take()).containsExactlyInAnyOrder("other", "later");
+    }
   }
 
   @Test

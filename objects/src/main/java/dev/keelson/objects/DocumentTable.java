@@ -208,7 +208,7 @@ public final class DocumentTable {
       throw new IllegalArgumentException(
           "Many members can have %.200s in the %s. Use a query.".formatted(key, index));
     }
-    return where(view, unique, key).findFirst();
+    return table.onlyOne(where(view, unique, key), key);
   }
 
   /** See {@link Table#where}. */
@@ -248,7 +248,7 @@ public final class DocumentTable {
   /** It throws if this is no table. */
   private TableDefinition definition(ObjectView view) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(TableReader.of(view.view()).internals(), id);
+      return TableReader.of(view.view()).definitionFor(id, IndexSpec.MEMBERS);
     } catch (WrongTypeException e) {
       throw WrongType.at(e, "Cannot read " + table);
     }
@@ -264,6 +264,9 @@ public final class DocumentTable {
             .filter(index -> wanted == null || index.covers(wanted))
             .toList();
     if (fitting.isEmpty()) {
+      try (var held = view.guard.lock()) {
+        view.view().get(id); // The body rests on the whole definition, which tells it so.
+      }
       throw new NoSuchObjectException(
           "%s has no complete %s on %.200s%s. It has: %s"
               .formatted(

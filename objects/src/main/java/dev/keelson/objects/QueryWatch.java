@@ -17,6 +17,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a query. It watches all that the query read, the nodes of indexes included, and runs it
@@ -37,6 +38,10 @@ final class QueryWatch<T> {
 
   private final AtomicReference<Watch> current = new AtomicReference<>(() -> {});
   private Map<Ref<T>, Long> reported = Map.of();
+
+  /** The run that gave those versions. Another history may give them to other values. */
+  private @Nullable Attempt reportedBy;
+
   private ObjectSet watched = ObjectSet.EMPTY;
   private volatile boolean closed;
 
@@ -112,10 +117,11 @@ final class QueryWatch<T> {
     view.prefetch(ObjectView.ids(found));
     Map<Ref<T>, Long> versions = new LinkedHashMap<>();
     List<Change<T>> changed = new ArrayList<>();
+    boolean isSameHistory = reportedBy != null && reportedBy.isInHistoryOf((Attempt) view);
     for (Ref<T> ref : found) {
       long version = view.version(ref.id());
       versions.put(ref, version);
-      if (reported.getOrDefault(ref, -1L) != version) {
+      if (!isSameHistory || reported.getOrDefault(ref, -1L) != version) {
         changed.add(new Change<>(ref, version, view.get(ref.id())));
       }
     }
@@ -127,6 +133,7 @@ final class QueryWatch<T> {
     List<Ref<T>> gone =
         reported.keySet().stream().filter(ref -> !answer.versions.containsKey(ref)).toList();
     reported = answer.versions;
+    reportedBy = answer.view;
     if (isFirst || !gone.isEmpty() || !answer.changed.isEmpty()) {
       listener.accept(new Matches<>(answer.changed, gone, null));
     }

@@ -1,5 +1,6 @@
 package dev.keelson.objects;
 
+import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
@@ -118,13 +119,29 @@ public final class Table<T> implements Handle {
     return stream(view, tables -> tables.startingWith(id, IndexSpec.MEMBERS, List.of()));
   }
 
-  /** The member with this key in a {@linkplain KeyIndex#unique unique} index, if any. */
+  /**
+   * The member with this key in a {@linkplain KeyIndex#unique unique} index, if any.
+   *
+   * @throws DuplicateKeyException if two have it, as they can until a commit or a save. {@link
+   *     #where} gives both
+   */
   public <K> Optional<Ref<T>> find(ObjectView view, KeyIndex<T, K> index, K key) {
     if (!index.identifies(key)) {
       throw new IllegalArgumentException(
           "Many members can have %s in the %s. Use where.".formatted(key, index));
     }
-    return where(view, index, key).findFirst();
+    return onlyOne(where(view, index, key), key);
+  }
+
+  Optional<Ref<T>> onlyOne(Stream<Ref<T>> withKey, Object key) {
+    List<Ref<T>> found = withKey.limit(2).toList();
+    if (found.size() > 1) {
+      throw new DuplicateKeyException(
+          "%s and %s both have the key \"%.200s\" in %s. Change one of them"
+              .formatted(found.getFirst(), found.getLast(), key, this),
+          found.stream().map(Ref::id).toList());
+    }
+    return found.stream().findFirst();
   }
 
   /** The members with this key. */

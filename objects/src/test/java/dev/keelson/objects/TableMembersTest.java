@@ -3,16 +3,21 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.IntNode;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.DanglingReferenceException;
-import dev.keelson.client.UnavailableException;
+import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.client.Watch;
 import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -130,7 +135,6 @@ class TableMembersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = ConflictException.class)
   void anOpenTransactionsQueryOutlastsAColleaguesAddIndex() {
     try (Keelson colleague = Keelson.of(database.connect());
         var tx = db.begin()) {
@@ -141,7 +145,94 @@ class TableMembersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
+  void anOpenTransactionMaintainsAnIndexThatWasAddedSinceItsQuery() {
+    try (var tx = db.begin()) {
+      assertThat(cables.where(tx, DECK, 4)).isEmpty();
+      cables.create(tx, new Cable(List.of(4)));
+      db.addIndex(cables, DECK.unique());
+      tx.commit();
+    }
+    assertThat(Yard.faults(db)).isEmpty();
+  }
+
+  @Test
+  void anOpenTransactionConflictsIfItsOwnIndexGoesOrOneComesThatItMissed() {
+    try (var asked = db.begin()) {
+      asked.create(new Tray(cables.where(asked, DECK, 1).findFirst().orElseThrow()));
+      assertThat(cables.has(asked, DECK.unique())).isFalse();
+      db.addIndex(cables, DECK.unique());
+      assertThatThrownBy(asked::commit).isInstanceOf(ConflictException.class);
+    }
+    try (var ofPlain = db.begin();
+        var ofUnique = db.begin()) {
+      ofPlain.create(new Tray(cables.where(ofPlain, DECK, 1).findFirst().orElseThrow()));
+      ofUnique.create(new Tray(cables.find(ofUnique, DECK.unique(), 1).orElseThrow()));
+      db.dropIndex(cables, DECK.unique());
+      ofPlain.commit();
+      assertThatThrownBy(ofUnique::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
+  void findRefusesAKeyThatTwoMembersHaveUntilTheCommit() {
+    db.addIndex(cables, DECK.unique());
+    try (var tx = db.begin()) {
+      Ref<Cable> twin = cables.create(tx, RISER);
+      assertThatThrownBy(() -> cables.find(tx, DECK.unique(), 1))
+          .isInstanceOfSatisfying(
+              DuplicateKeyException.class,
+              e -> assertThat(e.members()).containsExactlyInAnyOrder(riser.id(), twin.id()));
+      assertThatThrownBy(
+              () ->
+                  new DocumentTable(cables.id())
+                      .find(tx, List.of("decks"), List.of(IntNode.valueOf(1))))
+          .isInstanceOf(DuplicateKeyException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRootOfAnotherTypeAddsNoMember() {
+    db.write(tx -> tx.setRoot(CURRENT, cables));
+    var mistaken = Root.ofTable(CURRENT.name(), Tray.class);
+    assertThatThrownBy(() -> db.write(tx -> tx.root(mistaken).create(tx, new Tray(riser))))
+        .isInstanceOf(WrongTypeException.class);
+  }
+
+  record Area(double x0, double y0, double x1, double y1) {}
+
+  record Plate(Area area) {}
+
+  @Test
+  void aBoxStaysReadableOfflineWhenMembersOutsideItAreDeleted(@TempDir Path folder) {
+    var byArea = BoxIndex.of(Plate.class, "area", Area.class);
+    Random random = new Random(1);
+    Supplier<Area> areas =
+        () -> {
+          int x = random.nextInt(3000);
+          int y = random.nextInt(3000);
+          return new Area(x, y, x + 1 + random.nextInt(40), y + 1 + random.nextInt(40));
+        };
+    Table<Plate> plates = db.update(tx -> tx.createTable(Plate.class, byArea));
+    List<Plate> all = Stream.generate(areas).limit(20_000).map(Plate::new).toList();
+    List<Ref<Plate>> outside =
+        new ArrayList<>(
+            db.<List<Ref<Plate>>>update(
+                tx -> all.stream().map(plate -> plates.create(tx, plate)).toList()));
+    List<Area> rooms = Stream.generate(areas).limit(12).toList();
+    Function<ObjectView, List<Ref<Plate>>> query =
+        view -> rooms.stream().flatMap(room -> plates.intersecting(view, byArea, room)).toList();
+    var options = database.options().withCacheFile(folder.resolve("cache"));
+    try (Keelson laptop = Keelson.of(database.connect(options))) {
+      List<Ref<Plate>> inside = laptop.read(query);
+      outside.removeAll(inside);
+      db.write(tx -> outside.subList(0, 10_000).forEach(tx::delete));
+      laptop.write(tx -> tx.create(RISER)); // Its offline view is then at least this new.
+      assertThat(query.apply(laptop.offline())).isEqualTo(inside);
+    }
+  }
+
+  @Test
   void aQueryStaysReadableOfflineWhenItsIndexIsReplaced(@TempDir Path folder) {
     var options = database.options().withCacheFile(folder.resolve("cache"));
     try (Keelson laptop = Keelson.of(database.connect(options))) {

@@ -20,6 +20,8 @@ import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,13 +50,24 @@ class TablePropertyTest {
 
   private record Done(long commit, Map<Ref<Part>, Part> before, Map<Ref<Part>, Part> after) {}
 
+  /** An alternative is known by the commit that first merged it. */
+  private record Merge(long alternative, boolean isUndone) {}
+
   private final List<Done> commits = new ArrayList<>();
   private Map<Ref<Part>, Part> committed = new LinkedHashMap<>();
   private Map<Ref<Part>, Part> pending = committed;
   private int refusals;
 
+  /** By commit, what a merge or an undo of one did with the alternative itself. */
+  private final Map<Long, Merge> merges = new HashMap<>();
+
+  private final Set<Long> returned = new HashSet<>();
+
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("keelson.seeds", 2));
+    // 19 undoes an empty merge twice, and 33 looks up a key that two members have for a while.
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("keelson.seeds", 2)), LongStream.of(19, 33))
+        .distinct();
   }
 
   @ParameterizedTest
@@ -75,7 +88,13 @@ class TablePropertyTest {
                 });
         case 3 -> work(db::edit, false, random);
         case 4 -> work(() -> db.edit(folder.resolve(changes + ".work")), true, random);
-        case 5 -> work(() -> db.alternative("trial " + changes), true, random);
+        case 5 -> {
+          int earlier = commits.size();
+          work(() -> db.alternative("trial " + changes), true, random);
+          commits.stream()
+              .skip(earlier)
+              .forEach(done -> merges.put(done.commit, new Merge(done.commit, false)));
+        }
         case 6 -> undo(random);
         default -> {
           if (!db.dropIndex(parts, GRAMS)) {
@@ -126,10 +145,18 @@ class TablePropertyTest {
     changed.removeIf(ref -> Objects.equals(done.before.get(ref), done.after.get(ref)));
     pending = new LinkedHashMap<>(committed);
     changed.forEach(ref -> pending.compute(ref, (_, _) -> done.before.get(ref)));
+    Merge merge = merges.get(done.commit);
     if (isValid(pending)
+        && (merge == null || returned.contains(merge.alternative) == merge.isUndone)
         && changed.stream()
             .allMatch(ref -> Objects.equals(done.after.get(ref), committed.get(ref)))) {
       commit(() -> db.history().undo(done.commit));
+      if (merge != null) {
+        merges.put(commits.getLast().commit, new Merge(merge.alternative, !merge.isUndone));
+        if (!returned.remove(merge.alternative)) {
+          returned.add(merge.alternative);
+        }
+      }
     } else {
       assertThatThrownBy(() -> db.history().undo(done.commit))
           .isInstanceOf(UndoRefusedException.class);

@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * <p>It compares no keys. A node keeps the lower end of its range for life. So a child that is in
  * both versions of a branch begins a <i>run</i> of children, which has the same keys in both. If a
  * run has changed and had a wanted node, all its nodes are needed. So are the children of a needed
- * branch that has changed too. Guarded by the client's lock.
+ * branch that has changed too.
+ *
+ * <p>If a table drops an index, each tree that was in use is followed by the whole of that tree in
+ * the other indexes on the same fields. Guarded by the client's lock.
  */
 public final class ChangedIndexes {
   /** The nodes that it adds may take this share of the cache, since an index can grow for ever. */
   private static final int CACHE_SHARE = 8;
 
   private static final int ENTRIES_A_NODE = 64;
+
+  /** What a tree's root is taken to need, since it has no parent to judge by. */
+  private static final int ROOT_BYTES = 2048;
 
   /** Begins the run of the children before any that both versions have. */
   private static final long FIRST_RUN = 0;
@@ -56,6 +62,9 @@ public final class ChangedIndexes {
   /** By each of their children. One that the view reads later has them compared again. */
   private final Map<Long, List<InView>> inViews = new HashMap<>();
 
+  /** The trees that were wanted, for each table whose definition is among the changed. */
+  private final Map<Long, Set<TableStripe>> stripesInUse = new HashMap<>();
+
   /** Pages that were dropped since the last save, which the cache file need not keep. */
   private final Set<Long> dropped = new HashSet<>();
 
@@ -84,6 +93,7 @@ public final class ChangedIndexes {
   void clear() {
     changed.clear();
     inViews.clear();
+    stripesInUse.clear();
     added.clear();
     changedBytes = 0;
     inViewsBytes = 0;
@@ -104,6 +114,12 @@ public final class ChangedIndexes {
    */
   void onOutdated(long id, Copy old, long until, @Nullable Copy head) {
     if (!IndexNodes.isNodeOrSum(old.value())) {
+      for (TableStripe stripe : TableStripe.allIn(old.value())) {
+        if (isWanted(stripe.root())) {
+          stripesInUse.computeIfAbsent(id, unused -> new LinkedHashSet<>()).add(stripe);
+          compareLater(new Before(id, List.of(), until));
+        }
+      }
       return;
     }
     for (InView parent : inViews.getOrDefault(id, List.of())) {
@@ -163,7 +179,11 @@ public final class ChangedIndexes {
     for (Before before : toCompareWith(number)) {
       if (cache.find(before.id, number) instanceof Copy now) {
         List<Long> nodes = inChangedRuns(before.children, IndexNodes.children(now.value()));
-        nodes.forEach(child -> add(child, now, before.until, number, needed));
+        addChildren(nodes, now, before.until, number, needed);
+        List<TableStripe> stripes = TableStripe.allIn(now.value());
+        stripesInUse.getOrDefault(before.id, Set.of()).stream()
+            .flatMap(used -> used.successorsAmong(stripes).stream())
+            .forEach(next -> add(next.root(), ROOT_BYTES, 0, number, needed));
       }
     }
     return needed;
@@ -187,6 +207,7 @@ public final class ChangedIndexes {
         }
       }
     }
+    stripesInUse.keySet().retainAll(changed.keySet());
     changedBytes =
         changed.values().stream()
             .flatMap(versions -> versions.values().stream())
@@ -266,18 +287,26 @@ public final class ChangedIndexes {
     return runs;
   }
 
-  private void add(long id, Copy parent, long since, long number, Set<Long> needed) {
-    if ((isWanted(id) || added.containsKey(id) || findsRoom(id, parent))
-        && needed.add(id)
-        && cache.find(id, number) instanceof Copy node
-        && node.number() > since) {
-      IndexNodes.children(node.value()).forEach(child -> add(child, node, since, number, needed));
+  /** A child's keys are like its parent's. */
+  private void addChildren(
+      List<Long> some, Copy parent, long since, long number, Set<Long> needed) {
+    if (!some.isEmpty()) {
+      long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
+      some.forEach(child -> add(child, bytes, since, number, needed));
     }
   }
 
-  /** Nobody has read the node, so it may push nothing out. Its keys are like its parent's. */
-  private boolean findsRoom(long id, Copy parent) {
-    long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
+  private void add(long id, long bytes, long since, long number, Set<Long> needed) {
+    if ((isWanted(id) || added.containsKey(id) || findsRoom(id, bytes))
+        && needed.add(id)
+        && cache.find(id, number) instanceof Copy node
+        && node.number() > since) {
+      addChildren(IndexNodes.children(node.value()), node, since, number, needed);
+    }
+  }
+
+  /** Nobody has read the node, so it may push nothing out. */
+  private boolean findsRoom(long id, long bytes) {
     if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE
         || !cache.savedPageFits(awaitedBytes + bytes)) {
       return false;

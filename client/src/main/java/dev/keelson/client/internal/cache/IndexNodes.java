@@ -19,7 +19,7 @@ public final class IndexNodes {
       "(?s)\\xD9KE\\x83[\\x01-\\x03](?:[\\x60-\\x77]|\\x78.)Index<\\w+>";
 
   /** Its group is the encoded id. */
-  private static final String REFERENCE = "\\xD8\\x27(\\x18.|\\x19..|\\x1A.{4}|\\x1B.{8})";
+  static final String REFERENCE = "\\xD8\\x27(\\x18.|\\x19..|\\x1A.{4}|\\x1B.{8})";
 
   private static final Pattern ANY = Pattern.compile(NODE);
 
@@ -97,7 +97,7 @@ public final class IndexNodes {
         .toList();
   }
 
-  private static boolean begins(byte @Nullable [] value, Pattern head) {
+  static boolean begins(byte @Nullable [] value, Pattern head) {
     return value != null
         && mayBeOfStructure(value, 0, value.length)
         && head.matcher(headOf(value)).lookingAt();
@@ -107,7 +107,7 @@ public final class IndexNodes {
     return new String(value, 0, Math.min(value.length, HEAD_BYTES), StandardCharsets.ISO_8859_1);
   }
 
-  private static long idIn(String encoded) {
+  static long idIn(String encoded) {
     return encoded.chars().skip(1).asLongStream().reduce(0, (id, next) -> id << Byte.SIZE | next);
   }
 }

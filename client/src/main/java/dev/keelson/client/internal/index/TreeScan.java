@@ -100,6 +100,13 @@ public final class TreeScan implements Entries.Scan {
     leavesRead++;
     low = leaf.positionOf(rest.from());
     high = leaf.positionOf(rest.to());
+    // So which leaves a search reads depends on their ranges alone, as the offline picture assumes.
+    if (ascending
+        && range.from().key() instanceof SkippingStart start
+        && fence.key() instanceof Object key
+        && !fence.equals(rest.to())) {
+      fence = Cut.below(start.nextWanted(key));
+    }
     rest = ascending ? new KeyRange(fence, rest.to()) : new KeyRange(rest.from(), fence);
   }
 }

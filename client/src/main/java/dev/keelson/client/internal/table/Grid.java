@@ -130,12 +130,18 @@ public final class Grid {
 
   /** Fetches the leaves at which a {@link #search} will land, which it would miss one by one. */
   static void prefetch(double[] box, Tree tree) {
-    tree.prefetchLeaves(
-        key(firstPlace(), SEARCH, box),
-        met -> {
-          int[] place = placeIn((TableKey) met);
-          return skip(place, box) ? key(place, SEARCH, box) : met;
-        });
+    TableKey start = key(firstPlace(), SEARCH, box);
+    tree.prefetchLeaves(start, start::nextWanted);
+  }
+
+  /** Where a scan with this start goes on when it meets a key. Only a search skips. */
+  static TableKey nextWanted(TableKey start, TableKey met) {
+    if (!isSearch(start)) {
+      return met;
+    }
+    double[] box = boxIn(start);
+    int[] place = placeIn(met);
+    return skip(place, box) ? key(place, SEARCH, box) : met;
   }
 
   /** It lies before all entries. */

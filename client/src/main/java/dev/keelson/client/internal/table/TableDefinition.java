@@ -150,7 +150,7 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
   }
 
   /** The index as it is now, unless it has left that state. */
-  Optional<StoredIndex> current(StoredIndex index) {
+  public Optional<StoredIndex> current(StoredIndex index) {
     return indexes.stream().filter(index::isAsFarAs).findFirst();
   }
 

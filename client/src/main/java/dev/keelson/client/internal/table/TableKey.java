@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.SkippingStart;
 import dev.keelson.protocol.Ids;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The page in an id is scrambled. Pages are handed out in rising order, and all new members with
  * one value would otherwise meet in one leaf.
  */
-public final class TableKey implements Comparable<TableKey> {
+public final class TableKey implements Comparable<TableKey>, SkippingStart {
   /** A reference, as a value of a key. */
   public record Reference(long id) {}
 
@@ -245,6 +246,11 @@ public final class TableKey implements Comparable<TableKey> {
     byte[] longer = Arrays.copyOf(bytes, bytes.length + more.length);
     System.arraycopy(more, 0, longer, bytes.length, more.length);
     return new TableKey(longer);
+  }
+
+  @Override
+  public TableKey nextWanted(Object key) {
+    return Grid.nextWanted(this, (TableKey) key);
   }
 
   @Override

@@ -84,6 +84,12 @@ public record TableReader(
     TableReader tables();
   }
 
+  /** A view that can outlast a change to a table's other indexes. */
+  public interface ByIndex {
+    /** Reads a definition only for the index that serves this query. */
+    TableDefinition definitionFor(long table, IndexSpec spec);
+  }
+
   public static TableReader of(View view) {
     return view instanceof Holder holder
         ? holder.tables()
@@ -182,8 +188,15 @@ public record TableReader(
     return new BoxQuery(this, table, ready(table, spec), spec, numbers).scan();
   }
 
+  /** See {@link ByIndex}. */
+  public TableDefinition definitionFor(long table, IndexSpec spec) {
+    return internals instanceof ByIndex view
+        ? view.definitionFor(table, spec)
+        : TableDefinition.read(internals, table);
+  }
+
   private StoredIndex ready(long table, IndexSpec spec) {
-    TableDefinition definition = TableDefinition.read(internals, table);
+    TableDefinition definition = definitionFor(table, spec);
     if (definition.serving(spec).orElse(null) instanceof StoredIndex index) {
       return index;
     }

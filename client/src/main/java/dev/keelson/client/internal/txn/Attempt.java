@@ -264,6 +264,10 @@ public class Attempt extends OnlineView implements Job.InHistory {
     return cache;
   }
 
+  public final boolean isInHistoryOf(Attempt other) {
+    return cache.equals(other.cache);
+  }
+
   /** The first of the hot objects read, or 0. */
   final long firstHotRead() {
     return firstHotRead;

@@ -1,8 +1,5 @@
 package dev.keelson.client.internal.txn;
 
-import dev.keelson.client.SnapshotTooOldException;
-import dev.keelson.client.internal.cache.Copy;
-import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
@@ -12,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,20 +82,15 @@ final class RootNames {
   }
 
   /**
-   * Tells whether the names in these buckets mean the same at a later commit. If so, and the
-   * transaction will move there, its own changes are made again on the buckets as they are there.
+   * Tells whether the names in these buckets mean the same in their values at a later commit. If
+   * so, and the transaction will move there, its own changes are made again on the buckets as they
+   * are there.
    */
-  boolean areUnchanged(long commit, List<Version> buckets, boolean willMove) {
+  boolean areUnchanged(
+      List<Version> buckets, LongFunction<byte @Nullable []> values, boolean willMove) {
     Map<Long, Map<String, Long>> later = new HashMap<>();
-    try {
-      new PastReads(tx.session, tx.fetcher, tx.cache, tx::deadline)
-          .objects(commit, buckets.stream().mapToLong(Version::id).toArray())
-          .forEach((id, copy) -> later.put(id, decode(copy)));
-    } catch (SnapshotTooOldException e) {
-      return false;
-    }
     for (Version bucket : buckets) {
-      Map<String, Long> roots = later.computeIfAbsent(bucket.id(), never -> Map.of());
+      Map<String, Long> roots = later.computeIfAbsent(bucket.id(), id -> decode(values.apply(id)));
       if (!names(bucket.id()).entrySet().stream()
           .allMatch(name -> Objects.equals(roots.get(name.getKey()), name.getValue()))) {
         return false;
@@ -131,7 +124,7 @@ final class RootNames {
     }
   }
 
-  private static Map<String, Long> decode(Copy bucket) {
-    return bucket.value() instanceof byte[] value ? Roots.DECODER.decode(value) : Map.of();
+  private static Map<String, Long> decode(byte @Nullable [] bucket) {
+    return bucket == null ? Map.of() : Roots.DECODER.decode(bucket);
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.OpenTransaction;
+import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
@@ -21,11 +22,14 @@ import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.MemberWrites;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Limits;
@@ -36,8 +40,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -50,6 +57,7 @@ public sealed class Tx extends Attempt
     implements OpenTransaction,
         Structures.Holder,
         TableReader.Holder,
+        TableReader.ByIndex,
         TableFormat.Cluster,
         Upkeep.Bypass,
         ReservedRoots.Writer,
@@ -90,6 +98,7 @@ public sealed class Tx extends Attempt
   private long refreshedNanos;
   private @Nullable Placement placement;
   private @Nullable RootNames rootNames;
+  private @Nullable QueriedIndexes queried;
   private @Nullable Additions additions;
   private NodeStatus.@Nullable Releases releases;
   @Nullable TableWrites tableWrites;
@@ -167,6 +176,8 @@ public sealed class Tx extends Attempt
   private void locateAndNote(long id, Need need) {
     if (Ids.page(id) == Ids.ROOT_PAGE) {
       rootNames().onLocated(id);
+    } else if (queried != null) {
+      queried.onRead(id);
     }
     Write write = writes.get(id);
     if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
@@ -203,6 +214,9 @@ public sealed class Tx extends Attempt
   protected boolean tryToNoteRead(long id, Page holder) {
     checkIntact();
     try {
+      if (queried != null) {
+        queried.onRead(id);
+      }
       return writes.get(id) == null
           && (deferred == null || (deferred.find(id) == null && deferred.goesWith(id, snapshot())))
           && !holder.isPatched(Ids.slot(id))
@@ -1042,14 +1056,48 @@ public sealed class Tx extends Attempt
   }
 
   /** Only where a conflict would reach the application. The body of an update just runs again. */
+  private boolean readsInPart() {
+    return seen != null && reserver == null;
+  }
+
+  @Override
+  public TableDefinition definitionFor(long table, IndexSpec spec) {
+    return changing(
+        () -> {
+          if (!readsInPart()) {
+            return TableDefinition.read(this, table);
+          }
+          queried = queried == null ? new QueriedIndexes() : queried;
+          return queried.readFor(this, table, spec);
+        });
+  }
+
   @Override
   boolean isReadInPart(long id) {
-    return seen != null && reserver == null && rootNames != null && rootNames.isReadOnlyByName(id);
+    return readsInPart()
+        && ((rootNames != null && rootNames.isReadOnlyByName(id))
+            || (queried != null && queried.areAllThatWasReadOf(id)));
   }
 
   @Override
   boolean partsAreUnchanged(List<Version> changed, long number, boolean willMove) {
-    return rootNames().areUnchanged(number, changed, willMove);
+    Map<Long, byte @Nullable []> later = new HashMap<>();
+    try {
+      new PastReads(session, fetcher, cache, this::deadline)
+          .objects(number, changed.stream().mapToLong(Version::id).toArray())
+          .forEach((id, copy) -> later.put(id, copy.value()));
+    } catch (SnapshotTooOldException e) {
+      return false;
+    }
+    List<Version> buckets = new ArrayList<>();
+    for (Version newer : changed) {
+      if (!isObject(newer.id())) {
+        buckets.add(newer);
+      } else if (!Objects.requireNonNull(queried).areIn(newer.id(), later.get(newer.id()))) {
+        return false;
+      }
+    }
+    return rootNames().areUnchanged(buckets, later::get, willMove);
   }
 
   @Override
