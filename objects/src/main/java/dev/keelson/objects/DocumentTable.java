@@ -7,7 +7,6 @@ import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Declared;
@@ -105,8 +104,7 @@ public final class DocumentTable {
   }
 
   /**
-   * What a program reads where a record on the path of an indexed field lacks the next name. A
-   * reference counts as no value, since an index outlasts an import, which changes ids.
+   * What a program reads where a record on the path of an indexed field lacks the next name.
    *
    * @param records the stored types from the member down to that record. An empty one matches any
    * @param value what stands for the absent part, as it would be stored
@@ -114,11 +112,7 @@ public final class DocumentTable {
    */
   public record Default(String field, List<String> records, JsonNode value, boolean optional) {
     private KeyField.Default stored() {
-      List<Object> values =
-          KeyValues.below(value, field, records.size()).stream()
-              .filter(each -> !(each instanceof TableKey.Reference))
-              .toList();
-      return new KeyField.Default(records, optional, values);
+      return new KeyField.Default(records, optional, KeyValues.below(value, field, records.size()));
     }
   }
 
@@ -214,7 +208,7 @@ public final class DocumentTable {
       throw new IllegalArgumentException(
           "Many members can have %.200s in the %s. Use a query.".formatted(key, index));
     }
-    return where(view, unique, key).findFirst();
+    return table.onlyOne(where(view, unique, key), key);
   }
 
   /** See {@link Table#where}. */
@@ -254,7 +248,7 @@ public final class DocumentTable {
   /** It throws if this is no table. */
   private TableDefinition definition(ObjectView view) {
     try (var held = view.guard.lock()) {
-      return TableDefinition.read(TableReader.of(view.view()).internals(), id);
+      return TableReader.of(view.view()).definitionFor(id, IndexSpec.MEMBERS);
     } catch (WrongTypeException e) {
       throw WrongType.at(e, "Cannot read " + table);
     }
@@ -270,6 +264,9 @@ public final class DocumentTable {
             .filter(index -> wanted == null || index.covers(wanted))
             .toList();
     if (fitting.isEmpty()) {
+      try (var held = view.guard.lock()) {
+        view.view().get(id); // The body rests on the whole definition, which tells it so.
+      }
       throw new NoSuchObjectException(
           "%s has no complete %s on %.200s%s. It has: %s"
               .formatted(
