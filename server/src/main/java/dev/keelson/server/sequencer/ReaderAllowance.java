@@ -18,18 +18,16 @@ final class ReaderAllowance {
   private double share = 1;
 
   long limitFor(Reservation request, long askedMicros) {
-    return applies(request) ? (long) (share * askedMicros) : askedMicros;
+    return request.isQuickAndOnlyReads() ? (long) (share * askedMicros) : askedMicros;
   }
 
   /** Late and timely readers push in opposite directions, and balance at {@link #LATE_SHARE}. */
   void onEnded(Reservation holder, long now) {
-    if (applies(holder) && holder.state == Reservation.State.HELD) {
+    if (holder.isQuickAndOnlyReads()
+        && !holder.passedCommit
+        && holder.state == Reservation.State.HELD) {
       double change = STEP * ((holder.hasExpired(now) ? 1 : 0) - LATE_SHARE);
       share = Math.clamp(share * (1 + change), LEAST, MOST);
     }
-  }
-
-  private static boolean applies(Reservation request) {
-    return request.sharedOnly && request.isReader() && !request.isSlow() && !request.firm;
   }
 }

@@ -99,6 +99,9 @@ final class Reservation {
   /** Whether it is a waiting reader with a place of its own. */
   boolean leads;
 
+  /** Whether it is a quick reader that was granted ahead of a waiting commit, with a cut limit. */
+  boolean passedCommit;
+
   /** How long a reader expects to hold it. 0 for a writer. */
   long holdMicros;
 
@@ -169,6 +172,10 @@ final class Reservation {
 
   boolean isSlow() {
     return slowMicros != 0;
+  }
+
+  boolean isQuickAndOnlyReads() {
+    return sharedOnly && isReader() && !isSlow() && !firm;
   }
 
   boolean isCommitting() {

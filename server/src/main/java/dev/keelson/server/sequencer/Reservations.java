@@ -50,7 +50,7 @@ final class Reservations {
   private static final long LEASE_MICROS = Limits.RESERVATION_LEASE_MILLIS * 1000;
 
   /** Readers up to this long count as alike, and as short. */
-  private static final long SHORT_HOLD_MICROS = 20_000;
+  static final long SHORT_HOLD_MICROS = 20_000;
 
   // The places ahead of all others. A slow reader's commit would lose behind the deferred ones.
   private static final long SLOW_COMMIT_PLACE = Long.MIN_VALUE;
@@ -117,7 +117,7 @@ final class Reservations {
       reservation.firm = request.firm() && reservation.isReader();
       reservation.limitMicros = allowance.limitFor(reservation, micros(request.limitMillis()));
       reservation.strictLimitMicros = reservation.limitMicros;
-      if (request.slowMillis() > 0) {
+      if (reservation.isSlow()) {
         reservation.limitMicros =
             Math.min(
                 SLOW_PATIENCE * reservation.limitMicros, micros(Limits.RESERVATION_LIFE_MILLIS));
@@ -526,6 +526,11 @@ final class Reservations {
           hadTurns.removeFirstLong();
         }
       }
+      if (request.isQuickAndOnlyReads() && passesWaitingCommit(request)) {
+        // The long readers keep that commit waiting, and so protect this one past its limit.
+        request.limitMicros = Math.min(request.limitMicros, SHORT_HOLD_MICROS);
+        request.passedCommit = true;
+      }
       request.state = State.HELD;
       request.grant = ++events;
       request.grantedMicros = now;
@@ -540,6 +545,10 @@ final class Reservations {
       }
     }
     request.waiter.onOutcome(true);
+  }
+
+  private boolean passesWaitingCommit(Reservation reader) {
+    return index.findClash(reader, (_, other) -> other.reservation.isCommitting()) != null;
   }
 
   private void cancelAll(Predicate<Reservation> which, Counter why) {

@@ -126,10 +126,23 @@ final class SlowAdmission {
         request,
         (own, other) ->
             meetsQuick(own, other, now)
-                && other.reservation.wasHeldUp
-                && ((other.reservation.round != 0
-                        && other.reservation.round != round
-                        && !other.reservation.isLatecomerTo(request))
-                    || Reservation.waitsInRoundFor(own, other)));
+                && (goesBeforeRound(other.reservation, request, now)
+                    || (other.reservation.wasHeldUp
+                        && ((other.reservation.round != 0
+                                && other.reservation.round != round
+                                && !other.reservation.isLatecomerTo(request))
+                            || Reservation.waitsInRoundFor(own, other)))));
+  }
+
+  /**
+   * Whether a quick request is a commit that has waited for more than short readers, so that a
+   * round would be its second long wait. None counts that came after the slow request was due, so a
+   * stream of them cannot keep that out.
+   */
+  private boolean goesBeforeRound(Reservation quick, Reservation slow, long now) {
+    return quick.isCommitting()
+        && now - quick.askedMicros > Reservations.SHORT_HOLD_MICROS
+        && !rounds.isUnderWay(now)
+        && quick.askedMicros < Math.max(slow.askedMicros, rounds.nextRoundMicros());
   }
 }

@@ -147,11 +147,12 @@ final class SlowRounds {
     return waiting.isEmpty() ? Long.MAX_VALUE : nextRoundMicros();
   }
 
-  private boolean isUnderWay(long now) {
+  boolean isUnderWay(long now) {
     return !inTheWay.isEmpty() && now < nextRoundMicros();
   }
 
-  private long nextRoundMicros() {
+  /** When the round that is open did open, or else when the next will. */
+  long nextRoundMicros() {
     return inTheWay.isEmpty()
         ? pauseEndMicros
         : Math.max(pauseEndMicros, closedMicros + (1 + PAUSE_LENGTHS) * LONGEST_ROUND_MICROS);

@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReservationsTest {
   private static final long PLAN = 128;
@@ -131,9 +130,6 @@ class ReservationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A round passes every deferred commit, however long that has waited",
-      withExceptions = AssertionError.class)
   void aChangeThatHasWaitedForALongReaderDoesNotWaitForARoundAsWell() {
     read(1, PLAN);
     changePlan(101, 1);
@@ -141,6 +137,45 @@ class ReservationsTest {
     readSlowly(2);
     release(1);
     assertThat(committed).containsExactly(101L);
+    assertThat(granted).endsWith(2L);
+  }
+
+  @Test
+  void aStreamOfWaitingChangesKeepsNoRoundOut() {
+    read(1, PLAN);
+    changePlan(101, 1);
+    pass(50_000);
+    reserveSlowly(2, ObjectSet.of(PLAN, KEEL), ObjectSet.EMPTY, 150);
+    read(3, KEEL);
+    writeDeferring(102, KEEL);
+    commit(102, KEEL);
+    pass(50_000);
+    assertThat(granted).doesNotContain(2L);
+    release(1);
+    assertThat(granted).endsWith(2L);
+  }
+
+  @Test
+  void aReaderThatPassesAWaitingChangeCannotMakeItWaitLongAgain() {
+    reserve(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 500, NO_LIMIT);
+    changePlan(101, 1);
+    pass(400_000);
+    read(2, PLAN);
+    assertThat(granted).endsWith(2L);
+    pass(100_000);
+    release(1);
+    assertThat(committed).containsExactly(101L);
+  }
+
+  @Test
+  void oneThatClaimsToBeSlowAndIsNotHoldsOnlyForItsLimit() {
+    reserve(1, ObjectSet.of(KEEL), ObjectSet.EMPTY, 60, NO_LIMIT);
+    reserveSlowly(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 150);
+    write(3, PLAN);
+    pass(149_000);
+    assertThat(granted).containsExactly(1L, 2L);
+    pass(1_000);
+    assertThat(granted).endsWith(3L);
   }
 
   @Test
