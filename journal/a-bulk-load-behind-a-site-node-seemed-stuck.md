@@ -7,5 +7,10 @@
 **Cause.** A print in `BulkLoad` showed the opposite: 1.2 s into a batch of 2,800 objects, it had counted none of the answers that the trace has.
 The client was behind a site node. `Workload` counts a batch's steps through `Tap.onAnswer`, which only gateways call. So the checker is blind there, and the client was making progress.
 
-**Not fixed.** Later commits shifted the seed, so it passes, but another will fail in the same way. `SiteMachine` must tell the taps of its answers to fetches that are no guesses,
-and somebody else must check that change with a planted stall.
+**Fix.** `SiteMachine` tells the taps of its answers, and `Workload` counts them by the same rule as a gateway's: pages that were asked for, and no guesses. The limits in `BulkLoad` are unchanged.
+
+**Test.** `SitesTest.tapsSeeEveryPageThatASiteNodeAnswers`.
+
+**Left.** With this change, seed 1169 at `17c118b5` keeps its pace for 14 s of that batch, not 1.2 s, and then still fails. So the first guess was partly right.
+The client never stands still, but about a third of its answers have one page: a large value, or a page that it asks for again. `BulkLoad` counts none of those as a step of a batch, with or without a site node.
+Either a batch with a tiny cache must need fewer of them, or the check must demand two pages an answer on average. Neither is done, so a rare seed can still fail in this way.

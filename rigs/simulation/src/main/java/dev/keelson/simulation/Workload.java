@@ -79,15 +79,24 @@ final class Workload implements AutoCloseable {
         new Tap() {
           @Override
           public void onAnswer(Connection connection, Request request, Answer answer) {
-            if (request instanceof Request.Fetch fetch
-                && !fetch.guess()
-                && answer.reply() instanceof Reply.Pages) {
-              seats.stream()
-                  .filter(seat -> seat.workstation().equals(connection.workstation()))
-                  .forEach(seat -> seat.onFetched(fetch.queries().size()));
-            }
+            countFetch(connection.workstation(), request, answer);
+          }
+
+          @Override
+          public void onSiteAnswer(Workstation workstation, Request request, Answer answer) {
+            countFetch(workstation, request, answer);
           }
         });
+  }
+
+  private void countFetch(Workstation workstation, Request request, Answer answer) {
+    if (request instanceof Request.Fetch fetch
+        && !fetch.guess()
+        && answer.reply() instanceof Reply.Pages) {
+      seats.stream()
+          .filter(seat -> seat.workstation().equals(workstation))
+          .forEach(seat -> seat.onFetched(fetch.queries().size()));
+    }
   }
 
   Cluster cluster() {

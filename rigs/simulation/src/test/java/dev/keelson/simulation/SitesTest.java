@@ -13,6 +13,7 @@ import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -22,6 +23,7 @@ import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.SiteMachine;
+import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.Workstation;
 import dev.keelson.simulation.world.World;
 import java.nio.file.Path;
@@ -72,6 +74,30 @@ final class SitesTest {
     assertThat(site.report().linkBytes() - bytes).isLessThan(PART_BYTES);
     assertThat(world.nowMicros() - start).isBetween(ROUND_TRIP, 2 * ROUND_TRIP);
     assertThat(site.report().workstations()).as("the head office stays away").isEqualTo(2);
+  }
+
+  /** {@link BulkLoad} counts these answers as a load's progress. */
+  @Test
+  void tapsSeeEveryPageThatASiteNodeAnswers() {
+    long[] ids = headOffice.create(100);
+    User ann = engineer("ann");
+    int[] pages = {0};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public void onSiteAnswer(Workstation workstation, Request request, Answer answer) {
+            if (workstation.equals(ann.workstation)
+                && request instanceof Request.Fetch fetch
+                && !fetch.guess()
+                && answer.reply() instanceof Reply.Pages) {
+              pages[0] += fetch.queries().size();
+            }
+          }
+        });
+
+    readAll(ann, ids);
+
+    assertThat(pages[0]).isEqualTo(ids.length);
   }
 
   @Test

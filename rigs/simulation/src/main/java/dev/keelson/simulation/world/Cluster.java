@@ -238,6 +238,11 @@ public final class Cluster {
     public void onAnswer(Connection connection, Request request, Answer answer) {
       taps.forEach(each -> each.onAnswer(connection, request, answer));
     }
+
+    @Override
+    public void onSiteAnswer(Workstation workstation, Request request, Answer answer) {
+      taps.forEach(each -> each.onSiteAnswer(workstation, request, answer));
+    }
   }
 
   public HistoryStore.Budget historyBudget() {

@@ -6,12 +6,15 @@ import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Wire;
 import dev.keelson.site.SiteNode;
 import dev.keelson.site.WorkstationLink;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -104,6 +107,7 @@ public final class SiteMachine {
     private final Network.Pipe down;
     private final Program site = host.program();
     private final WorkstationLink atSite = new SiteEnd();
+    private final Map<Long, Request> unanswered = new HashMap<>();
     private WorkstationLink.@Nullable Listener served;
     private boolean closed;
     private long bytesReceived;
@@ -127,6 +131,7 @@ public final class SiteMachine {
       if (!closed && !workstation.program().isGone()) {
         byte[] encoded = Wire.CALL.encode(call);
         world.trace().data(workstation, "calls", host.site(), call, encoded);
+        unanswered.put(call.id(), call.request());
         tellSite(to -> to.onCall(Wire.CALL.decode(encoded)));
       }
     }
@@ -174,6 +179,9 @@ public final class SiteMachine {
       public void send(Answer answer) {
         byte[] encoded = Wire.ANSWER.encode(answer);
         world.trace().count("answers of site nodes", answer.changes() == null ? 0 : 1);
+        if (unanswered.remove(answer.id()) instanceof Request request) {
+          cluster.tap().onSiteAnswer(workstation, request, answer);
+        }
         tellWorkstation(
             () -> {
               bytesReceived += encoded.length;

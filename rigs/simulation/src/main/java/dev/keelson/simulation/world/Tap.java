@@ -32,4 +32,7 @@ public interface Tap {
    * A gateway sends its answer to a request that arrived. The tap may still reset the connection.
    */
   default void onAnswer(Connection connection, Request request, Answer answer) {}
+
+  /** A site node sends its answer to a workstation's request. */
+  default void onSiteAnswer(Workstation workstation, Request request, Answer answer) {}
 }
