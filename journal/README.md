@@ -568,18 +568,23 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
+- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
 - [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
 - [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
 - [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
+- [A lapsed lock on a sum came back after a colleague's change](a-lapsed-lock-on-a-sum-came-back.md)
 - [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
 - [A node miscounted its own files](a-node-miscounted-its-own-files.md)
 - [A passing read error erased history](a-passing-read-error-erased-history.md)
 - [A past view fetched a page of meshes](a-past-view-fetched-a-page-of-meshes.md)
+- [A distant update held a reservation for four times its limit](a-quick-holder-had-four-times-its-limit.md)
 - [A node under rebuild was said to slow writers](a-rebuilt-node-was-said-to-slow-writers.md)
 - [A refilling node ran out of heap](a-refill-ran-out-of-heap.md)
+- [A refused request ended everybody's lapsed locks](a-refused-request-ended-lapsed-locks.md)
 - [A repair left a baseline damaged](a-repair-left-a-baseline-damaged.md)
 - [A restart forgot who filled the disk](a-restart-forgot-who-filled-the-disk.md)
 - [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
@@ -588,9 +593,12 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A watch of an index with a large root was silent](a-watch-of-a-large-root-was-silent.md)
 - [An overdrawn disk kept a snapshot in memory alone](an-overdrawn-disk-kept-a-snapshot-in-memory.md)
 - [Baselines held data that they never showed](baselines-held-data-they-never-showed.md)
+- [`connect` never reached the one live address](connect-never-reached-the-one-live-address.md)
 - [Dropping a baseline put the others at risk](dropping-a-baseline-risked-the-others.md)
+- [`find` chose between twins](find-chose-between-twins.md)
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
+- [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
@@ -607,6 +615,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A query missed members that had its default](a-query-missed-its-own-default.md)
+- [A tree of records could not lose a child](a-tree-of-records-could-not-lose-a-child.md)
 - [An indexed reference with a default was refused](default-reference-was-refused.md)
 - [An object with 17-digit numbers could not be edited](imported-long-digits.md)
 - [A nested default was stored unasked](nested-default-is-stored-unasked.md)
@@ -618,8 +628,13 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [A constructor changes a key (open)](a-constructor-changes-a-key.md)
+- [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
+- [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
 - [addIndex ran out of heap](add-index-ran-out-of-heap.md)
+- [An old client spoiled a typed index](an-old-client-spoiled-a-typed-index.md)
+- [An index of 0.5.0 missed members](an-old-index-missed-members.md)
 - [A box with UnknownFields was refused](box-with-unknown-fields-was-refused.md)
 - [Boxes met by rounding](boxes-met-by-rounding.md)
 - [addIndex and copy went on in a restored database](bulk-work-went-on-in-a-restore.md)
@@ -629,9 +644,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [distinct() repeated members](distinct-repeated-members.md)
 - [dropIndex deleted the leaves of a restored index](drop-index-gutted-a-restored-index.md)
 - [A failed addIndex dropped a colleague's index](failed-add-index-dropped-a-colleagues.md)
+- [A followed query compared versions across histories](follow-compared-versions-across-histories.md)
 - [A followed query ended below the watch limit](follow-ended-below-the-watch-limit.md)
 - [A followed query missed a changed root](follow-missed-a-changed-root.md)
 - [An imported number escaped its key](imported-number-escaped-its-key.md)
+- [An offline query lost its index](offline-query-lost-its-index.md)
 - [A prefetch stopped at a table](prefetch-stopped-at-a-table.md)
 - [A query over a written member's keys was quadratic](query-of-a-written-member-was-quadratic.md)
 - [A query used an index of another type](query-used-an-index-of-another-type.md)
@@ -683,6 +700,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A claimed sum still changed](a-claimed-sum-still-changed.md)
 - [A dead client took a turn on a claim](a-dead-client-took-a-turn.md)
 - [A dropped table could not return](a-dropped-table-could-not-return.md)
+- [A merge by field undid a colleague's change](a-merge-by-field-undid-a-colleagues-change.md)
 - [A reopened alternative lost its claim](a-reopened-alternative-lost-its-claim.md)
 - [An edit that was "unavailable" appeared in its alternative](an-unavailable-edit-appeared-later.md)
 - [An undo changed an alternative's format](an-undo-changed-an-alternatives-format.md)
@@ -720,6 +738,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A salvage of a restored baseline never restored](a-salvage-of-a-restored-baseline-never-restored.md)
 - [A baseline's second name stopped a restore](a-second-name-stopped-a-restore.md)
 - [Another database erased a cache file](another-database-erased-a-cache-file.md)
+- [`backup begin` pinned nothing after one with a fast clock](backup-begin-pinned-nothing-after-a-fast-clock.md)
 - [A user's control characters reached another's terminal](control-characters-reached-the-terminal.md)
 - [A distant standby repeated a node number](distant-standby-repeated-a-node-number.md)
 - [A forgotten site's key still read](forgotten-sites-key-still-read.md)
@@ -739,6 +758,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Python and the bridge
 
+- [A Python factory stamped untouched elements](a-python-factory-stamped-untouched-elements.md)
+- [A Python field that equalled its factory's value was not stored](a-python-field-equal-to-its-factory-was-lost.md)
 - [A bridge that died in a commit left no id to resolve](bridge-dies-without-an-id.md)
 - [A bridge outlived a Python program that had forked](bridge-outlives-its-program.md)
 - [The bridge told a followed query's changes out of order](follow-is-not-in-commit-order.md)
@@ -760,6 +781,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes.md)
 - [The simulation's checkers excused more than the promises do](excuses-in-the-simulation.md)
 - [The torture run excused too much beside full disks](excuses-in-the-torture-run.md)
 - [Baselines and snapshots against a plain model](pins-against-a-model.md)
