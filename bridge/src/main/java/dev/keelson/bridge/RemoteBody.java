@@ -7,6 +7,8 @@ import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
 import dev.keelson.objects.ObjectTransaction;
 import dev.keelson.objects.ObjectView;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,9 @@ final class RemoteBody {
 
   /** The id of the commit that this run sent last. */
   private @Nullable String sent;
+
+  /** Each lets the cluster forget a commit's outcome, which the next line tells the program. */
+  private final List<Runnable> afterNextLine = new ArrayList<>();
 
   private int runs;
   private boolean hasEnded;
@@ -85,7 +90,7 @@ final class RemoteBody {
       answer = sent == null ? Errors.answer(e) : Errors.answerToCommit(e, sent);
     }
     onEnd.run();
-    pipe.send(current, answer.put("ended", true));
+    send(answer.put("ended", true));
     synchronized (this) {
       hasEnded = true;
     }
@@ -111,7 +116,7 @@ final class RemoteBody {
 
   private void serveUpdate(ObjectTransaction tx) {
     sent = null;
-    Documents.tellBeforeCommit(tx, this::announce);
+    Documents.tellBeforeCommit(tx, this::announce, this::onceAnswered);
     serve(tx);
   }
 
@@ -119,8 +124,22 @@ final class RemoteBody {
   private void announce(String transaction) {
     sent = transaction;
     if (current.flag("announce")) {
-      pipe.send(current, Json.object().put("sending", transaction));
+      send(Json.object().put("sending", transaction));
     }
+  }
+
+  private void onceAnswered(Runnable task) {
+    if (current.flag("announce")) {
+      afterNextLine.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  private void send(ObjectNode line) {
+    pipe.send(current, line);
+    afterNextLine.forEach(Runnable::run);
+    afterNextLine.clear();
   }
 
   private void serve(ObjectView view) {
@@ -150,7 +169,7 @@ final class RemoteBody {
 
   private void answerAndTakeNext(ObjectView view, ObjectNode answer) {
     isProgramsTurn.set(true);
-    pipe.send(current, answer);
+    send(answer);
     try {
       ProgramCall next = calls.poll(IDLE_MILLIS, TimeUnit.MILLISECONDS);
       if (next == null) {

@@ -14,6 +14,7 @@ import dev.keelson.objects.internal.codec.Written;
 import dev.keelson.objects.internal.structures.NodeCodec;
 import dev.keelson.objects.internal.structures.TypedForms;
 import dev.keelson.protocol.Limits;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,12 @@ public final class Documents {
   /**
    * Has the listener told, before each commit of this run is sent, the id that resolves it. A later
    * id means that the earlier one will never commit.
+   *
+   * @param onceAnswered runs a task once the program no longer needs to resolve that id
    */
-  public static void tellBeforeCommit(ObjectTransaction tx, Consumer<String> listener) {
-    ((Attempt) tx.view()).tellBeforeCommit(listener);
+  public static void tellBeforeCommit(
+      ObjectTransaction tx, Consumer<String> listener, Executor onceAnswered) {
+    ((Attempt) tx.view()).tellBeforeCommit(listener, onceAnswered);
   }
 
   /** Says that a body is waiting for its program, so that other transactions may start. */

@@ -20,6 +20,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,9 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   /** Is given the id of each commit before that is sent. */
   @Nullable Consumer<String> beforeCommit;
+
+  /** Frees a commit's lane once the caller has the outcome, which the lane's next commit erases. */
+  Executor onceAnswered = Runnable::run;
 
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
@@ -309,8 +313,9 @@ public class Attempt extends OnlineView implements Job.InHistory {
   }
 
   /** For a body in another process, which may outlive this one and then needs the id. */
-  public final void tellBeforeCommit(Consumer<String> listener) {
+  public final void tellBeforeCommit(Consumer<String> listener, Executor onceAnswered) {
     beforeCommit = listener;
+    this.onceAnswered = onceAnswered;
   }
 
   /** For a body that is known to be waiting, and so need not keep other calls from starting. */

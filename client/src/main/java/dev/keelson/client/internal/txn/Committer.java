@@ -133,7 +133,7 @@ public final class Committer {
               tx.deferredReads(),
               tx.writes.wholes());
       announce(tx, incarnation, id);
-      Reply outcome = send(incarnation, commit, credit, onReply, caller);
+      Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);
       if (reservation != null && !(outcome instanceof Reply.Fenced)) {
         reservation.onCommitAnswered();
       }
@@ -185,6 +185,7 @@ public final class Committer {
 
   /** Returns a final outcome, or throws. Only {@link InDoubtException} leaves it open. */
   private Reply send(
+      Tx tx,
       Incarnation incarnation,
       Request.Commit commit,
       UploadCredit credit,
@@ -196,7 +197,7 @@ public final class Committer {
     if (exchange.sent && (reply == null || reply instanceof Reply.Unknown)) {
       reply = settle(incarnation, commit, exchange, onReply, caller);
     }
-    incarnation.settle(commit.id());
+    tx.onceAnswered.execute(() -> incarnation.settle(commit.id()));
     if (reply == null) {
       throw caller.unanswered(exchange);
     }
