@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query in a session shows one state, and clashes just when its result has changed. */
 class SessionQueryTest {
@@ -153,9 +152,31 @@ class SessionQueryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A list of clashes looks at 100 commits at most",
-      withExceptions = AssertionError.class)
+  void everyClashOverAKeyOrADeletionHasItsAuthorAndType() {
+    var byNumber = bob.update(tx -> tx.createIndex(Integer.class, Fitting.class));
+    List<Ref<Fitting>> all =
+        bob.update(tx -> IntStream.range(0, 300).mapToObj(i -> tx.create(at(i, 0, 0))).toList());
+    session.write("scan", tx -> assertThat(byNumber.entries(tx)).isEmpty());
+    session.write("read", tx -> all.forEach(tx::get));
+    List<Long> commits =
+        IntStream.range(0, all.size())
+            .mapToObj(
+                i ->
+                    bob.write(
+                        tx -> {
+                          byNumber.put(tx, i, tx.create(at(i, 0, 0)));
+                          tx.delete(all.get(i));
+                        }))
+            .toList();
+    assertThat(session.clashes())
+        .hasSize(2 * all.size())
+        .allMatch(clash -> clash.author().isPresent() && !clash.type().isEmpty())
+        .filteredOn(clash -> clash.key().isPresent())
+        .map(clash -> clash.currentVersion())
+        .isEqualTo(commits);
+  }
+
+  @Test
   void everyClashHasItsAuthor() {
     List<Ref<Fitting>> all =
         bob.update(tx -> IntStream.range(0, 101).mapToObj(i -> tx.create(at(i, 0, 0))).toList());

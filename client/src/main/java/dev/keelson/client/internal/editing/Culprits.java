@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.History;
@@ -14,19 +15,20 @@ import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.view.CommitLogReader;
+import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -37,23 +39,15 @@ import org.jspecify.annotations.Nullable;
  * leaves the names out, since the caller must hear of the clash all the same.
  */
 public final class Culprits implements AutoCloseable {
-  /**
-   * Each of these takes a round trip or a few, so a list of any length is named in bounded time.
-   */
-  private static final int MOST_COMMITS = 100;
+  /** How many keys are searched for together. Each snapshot narrows all their searches. */
+  private static final int KEYS = 4096;
 
-  /** Far away, the search for who changed keys ends after this long. */
-  private static final long DISTANT_NANOS = 3_000_000_000L;
-
-  /** It then looks up so many at a time, whose leaves fit even a small cache. */
+  /** The same far from the cluster, where their leaves must fit even a small cache. */
   private static final int DISTANT_KEYS = 16;
 
   private final History history;
   private final Past past;
   private final Map<Long, Optional<String>> authors = new HashMap<>();
-
-  /** The commits whose objects have been looked at for their types. */
-  private final Set<Long> searched = new HashSet<>();
 
   private boolean isCutOff;
 
@@ -78,7 +72,7 @@ public final class Culprits implements AutoCloseable {
       clashes.forEach(
           clash ->
               clash.entry().ifPresent(entry -> searches.put(clash, new EntrySearch(clash, entry))));
-      culprits.run(searches.values(), state.shared.session);
+      culprits.findAuthors(clashes, List.copyOf(searches.values()), state);
       return clashes.stream()
           .map(clash -> culprits.name(clash, types, searches.get(clash)))
           .toList();
@@ -153,7 +147,7 @@ public final class Culprits implements AutoCloseable {
   private String typeAround(long id, long commit) {
     if (!BaseView.isObject(id)) {
       return Roots.TYPE;
-    } else if (StoredForms.ifInstalled().isEmpty() || !maySearch(commit)) {
+    } else if (StoredForms.ifInstalled().isEmpty()) {
       return "";
     }
     return attempt(() -> past.asOf(commit).get(id))
@@ -162,26 +156,39 @@ public final class Culprits implements AutoCloseable {
         .orElse("");
   }
 
-  private void run(Collection<EntrySearch> searches, Session session) {
-    if (!session.roundTrips.isDistant()) {
-      run(searches, () -> true);
-      return;
-    }
-    long start = session.platform.nanoTime();
-    List<EntrySearch> all = List.copyOf(searches);
-    for (int from = 0; from < all.size(); from += DISTANT_KEYS) {
-      run(
-          all.subList(from, Math.min(all.size(), from + DISTANT_KEYS)),
-          () -> session.platform.nanoTime() - start < DISTANT_NANOS);
+  /** Goes batch by batch, so that what is found before the call's timeout has its authors. */
+  private void findAuthors(List<Clash> clashes, List<EntrySearch> searches, SessionState state) {
+    Session session = state.shared.session;
+    var log = new CommitLogReader(new PastReads(session, state.shared.fetcher, state.log.cache));
+    fetchAuthors(
+        log, clashes.stream().filter(clash -> clash.entry().isEmpty()).map(Clash::currentVersion));
+    int size = session.roundTrips.isDistant() ? DISTANT_KEYS : KEYS;
+    for (int from = 0; from < searches.size(); from += size) {
+      List<EntrySearch> batch = searches.subList(from, Math.min(searches.size(), from + size));
+      run(batch);
+      fetchAuthors(log, batch.stream().map(EntrySearch::found));
     }
   }
 
-  private void run(Collection<EntrySearch> searches, BooleanSupplier hasTime) {
+  /** Asks for the newest first, since an answer ends where the history does. */
+  private void fetchAuthors(CommitLogReader log, Stream<Long> commits) {
+    NavigableSet<Long> rest =
+        commits
+            .filter(commit -> commit > 0 && !authors.containsKey(commit))
+            .collect(Collectors.toCollection(TreeSet::new));
+    rest.forEach(commit -> authors.put(commit, Optional.empty()));
+    while (!rest.isEmpty()) {
+      long[] numbers = rest.descendingSet().stream().mapToLong(number -> number).toArray();
+      List<Commit> some = attempt(() -> log.some(numbers)).orElse(List.of());
+      some.forEach(commit -> authors.put(commit.number(), Optional.of(commit.author())));
+      rest.tailSet(some.isEmpty() ? 0 : some.getLast().number()).clear();
+    }
+  }
+
+  private void run(List<EntrySearch> searches) {
     List<EntrySearch> open = new ArrayList<>(searches);
     open.removeIf(EntrySearch::isOver);
-    for (int probes = 0;
-        probes < MOST_COMMITS && !open.isEmpty() && hasTime.getAsBoolean();
-        probes++) {
+    while (!open.isEmpty() && !isCutOff) {
       long commit = open.getFirst().nextProbe();
       Optional<Boolean> done =
           attempt(
@@ -219,13 +226,8 @@ public final class Culprits implements AutoCloseable {
   }
 
   private Optional<String> authorOf(long commit) {
-    return authors.size() >= MOST_COMMITS && !authors.containsKey(commit)
-        ? Optional.empty()
-        : authors.computeIfAbsent(commit, number -> attempt(() -> history.commit(number).author()));
-  }
-
-  private boolean maySearch(long commit) {
-    return searched.contains(commit) || (searched.size() < MOST_COMMITS && searched.add(commit));
+    return authors.computeIfAbsent(
+        commit, number -> attempt(() -> history.commit(number).author()));
   }
 
   private <T> Optional<T> attempt(Supplier<@Nullable T> lookUp) {

@@ -42,7 +42,7 @@ public record CommitLogReader(PastReads reads) {
   }
 
   /** The first of these commits, as many as one answer holds. None if the first is not kept. */
-  List<Commit> some(long[] numbers) {
+  public List<Commit> some(long[] numbers) {
     Request request =
         new Request.Commits(Arrays.copyOf(numbers, Math.min(numbers.length, Limits.LOG_COMMITS)));
     try {
