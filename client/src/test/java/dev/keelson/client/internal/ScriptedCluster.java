@@ -44,6 +44,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
   public final List<Connection> connections = new CopyOnWriteArrayList<>();
   public volatile ModelDatabase model = new ModelDatabase(7);
+  public volatile boolean forcesRarePath;
 
   private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
 
@@ -133,6 +134,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   @Override
   public long nanoTime() {
     return clock.nanoTime();
+  }
+
+  @Override
+  public boolean forcesRarePath() {
+    return forcesRarePath;
   }
 
   @Override

@@ -111,6 +111,24 @@ class EditorTest extends ScriptedTest {
   }
 
   @Test
+  void aDisplayBesideAnUndecidedSaveNeverGoesBackToAnOldPage() {
+    session.write("set", tx -> tx.put(X, bytes(value(tx, X) + 1)));
+    inDoubt(false, session::save);
+    // The cache stops following the page that the save writes, and keeps its old copy.
+    cluster.forcesRarePath = true;
+    set(1, NEAR_X);
+    read(db, Z);
+    cluster.forcesRarePath = false;
+    set(5, Z);
+    // Reads that need no fetch make the next one try old copies.
+    IntStream.range(0, 100).forEach(_ -> assertThat(read(db, Z)).isEqualTo(5));
+
+    List<Long> shown = new ArrayList<>();
+    session.read(view -> shown.addAll(List.of(value(view, NEAR_X), value(view, Z))));
+    assertThat(shown).containsExactly(1L, 5L);
+  }
+
+  @Test
   void aDisplayThatEndsAfterASaveMakesNoClashWithIt() {
     move(X, Y, 10);
     session.read(
