@@ -46,8 +46,8 @@ public interface EditingSession extends AutoCloseable {
    *     not shown, the version that was shown. For an entry, the commit at which that was so.
    * @param currentVersion the commit that made the change. For an entry without an author, it may
    *     be a later one.
-   * @param author who made that commit. It is empty if the history no longer has it. A long list
-   *     names only the authors that a look at 100 commits finds.
+   * @param author who made that commit. It is empty if the history no longer has it. It is also
+   *     empty if the call's timeout passed before it was found.
    */
   record Clash(
       Edit edit,
@@ -200,8 +200,7 @@ public interface EditingSession extends AutoCloseable {
    *
    * <p>A session remembers about the last 200,000 entries that it displayed. Changing another key
    * of those indexes may then clash if it has changed since the forgotten ones were shown, or if
-   * the history cannot tell, because it has expired or the leaf has had over 100 commits. Far from
-   * the cluster, the search for the authors of changed keys ends after 3 s.
+   * the history cannot tell, because it has expired or the leaf has had over 100 commits.
    */
   List<Clash> clashes();
 
@@ -217,9 +216,9 @@ public interface EditingSession extends AutoCloseable {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. A typed object that a body creates keeps its id where it is certain to
-   * stand for the same thing. A body may run more than once. After any exception the session is as
-   * it was. The constraints of tables are checked by the save.
+   * edits that this affects. A typed object that a body creates keeps its id if what it stands for
+   * is unchanged. A body may run more than once. After any exception the session is as it was. The
+   * constraints of tables are checked by the save.
    *
    * <p>The rules for ids, in detail:
    *
@@ -228,9 +227,15 @@ public interface EditingSession extends AutoCloseable {
    *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
    *       findFirst} on a descending range before it creates anything, and number its objects from
    *       that. This does not apply if one now has the value that another had.
-   *   <li>Otherwise an object keeps its id if it is unchanged in every field in which the body's
-   *       objects of its type differ, and no other is alike in those. So the only object of a type
-   *       keeps its id, and a field that all of them share may change.
+   *   <li>So it does if the body reads the same objects and entries with other values, and each
+   *       object still refers to an older one that no other of its type does, as a support refers
+   *       to its pipe. Its other fields may then change.
+   *   <li>Otherwise an object keeps its id if it is unchanged in all that tells the body's objects
+   *       of its type apart: their fields, and the keys, roots and places that lead to them, with
+   *       what is stored beside those. So the only object of a type keeps its id, and a field that
+   *       all of them share may change.
+   *   <li>The last two rules do not apply to several objects if the body read or wrote a list or
+   *       stream with one element for each, and an element has changed without its object.
    *   <li>Plain bytes always get new ids.
    * </ul>
    *

@@ -8,6 +8,7 @@ import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -143,9 +144,6 @@ class RedoIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing ties an element to that of a parallel list",
-      withExceptions = AssertionError.class)
   void aHangerIsKnownByItsFrameInAParallelList() {
     record Plan(List<Integer> frames, List<Ref<Hanger>> hangers) {}
     Ref<Hanger> at20 =
@@ -158,6 +156,108 @@ class RedoIdsTest {
             });
     session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
     bob.write(tx -> tx.put(route, new Route("R", List.of(20, 30))));
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reversed", "maps", "nested", "apart"})
+  void aFrameThatIsStoredBesideItsHangerCounts(String layout) {
+    record Lists(List<Integer> frames, List<Ref<Hanger>> hangers) {}
+    record Maps(Map<String, Integer> frames, Map<String, Ref<Hanger>> hangers) {}
+    record Spot(int frame, Ref<Hanger> hanger) {}
+    record Spots(Map<String, Spot> all) {}
+    Ref<Hanger> at20 =
+        session.update(
+            "hang",
+            tx -> {
+              int frame = 20 + (int) offset.get(tx);
+              Ref<Hanger> a = tx.create(new Hanger(1, 0));
+              Ref<Hanger> b = tx.create(new Hanger(2, 0));
+              switch (layout) {
+                case "reversed" -> tx.create(new Lists(List.of(frame, 10, 5), List.of(b, a)));
+                case "maps" ->
+                    tx.create(new Maps(Map.of("a", 10, "b", frame), Map.of("a", a, "b", b)));
+                case "nested" ->
+                    tx.create(new Spots(Map.of("a", new Spot(10, a), "b", new Spot(frame, b))));
+                default -> tx.create(new Route("hung", List.of(10, frame)));
+              }
+              return b;
+            });
+    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
+    bob.write(tx -> offset.add(tx, 10));
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrameThatIsOnlyInWhatTheBodyLoopedOverCounts(boolean isStream) {
+    bob.write(tx -> taken.putAll(tx, Map.of(10, route, 20, route)));
+    Ref<Hanger> at20 =
+        session.update(
+            "hang",
+            tx ->
+                (isStream ? taken.entries(tx) : tx.get(route).frames.stream())
+                    .map(_ -> tx.create(new Hanger(0, 0)))
+                    .toList()
+                    .getLast());
+    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
+    bob.write(
+        tx -> {
+          tx.put(route, new Route("R", List.of(20, 30)));
+          taken.remove(tx, 10);
+          taken.put(tx, 30, route);
+        });
+
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void theSupportOfAHangerKeepsItsIdWhenThatHangerChanges() {
+    record Support(Ref<Hanger> of, int frame, boolean isPainted) {}
+    List<Ref<Hanger>> hangers =
+        bob.update(tx -> List.of(tx.create(new Hanger(1, 10)), tx.create(new Hanger(2, 20))));
+    Ref<Support> second =
+        session.update(
+            "support",
+            tx ->
+                hangers.stream()
+                    .map(of -> tx.create(new Support(of, tx.get(of).frame, false)))
+                    .toList()
+                    .getLast());
+    session.write("paint", tx -> tx.modify(second, old -> new Support(old.of, old.frame, true)));
+    bob.write(
+        tx -> hangers.forEach(of -> tx.modify(of, old -> new Hanger(old.number, old.frame + 10))));
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<Support>read(view -> view.get(second)))
+        .isEqualTo(new Support(hangers.getLast(), 30, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Both runs write the same, and an unchanged object is promised its id",
+      withExceptions = AssertionError.class)
+  void aHangerIsKnownByAFrameThatOnlyTheApplicationKeeps() {
+    Map<Integer, Ref<Hanger>> byFrame =
+        session.update(
+            "hang",
+            tx -> {
+              List<Integer> frames = frames(tx, Way.BY_SUM);
+              return Map.of(
+                  frames.getFirst(),
+                  tx.create(new Hanger(1, 0)),
+                  frames.getLast(),
+                  tx.create(new Hanger(2, 0)));
+            });
+    session.write(
+        "strengthen", tx -> tx.put(Objects.requireNonNull(byFrame.get(20)), new Hanger(9, 0)));
+    bob.write(tx -> offset.add(tx, 10));
 
     assertThatThrownBy(() -> session.redo(session.clashes()))
         .isInstanceOf(NoSuchObjectException.class);

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -39,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Runs a session beside a colleague, against a plain map. Every display must show the map with the
  * edits laid over it. A save must change just what the edits wrote, and pass only if they rest on
- * nothing stale or unseen that the user has not resolved.
+ * nothing stale or unseen that the user has not resolved. {@link RedoModelTest} has the edits that
+ * create objects.
  */
 class SessionModelTest {
   enum Home {
@@ -52,6 +54,7 @@ class SessionModelTest {
   private static final class Made {
     final Map<Item, Object> reads = new HashMap<>();
     final Map<Item, Object> writes = new HashMap<>();
+    final Map<Item, Long> added = new HashMap<>();
 
     /** The items whose committed values it replaced, although the display had shown others. */
     final Set<Item> unseen = new HashSet<>();
@@ -86,6 +89,7 @@ class SessionModelTest {
   private final List<Made> edits = new ArrayList<>();
   private ObjectEditingSession session = ann.edit();
   private boolean hasForgotten;
+  private boolean usesSums;
 
   // The last commit that changed an item, and the values before it.
   private long lastCommit;
@@ -94,6 +98,20 @@ class SessionModelTest {
   static Stream<Arguments> runs() {
     return Stream.of(Home.values())
         .flatMap(home -> IntStream.range(0, SEEDS).mapToObj(seed -> Arguments.of(home, seed)));
+  }
+
+  @BeforeAll
+  static void spreadHalfOfTheSums() {
+    try (Keelson other = Keelson.of(DATABASE.connect())) {
+      YARD.sums.subList(0, 2).forEach(sum -> ShipModel.spread(sum, BOB, other));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("runs")
+  void aSessionWithSumsKeepsToTheModel(Home home, int seed, @TempDir Path folder) {
+    usesSums = true;
+    aSessionKeepsToTheModel(home, -1 - seed, folder);
   }
 
   @ParameterizedTest
@@ -111,6 +129,10 @@ class SessionModelTest {
             };
     reopen(home, open);
     for (int step = 0; step < STEPS; step++) {
+      if (usesSums && random.nextInt(4) == 0) {
+        useSum();
+        continue;
+      }
       switch (random.nextInt(20)) {
         case 0, 1, 2, 3, 4 -> edit();
         case 5, 6, 7 -> display();
@@ -141,7 +163,7 @@ class SessionModelTest {
   @ValueSource(booleans = {false, true})
   void eachDisplayShowsOneStateWhileOtherThreadsEditAndSave(boolean hasFile, @TempDir Path folder) {
     session = hasFile ? ann.edit(folder.resolve("ann.work")) : session;
-    // Each edit gives a root and a key one value, and moves a part.
+    // Each edit gives a root, a key and a sum one value, and moves a part.
     BiConsumer<Integer, Random> edit =
         (n, own) -> {
           Object target = YARD.newValue(new Item(Kind.ROOT, n), own);
@@ -154,9 +176,16 @@ class SessionModelTest {
                   target,
                   part,
                   YARD.newValue(part, own));
-          session.write("move", tx -> writes.forEach((item, value) -> YARD.write(tx, item, value)));
+          Sum sum = YARD.sums.get(n);
+          session.write(
+              "move",
+              tx -> {
+                writes.forEach((item, value) -> YARD.write(tx, item, value));
+                sum.add(tx, (long) target - sum.get(tx));
+              });
           synchronized (committed) {
             committed.putAll(writes);
+            committed.put(new Item(Kind.SUM, n), target);
           }
         };
     IntStream.range(0, SessionYard.ITEMS_A_KIND).forEach(n -> edit.accept(n, random));
@@ -182,7 +211,10 @@ class SessionModelTest {
       assertAgrees(seen, seen);
       SessionYard.itemsOf(Kind.ROOT)
           .forEach(
-              root -> assertThat(seen.get(root)).isEqualTo(seen.get(new Item(Kind.KEY, root.n()))));
+              root ->
+                  assertThat(seen.get(root))
+                      .isEqualTo(seen.get(new Item(Kind.KEY, root.n())))
+                      .isEqualTo(seen.get(new Item(Kind.SUM, root.n()))));
     } while (!editing.isDone());
     editing.join();
     session.save();
@@ -232,6 +264,38 @@ class SessionModelTest {
       }
     }
     edits.add(made);
+  }
+
+  private void useSum() {
+    Item item = new Item(Kind.SUM, random.nextInt(SessionYard.ITEMS_A_KIND));
+    Sum sum = YARD.sums.get(item.n());
+    long amount = random.nextInt(1, 1000);
+    Made made = new Made();
+    made.hasBody = true;
+    switch (random.nextInt(3)) {
+      case 0 -> {
+        long total = (long) SessionYard.valueIn(committed, item) + amount;
+        onCommit(BOB.write(tx -> sum.add(tx, amount)), Map.of(item, total));
+        contest(item);
+      }
+      case 1 -> {
+        session.write("add", tx -> sum.add(tx, amount));
+        made.added.put(item, amount);
+        edits.add(made);
+      }
+      default -> {
+        session.write("read", tx -> made.reads.put(item, sum.get(tx)));
+        assertAgrees(made.reads, after(edits.size()));
+        edits.add(made);
+      }
+    }
+    if (random.nextBoolean()) {
+      assertAgrees(Map.of(item, session.read(sum::get)), after(edits.size()));
+    }
+  }
+
+  private static void add(Map<Item, Object> model, Item sum, long amount) {
+    model.put(sum, (long) SessionYard.valueIn(model, sum) + amount);
   }
 
   private void display() {
@@ -291,7 +355,7 @@ class SessionModelTest {
     Object mine = SessionYard.valueIn(after(edits.size()), item);
     Object theirs = SessionYard.valueIn(committed, item);
     Object merged =
-        item.kind() == Kind.FOUND
+        !WRITABLE.contains(item.kind())
             ? theirs
             : List.of(mine, theirs, YARD.newValue(item, random)).get(random.nextInt(3));
     if (merged instanceof Part part) {
@@ -303,7 +367,7 @@ class SessionModelTest {
             checkBase(item, base, (Part) mine, (Part) theirs);
             return part;
           });
-    } else if (item.kind() == Kind.FOUND || merged.equals(mine)) {
+    } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {
       session.keepMine(clash);
     } else {
       session
@@ -412,7 +476,10 @@ class SessionModelTest {
   /** The database with the first so many edits laid over it. */
   private Map<Item, Object> after(int count) {
     Map<Item, Object> model = new HashMap<>(committed);
-    edits.subList(0, count).forEach(made -> model.putAll(made.writes));
+    for (Made made : edits.subList(0, count)) {
+      model.putAll(made.writes);
+      made.added.forEach((sum, amount) -> add(model, sum, amount));
+    }
     return model;
   }
 

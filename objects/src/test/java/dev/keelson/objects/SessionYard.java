@@ -27,7 +27,9 @@ final class SessionYard {
     KEY,
     PART,
     /** Whether a query of the block finds the part. It cannot be written. */
-    FOUND
+    FOUND,
+    /** The total of a sum. It can only be added to. */
+    SUM
   }
 
   record Item(Kind kind, int n) {}
@@ -55,6 +57,7 @@ final class SessionYard {
   private final Index<String, Part> index;
   private final List<Ref<Part>> fillers;
   private final List<Ref<Part>> parts;
+  final List<Sum> sums;
 
   SessionYard(ObjectTransaction tx) {
     table = tx.createTable(Part.class, BY_SPAN);
@@ -65,6 +68,7 @@ final class SessionYard {
             .toList();
     parts =
         IntStream.range(0, ITEMS_A_KIND).mapToObj(n -> table.create(tx, part(n, 0, true))).toList();
+    sums = Stream.generate(tx::createSum).limit(ITEMS_A_KIND).toList();
     index.putAll(
         tx,
         IntStream.range(0, 8500)
@@ -111,6 +115,7 @@ final class SessionYard {
             case ROOT -> view.raw().root(NAMES.get(item.n)).orElse(ABSENT);
             case KEY -> index.get(view, NAMES.get(item.n)).map(Ref::id).orElse(ABSENT);
             case PART -> view.get(parts.get(item.n));
+            case SUM -> sums.get(item.n).get(view);
             case FOUND -> found.contains(parts.get(item.n));
           });
     }
@@ -141,6 +146,7 @@ final class SessionYard {
   /** What a clash is about. */
   Item itemOf(Clash clash) {
     List<Long> ids = parts.stream().map(Ref::id).toList();
+    int sum = sums.stream().map(Sum::id).toList().indexOf(clash.id());
     Item item =
         clash
             .entry()
@@ -151,7 +157,11 @@ final class SessionYard {
                             clash.id() == index.id() ? Kind.KEY : Kind.ROOT, NAMES.indexOf(name))
                         : new Item(
                             Kind.FOUND, ids.indexOf(Math.max(entry.readId(), entry.currentId()))))
-            .orElseGet(() -> new Item(Kind.PART, ids.indexOf(clash.id())));
+            .orElseGet(
+                () ->
+                    sum >= 0
+                        ? new Item(Kind.SUM, sum)
+                        : new Item(Kind.PART, ids.indexOf(clash.id())));
     assertThat(item.n).as("%s is about one item", clash).isNotNegative();
     return item;
   }

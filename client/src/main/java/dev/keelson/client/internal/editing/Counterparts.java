@@ -5,6 +5,8 @@ import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.protocol.Write;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,58 +14,110 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells by their values which objects of two runs of a body are the same thing.
+ * Tells which objects of two runs of a body are the same thing. {@code EditingSession.redo} states
+ * the rules, and journal/a-redo-went-by-a-serial-number.md why they can be no wider.
  *
- * <p>An object is known by whatever tells it from the others of its type: each field in which those
- * differ, in either run. A field that all share may change. Each place that refers to the object
- * counts as one of its fields, since a hanger's frame may be its key in an index.
+ * <p>An object's <i>marks</i> are its fields and the places that refer to it. It is known by those
+ * in which the objects of its type differ, in either run.
  */
 final class Counterparts {
   /** A place in another object, or a key of an index, or the name of a root. */
   private record Referrer(long id, Object place) {}
 
-  /** By id, the fields of each object that a run wrote. */
+  /** What a run has written. */
+  record Output(Creations creations, List<Write> writes, Map<IndexId, IndexUse> indexes) {}
+
+  /** By id, the marks of each object that a run created. */
   private final Map<Long, Map<Object, Object>> before;
 
   private final Map<Long, Map<Object, Object>> after;
-
-  /** What a run has written. */
-  record Output(Creations creations, List<Write> writes, Map<IndexId, IndexUse> indexes) {}
+  private final Creations first;
+  private final Creations second;
 
   Counterparts(Output before, Output after) {
     this.before = fieldsOf(before);
     this.after = fieldsOf(after);
+    first = before.creations;
+    second = after.creations;
   }
 
   /** For each of the later run's objects of a type, the earlier run's id of it, or else 0. */
   List<Long> of(List<Long> earlier, List<Long> later) {
+    boolean isSameWay = first.wentTheSameWayAs(second);
+    if (isSameWay && first.values() == second.values() && !swapValues(earlier, later)) {
+      return earlier;
+    }
+    List<Long> matches = byMarks(earlier, later, isSameWay);
+    return hideAChange(earlier, matches) ? Collections.nCopies(later.size(), 0L) : matches;
+  }
+
+  private List<Long> byMarks(List<Long> earlier, List<Long> later, boolean isSameWay) {
     Set<Object> telling = differing(before, earlier);
     telling.addAll(differing(after, later));
-    if (earlier.size() == later.size()
-        && IntStream.range(0, later.size())
-            .allMatch(
-                n ->
-                    only(telling, before.get(earlier.get(n)))
-                        .equals(only(telling, after.get(later.get(n)))))) {
+    if (isSameWay && haveOwnSubjects(earlier, later, telling)) {
+      return earlier;
+    }
+    List<Map<Object, Object>> marks = only(telling, after, later);
+    if (marks.equals(only(telling, before, earlier))) {
       return earlier; // Even those that nothing tells apart.
     }
-    Map<Object, Long> old = owners(earlier, id -> only(telling, before.get(id)));
-    Map<Object, Long> fresh = owners(later, id -> only(telling, after.get(id)));
-    return later.stream()
-        .map(id -> only(telling, after.get(id)))
-        .map(marks -> fresh.getOrDefault(marks, 0L) == 0 ? 0 : old.getOrDefault(marks, 0L))
+    Map<Object, Long> old = owners(earlier, only(telling, before, earlier));
+    Map<Object, Long> fresh = owners(later, marks);
+    return marks.stream()
+        .map(mark -> fresh.getOrDefault(mark, 0L) == 0 ? 0 : old.getOrDefault(mark, 0L))
         .toList();
   }
 
+  /**
+   * Whether an object looks the same though its element in a parallel list has changed. The marks
+   * of its type may then be mere serial numbers.
+   */
+  private boolean hideAChange(List<Long> earlier, List<Long> matches) {
+    if (earlier.size() == 1 && matches.size() == 1) {
+      return false;
+    }
+    Map<Long, Integer> positions = new HashMap<>();
+    earlier.forEach(id -> positions.put(id, positions.size()));
+    return first.lists().entrySet().stream()
+        .anyMatch(
+            old ->
+                second.lists().get(old.getKey()) instanceof List<Long> fresh
+                    && old.getValue().size() == earlier.size()
+                    && fresh.size() == matches.size()
+                    && IntStream.range(0, fresh.size())
+                        .anyMatch(
+                            n ->
+                                positions.get(matches.get(n)) instanceof Integer was
+                                    && !old.getValue().get(was).equals(fresh.get(n))));
+  }
+
+  /**
+   * Whether each refers to older objects of its own, as a support does to its pipe, and only its
+   * other fields have changed.
+   */
+  private boolean haveOwnSubjects(List<Long> earlier, List<Long> later, Set<Object> telling) {
+    Set<Object> subjects = new HashSet<>(telling);
+    for (long id : earlier) {
+      Map<Object, Object> marks = before.getOrDefault(id, Map.of());
+      subjects.removeIf(
+          mark ->
+              !(isField(mark)
+                  && marks.get(mark) instanceof Long target
+                  && !before.containsKey(target)));
+    }
+    Set<Object> ties = new HashSet<>(telling);
+    ties.removeIf(mark -> isField(mark) && !subjects.contains(mark));
+    return Set.copyOf(only(subjects, before, earlier)).size() == earlier.size()
+        && only(ties, before, earlier).equals(only(ties, after, later));
+  }
+
   /** Whether, of equally many objects, one has the value that only one at another position had. */
-  boolean swapValues(List<Long> earlier, List<Long> later) {
-    Map<Object, Long> old = owners(earlier, id -> before.getOrDefault(id, Map.of()));
+  private boolean swapValues(List<Long> earlier, List<Long> later) {
+    Map<Object, Long> old = owners(earlier, earlier.stream().map(before::get).toList());
     return IntStream.range(0, later.size())
         .anyMatch(
             n ->
@@ -72,10 +126,16 @@ final class Counterparts {
                     && !owner.equals(earlier.get(n)));
   }
 
+  private static boolean isField(Object mark) {
+    return mark instanceof List<?>;
+  }
+
   /** By mark, the only object that has it, or 0 if several do. */
-  private static Map<Object, Long> owners(List<Long> ids, LongFunction<Object> mark) {
+  private static Map<Object, Long> owners(List<Long> ids, List<?> marks) {
     Map<Object, Long> owners = new HashMap<>();
-    ids.forEach(id -> owners.merge(mark.apply(id), id, (one, other) -> 0L));
+    for (int n = 0; n < ids.size(); n++) {
+      owners.merge(marks.get(n), ids.get(n), (one, other) -> 0L);
+    }
     return owners;
   }
 
@@ -91,9 +151,13 @@ final class Counterparts {
     return paths;
   }
 
-  private static Map<Object, Object> only(Set<Object> paths, @Nullable Map<Object, Object> fields) {
-    Map<Object, Object> kept = new HashMap<>(fields == null ? Map.of() : fields);
-    kept.keySet().retainAll(paths);
+  private static List<Map<Object, Object>> only(
+      Set<Object> marks, Map<Long, Map<Object, Object>> run, List<Long> ids) {
+    List<Map<Object, Object>> kept = new ArrayList<>();
+    for (long id : ids) {
+      kept.add(new HashMap<>(run.getOrDefault(id, Map.of())));
+      kept.getLast().keySet().retainAll(marks);
+    }
     return kept;
   }
 

@@ -22,6 +22,7 @@ import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
+import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,10 +79,17 @@ final class DraftHost implements Draft.Host, Structures {
     draft.run(
         tx -> {
           body.accept(tx);
-          made.add(ids.recorder.finish());
+          made.add(ids.recorder.finish(draft.writesInOrder(), this::readAgain));
           prepareUpkeep(checksConstraints);
         });
     return made.getFirst();
+  }
+
+  /** A nested read may have looked beneath an unsaved value, on which the edit must not rest. */
+  private byte @Nullable [] readAgain(long id) {
+    return unsaved(id) instanceof Draft.Unsaved unsaved
+        ? new OverlayView(draft, unused -> unsaved.state()).get(id)
+        : draft.<byte @Nullable []>readingUnseen(() -> draft.get(id));
   }
 
   /** What the body, which has ended, did with each index. */

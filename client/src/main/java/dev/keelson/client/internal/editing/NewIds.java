@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Gives the objects that a redone body creates the ids that they had, so that later edits'
  * references lead to what they meant.
  *
- * <p>If the body is told the same as before, it goes the same way, and the n-th object is the same
- * thing. Otherwise only the values tell: see {@link Counterparts}. Either is known only when the
- * run has ended. So the first guesses by position, and a run with wrong ids is repeated. Plain
- * bytes have no type, and always get new ids.
+ * <p>Which objects are the same is for {@link Counterparts} to say, and is known only when the run
+ * has ended. So the first guesses by position, and a run with wrong ids is repeated. Plain bytes
+ * have no type, and always get new ids.
  */
 final class NewIds {
   /** Values hold ids, so a correction can call for another. After these, a type gets new ids. */
@@ -74,16 +73,12 @@ final class NewIds {
             new Counterparts.Output(former.creations, former.objects.writes(), former.indexes),
             run);
     Map<String, List<Long>> before = former.creations.byType();
-    boolean isRepeat = former.creations.isRepeatedBy(now);
     Map<String, List<Long>> next = new HashMap<>(offered);
     now.byType()
         .forEach(
             (type, ids) -> {
               if (offered.containsKey(type) && before.get(type) instanceof List<Long> old) {
-                List<Long> right =
-                    isRepeat && !counterparts.swapValues(old, ids)
-                        ? old
-                        : counterparts.of(old, ids);
+                List<Long> right = counterparts.of(old, ids);
                 if (IntStream.range(0, ids.size())
                     .anyMatch(n -> right.get(n) != offered(type, n))) {
                   next.compute(

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * How the typed layer stores things. It is a service, because an undo must understand indexes and
@@ -40,16 +41,23 @@ public interface StoredForms {
   String typeOf(byte[] value);
 
   /**
-   * A value's fields and those of its nested records, by path. They can only be compared. Plain
-   * bytes have none.
+   * A value's fields and those of its nested records, by path. A reference is a {@code Long}, and
+   * the others can only be compared. Plain bytes have none.
    */
   Map<List<String>, Object> fieldsByPath(byte[] value);
 
   /**
    * Tells of each reference in a value to one of some objects, with a place that can be compared:
-   * its path and, in a list, what its element holds beside such references.
+   * its path, the rest of its element or nested record, and what the collections beside its own
+   * hold at its position or key.
    */
-  void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told);
+  void forEachPlace(byte[] value, LongPredicate isNew, BiConsumer<Long, Object> told);
+
+  /**
+   * Tells of each list and set in a value: its path, and its elements without the ids of some
+   * objects.
+   */
+  void forEachList(byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told);
 
   /** Applies {@link MergeBase} to each field of typed values. Empty if no base is safe. */
   Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs);

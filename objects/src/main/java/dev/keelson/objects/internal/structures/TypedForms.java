@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Tells the client library how indexes and sums are stored. */
 public final class TypedForms implements TableForms {
@@ -61,8 +62,14 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
-  public void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told) {
-    DocumentPaths.forEachPlace(value, isTarget, told);
+  public void forEachPlace(byte[] value, LongPredicate isNew, BiConsumer<Long, Object> told) {
+    DocumentPaths.forEachPlace(value, isNew, told);
+  }
+
+  @Override
+  public void forEachList(
+      byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told) {
+    DocumentPaths.forEachList(value, isNew, told);
   }
 
   @Override

@@ -6,15 +6,18 @@ import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.protocol.Write;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +25,26 @@ import org.jspecify.annotations.Nullable;
  * stand for the same things as before: see {@code NewIds}.
  *
  * @param objects in the order of creation
- * @param inputs a digest of all that the database told the body, in order
+ * @param sources a digest of the ids, entries and sums that the body read, in order
+ * @param values a digest of the values of the objects that it read
+ * @param lists see {@link ParallelLists}
  */
-public record Creations(List<Created> objects, long inputs) {
-  public static final Creations NONE = new Creations(List.of(), 0);
+public record Creations(
+    List<Created> objects, long sources, long values, Map<String, List<Long>> lists) {
+  public static final Creations NONE = new Creations(List.of(), 0, 0, Map.of());
 
+  private static final int LIST_BYTES = 160;
+  private static final int ELEMENT_BYTES = 24;
   private static final int CREATED_BYTES = 40;
 
   /** An object and its stored type. */
   public record Created(long id, String type) {}
 
   long heapBytes() {
-    return (long) CREATED_BYTES * objects.size();
+    return (long) CREATED_BYTES * objects.size()
+        + lists.values().stream()
+            .mapToLong(list -> LIST_BYTES + (long) ELEMENT_BYTES * list.size())
+            .sum();
   }
 
   /** Each type's ids, in the order of creation. */
@@ -44,9 +55,9 @@ public record Creations(List<Created> objects, long inputs) {
                 Created::type, Collectors.mapping(Created::id, Collectors.toList())));
   }
 
-  /** Whether another run was told the same, and created the same types in the same order. */
-  public boolean isRepeatedBy(Creations other) {
-    return inputs == other.inputs && types().equals(other.types());
+  /** Whether another run read the same objects and entries, and created the same types in turn. */
+  public boolean wentTheSameWayAs(Creations other) {
+    return sources == other.sources && types().equals(other.types());
   }
 
   private List<String> types() {
@@ -56,7 +67,9 @@ public record Creations(List<Created> objects, long inputs) {
   /** Follows a body as it runs. Its threads may differ. */
   public static final class Recorder {
     private final List<Created> objects = new ArrayList<>();
-    private final MessageDigest inputs = Evidences.newDigest();
+    private final MessageDigest sources = Evidences.newDigest();
+    private final MessageDigest values = Evidences.newDigest();
+    private final List<LongStream.Builder> streams = new ArrayList<>();
     private final PageMasks own = new PageMasks();
     private final PageMasks read = new PageMasks();
     private final Set<IndexId> lastKeysTaken = new HashSet<>();
@@ -72,21 +85,23 @@ public record Creations(List<Created> objects, long inputs) {
         read.add(id);
         onTold(id);
         if (at.exists()) {
-          inputs.update(at.bytes, at.offset, at.length);
+          values.update(at.bytes, at.offset, at.length);
         }
       }
     }
 
     /** The body is given a number, such as a sum or the id under a key. */
     public synchronized void onTold(long answer) {
-      inputs.update(ByteBuffer.allocate(Long.BYTES).putLong(answer).array());
+      sources.update(ByteBuffer.allocate(Long.BYTES).putLong(answer).array());
     }
 
     /**
      * Notes what a stream gives. That leaves out the last entry of an index, if the body takes only
      * that one before it creates anything: it then numbers its objects from there.
      */
-    public Entries.Scan following(Entries.Scan stream) {
+    public synchronized Entries.Scan following(Entries.Scan stream) {
+      LongStream.Builder given = LongStream.builder();
+      streams.add(given);
       return new Entries.Scan() {
         private boolean isFirst = true;
         private @Nullable Entry lastOfIndex;
@@ -94,6 +109,9 @@ public record Creations(List<Created> objects, long inputs) {
         @Override
         public @Nullable Entry next() {
           Entry entry = stream.next();
+          if (entry != null) {
+            given.add(digestOf(entry));
+          }
           if (isFirst && takesLastKey(stream)) {
             lastOfIndex = entry;
           } else {
@@ -107,17 +125,49 @@ public record Creations(List<Created> objects, long inputs) {
       };
     }
 
-    /** The body's own object stays the same thing when its key changes. */
     public synchronized void onEntry(@Nullable Entry entry) {
-      onTold(entry == null ? Entry.NONE : entry.id());
-      if (entry != null && !(entry.key() instanceof TableKey) && !own.contains(entry.id())) {
-        inputs.update(entry.key().toString().getBytes(StandardCharsets.UTF_8));
-      }
+      onTold(entry == null ? Entry.NONE : digestOf(entry));
     }
 
-    /** Is called once, when the body has ended. */
-    public synchronized Creations finish() {
-      return new Creations(List.copyOf(objects), ByteBuffer.wrap(inputs.digest()).getLong());
+    /**
+     * Is called once, when the body has ended.
+     *
+     * @param valueOf gives an object that the body has read, as it now is
+     */
+    public synchronized Creations finish(
+        List<Write> writes, LongFunction<byte @Nullable []> valueOf) {
+      if (objects.isEmpty()) {
+        return NONE;
+      }
+      Map<String, Integer> counts = new HashMap<>();
+      objects.forEach(object -> counts.merge(object.type, 1, Integer::sum));
+      ParallelLists lists = new ParallelLists(Set.copyOf(counts.values()));
+      for (Write write : writes) {
+        read.remove(write.id());
+        lists.addListsOf(write.id(), write.value(), own::contains);
+      }
+      read.toSet()
+          .forEach(
+              id -> {
+                if (valueOf.apply(id) instanceof byte[] value) {
+                  lists.addListsOf(id, value, own::contains);
+                }
+              });
+      for (int n = 0; n < streams.size(); n++) {
+        lists.add("stream " + n, streams.get(n).build().boxed());
+      }
+      return new Creations(
+          List.copyOf(objects),
+          ByteBuffer.wrap(sources.digest()).getLong(),
+          ByteBuffer.wrap(values.digest()).getLong(),
+          lists.finish());
+    }
+
+    /** The body's own object stays the same thing when its key changes. */
+    private synchronized long digestOf(Entry entry) {
+      return entry.key() instanceof TableKey || own.contains(entry.id())
+          ? entry.id()
+          : ParallelLists.digest(entry.id() + " " + entry.key());
     }
 
     private synchronized boolean takesLastKey(Entries.Scan stream) {
