@@ -8,6 +8,7 @@ import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.client.internal.work.WorkFile;
 import dev.keelson.objects.Keelson;
@@ -22,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The edits in a session's file can be saved after a restore, and none is saved twice. */
 class SessionFileRestoreTest extends RestoreFixture {
@@ -128,12 +131,9 @@ class SessionFileRestoreTest extends RestoreFixture {
     assertThat(session.clashes()).extracting(Clash::id).containsExactly(zone.main.id());
   }
 
-  /** A backup of an empty database has none of the pages that the file was given. */
   @Test
-  void newObjectsMoveIfTheRestoredDatabaseLacksTheirPages() throws IOException {
-    original = cluster(1);
-    Path backup = backup(original);
-    try (ObjectEditingSession session = Keelson.of(connect(original.options())).edit(file)) {
+  void newObjectsMoveIfTheDatabaseLacksTheirPages() throws IOException {
+    try (ObjectEditingSession session = restore(backup(original)).edit(file)) {
       Zone deck = session.update("lay out", SessionFileRestoreTest::createZone);
       session.write("name", tx -> tx.raw().setRoot("deck", tx.create(deck).id()));
       session.write("route", tx -> deck.route(tx, 5));
@@ -141,7 +141,7 @@ class SessionFileRestoreTest extends RestoreFixture {
     }
     Path twin = copy("twin");
 
-    Keelson restored = restore(backup);
+    Keelson restored = originalAgain();
     restored.edit(file).save();
     assertThat(
             restored.<List<Integer>>read(
@@ -201,15 +201,76 @@ class SessionFileRestoreTest extends RestoreFixture {
     assertThat(export).content().doesNotContain("keelson.seals", "\"bytes\"");
   }
 
+  @Test
+  void theObjectsThatAnEarlierReleaseHasSavedAreNotCreatedAgain() throws IOException {
+    long id;
+    try (ObjectEditingSession session = db.edit(file)) {
+      id = session.update("route", tx -> tx.create(new Pipe(5))).id();
+      byte[] value = session.edits().getFirst().value(id);
+      db.raw().write(tx -> ((Tx) tx).restore(id, value)); // All that a backup has of such a save.
+    }
+    stripToFormat1();
+
+    ObjectEditingSession session = restore(backup(original)).edit(file);
+    assertThatThrownBy(() -> session.clashes().forEach(session::keepMine))
+        .hasMessageContaining("has been saved");
+  }
+
+  /** The cluster answers for an epoch that it has forgotten as for one that never was. */
+  @Test
+  void aFileOutlastsTheClustersMemoryOfItsEpoch() {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("route", tx -> zone.route(tx, tx.get(zone.spare).bore));
+    }
+    changeStepOfEdit(
+        step -> with(step, "basis", List.of(with(step.basis().getFirst(), "epoch", 12_345L))));
+
+    db.edit(file).save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(2);
+  }
+
+  @Test
+  void aProgramThatRunsThroughTheRestoreOpensItsSessionAgain() {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("route", tx -> zone.route(tx, tx.get(zone.spare).bore));
+      replace(original, backup(original));
+      assertThatThrownBy(session::save).isInstanceOf(DatabaseReplacedException.class);
+    }
+
+    db.edit(file).save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = DatabaseReplacedException.class)
+  void plainBytesAreSavedThoughTheDatabaseLacksTheirPages() throws IOException {
+    try (EditingSession session = restore(backup(original)).raw().edit(file)) {
+      session.write("scan", tx -> tx.create(VALUE));
+    }
+
+    assertThat(originalAgain().edit(file).save()).isPositive();
+  }
+
   /** Takes out the runs and digests, which release 0.5.0 did not store. */
   private void stripToFormat1() {
+    changeStepOfEdit(
+        step -> {
+          Step.Edit edit = step.edits().getFirst();
+          Step.Evidence old =
+              new Step.Evidence(edit.evidence().seal(), 0, edit.evidence().bases(), new long[0]);
+          return with(step, "edits", List.of(with(edit, "evidence", old)));
+        });
+  }
+
+  private void changeStepOfEdit(UnaryOperator<Step> change) {
     List<Step> steps = new ArrayList<>();
     try (WorkFile work = WorkFile.open(file, steps::add)) {
-      Step step = steps.stream().filter(each -> !each.edits().isEmpty()).findFirst().orElseThrow();
-      Step.Edit edit = step.edits().getFirst();
-      Step.Evidence old =
-          new Step.Evidence(edit.evidence().seal(), 0, edit.evidence().bases(), new long[0]);
-      work.rewrite(with(step, "edits", List.of(with(edit, "evidence", old))));
+      work.rewrite(
+          steps.stream()
+              .filter(each -> !each.edits().isEmpty())
+              .findFirst()
+              .map(change)
+              .orElseThrow());
     }
   }
 
@@ -229,6 +290,12 @@ class SessionFileRestoreTest extends RestoreFixture {
   private static Zone createZone(ObjectTransaction tx) {
     return new Zone(
         tx.create(new Pipe(1)), tx.create(new Pipe(2)), tx.createSet(Pipe.class), tx.createSum());
+  }
+
+  /** It lacks all the pages that a restore of its backup has handed out. */
+  private Keelson originalAgain() throws IOException {
+    restart(original);
+    return Keelson.of(connect(original.options()));
   }
 
   private Path copy(String name) throws IOException {

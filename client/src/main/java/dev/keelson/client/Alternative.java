@@ -5,8 +5,8 @@ package dev.keelson.client;
  *
  * @param writer the name of the client that last opened it for writing
  * @param lastChange the commit that last changed it
- * @param isImported whether it came with an import, which gave other ids to the objects that it is
- *     about. Only its name is then known, and it can only be dropped.
+ * @param isImported whether it came with an export that could not carry its edits, such as one of
+ *     release 0.5.0. Only its name is then known, and it can only be dropped.
  */
 public record Alternative(
     String name, String writer, int edits, long lastChange, boolean isImported) {}

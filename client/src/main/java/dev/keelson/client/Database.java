@@ -122,9 +122,9 @@ public interface Database extends AutoCloseable {
    *       accepts no edits until it can ask.
    *   <li>If the file was copied and one copy has been saved, the edits that the two share clash in
    *       the other, with {@link EditingSession.Clash#isSavedCopy}. {@code read} and {@code save}
-   *       throw {@link ConflictException} until those edits are discarded. Later ones that do not
-   *       rest on them can be saved. To tell them apart, a save has one more write for each of the
-   *       first 4,096 edits. Past those, the edits of one run of the program clash together.
+   *       throw {@link ConflictException} until those edits are discarded, which needs the cluster.
+   *       The others can then be saved, also if they rest on those. If both copies created objects
+   *       offline, see {@link EditingSession.Clash#TAKEN_ID}.
    *   <li>A file that is empty or truncated counts as damaged. Only a last write that never
    *       returned is left out.
    *   <li>If the file is deleted while it is open, the next change or {@code close} writes it
@@ -133,9 +133,15 @@ public interface Database extends AutoCloseable {
    *       say so.
    *   <li>On a full disk the file opens, but changes and saves throw until there is room for twice
    *       its size.
-   *   <li>If the database is another one, or was restored or rolled back past the edits, they can
-   *       only be listed and discarded. Other calls throw {@link DatabaseReplacedException}. A file
-   *       without edits works with any database.
+   *   <li>After a restore or a rollback, open the file again while online. An edit then clashes if
+   *       an object that it read has another value, or was no longer cached when the edit ended. An
+   *       object that was only displayed counts as changed until it is displayed again. For a file
+   *       of release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
+   *   <li>New objects keep their ids then, unless the database has no room for those, as when their
+   *       shard came after the backup. They get others, and references in typed values follow.
+   *   <li>If plain bytes may hold such an id, or the database is a rehearsal or an unrelated one,
+   *       the edits can only be listed and discarded. Other calls throw {@link
+   *       DatabaseReplacedException}. A file without edits works with any database.
    * </ul>
    *
    * @throws KeelsonException if the file is in use, damaged, or not a session's. It is left as it
@@ -160,9 +166,9 @@ public interface Database extends AutoCloseable {
    * the values that it replaces. A merge also deletes about one object for every 100 edits.
    *
    * <p>Alternatives are plain objects under the root {@code keelson.alternatives}, so backups
-   * include them. After a restore, an edit clashes if an object that it read has another value.
-   * Imported ones can {@linkplain Alternative#isImported only be dropped}. A database that has had
-   * alternatives of its own keeps those, and lists no imported ones.
+   * include them. After a restore or an import, an edit clashes if an object that it read has
+   * another value. See also {@link EditingSession.Clash#UNVERIFIED} and {@link
+   * Alternative#isImported}.
    *
    * @throws LockedException if a client of another name has it open
    */

@@ -9,6 +9,7 @@ import dev.keelson.client.Transaction;
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.work.Alternatives;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.objects.SessionFileTest.Zone;
 import dev.keelson.protocol.Codec;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writes and undos may do to the library's own roots and objects. */
 class BookkeepingTest {
@@ -97,13 +97,30 @@ class BookkeepingTest {
 
   /** Release 0.5.0 reads the directory, takes the claim, and keeps it if it cannot read a step. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void anEarlierReleaseReadsTheStepsOrIsRefusedBeforeItTakesTheClaim() {
-    long id = db.raw().read(view -> view.root("keelson.alternatives")).orElseThrow();
-    byte[] directory = db.raw().read(view -> Objects.requireNonNull(view.get(id)));
-    boolean readsDirectory = directory[HEADER_BYTES - 1] == 1;
-    boolean readsSteps = Objects.requireNonNull(chunkOf(edit, "route").after())[HEADER_BYTES] != 0;
-    assertThat(readsSteps || !readsDirectory).isTrue();
+  void anEarlierReleaseThatCouldNotReadTheStepsLocksNobodyOut() {
+    trial.close();
+    ObjectEditingSession viewed = db.viewAlternative("trial");
+    History.Change head =
+        db.raw().history().changes(edit, each -> each.before() != null).getFirst();
+    try (Database old = Database.connect(database.options().withName("old"))) {
+      becomeWriterAsEarlierRelease(old, head.id(), Objects.requireNonNull(head.after()));
+    }
+
+    db.alternative("trial").save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1);
+    assertThat(db.alternatives()).isEmpty();
+    assertThatThrownBy(() -> viewed.read(zone::bores)).hasMessageContaining("merged");
+  }
+
+  /** Release 0.5.0 claims the head and gives it an odd token, before it fails to read the steps. */
+  private static void becomeWriterAsEarlierRelease(Database client, long id, byte[] stored) {
+    Codec<Alternatives.Head> codec = Codec.of(Alternatives.Head.class);
+    var head = codec.decode(Input.ofOwn(stored, HEADER_BYTES, stored.length - HEADER_BYTES));
+    Output taken = new Output();
+    taken.append(stored, 0, HEADER_BYTES);
+    codec.write(new Alternatives.Head(7, "old", head.edits(), head.chunks(), head.loose()), taken);
+    client.claim("trial", id);
+    client.write(tx -> ((Tx) tx).restore(id, taken.toArray()));
   }
 
   /** The object in which a commit has stored an edit. */

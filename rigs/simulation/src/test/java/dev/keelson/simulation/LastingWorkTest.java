@@ -26,6 +26,33 @@ class LastingWorkTest {
     assertThat(LastingWork.run(seed, null)).containsKey("lasting saves");
   }
 
+  @Test
+  void aFileKeepsTheIdsThatItWasGivenInAHistoryThatIsRolledBack(@TempDir Path folder) {
+    Scene scene = new Scene();
+    Path file = folder.resolve("work");
+    Scene.User ann = scene.connect(scene.leader());
+    long id = ann.create(1)[0];
+    List<Machine> machines = scene.cluster.machines();
+    List<Disk> copies =
+        machines.stream().map(each -> each.disk().afterPowerCut(scene.world)).toList();
+    long created =
+        scene
+            .connectAnywhere()
+            .call(
+                db -> {
+                  try (db) {
+                    return db.edit(file).update("create", tx -> tx.create(new byte[] {7}, id));
+                  }
+                });
+    machines.forEach(each -> each.replaceDisk(copies.get(each.id() - 1)));
+    machines.forEach(Machine::start);
+    scene.await("leader", () -> scene.cluster.leader().isPresent());
+
+    Scene.User later = scene.connectAnywhere();
+    later.call(db -> db.edit(file).save());
+    assertThat(later.read(created)).isEqualTo(7);
+  }
+
   /** The commit numbers of the other history overtake those that the edit has read. */
   @Test
   void aFileClashesByValueAfterAllDisksAreRolledBack(@TempDir Path folder) {

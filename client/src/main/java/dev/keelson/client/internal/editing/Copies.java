@@ -60,7 +60,7 @@ final class Copies {
   /** Gives other ids to the new objects whose ids the copy has used. Both had them offline. */
   static void moveTakenIds(SessionState state) {
     List<Clash> clashes = state.findClashes();
-    if (clashes.stream().anyMatch(Clash::isSavedCopy)) {
+    if (clashes.stream().anyMatch(clash -> clash.isSavedCopy() || showsUnrecordedSave(clash))) {
       throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
     }
     List<Clash> taken =
@@ -84,6 +84,14 @@ final class Copies {
     }
     state.replace(next, state.abandoned);
     state.spareIds.clear();
+  }
+
+  /**
+   * A backup has no record of the saves of release 0.5.0, but it has the objects that they created.
+   */
+  private static boolean showsUnrecordedSave(Clash clash) {
+    RecordedEdit edit = (RecordedEdit) clash.edit();
+    return clash.type().equals(Clash.TAKEN_ID) && edit.isUnverified();
   }
 
   /** An edit that has seen the copy's save may have come by one of these ids from there. */

@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.work.Step;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +35,7 @@ final class FileBinding {
         || (!stored.isEmpty() && stored.getFirst().identity() != state.position().identity())) {
       return true;
     } else if (mayAsk && !isForeign && !stored.isEmpty()) {
-      if (stored.stream().allMatch(this::isInHistory)) {
+      if (stored.stream().allMatch(this::isInHistory) && idsStand(stored)) {
         unverified = List.of();
       } else {
         isForeign = true;
@@ -82,6 +84,18 @@ final class FileBinding {
                 .filter(old -> old.epoch() != now.epoch() || old.number() > now.number()),
             Stream.of(now))
         .toList();
+  }
+
+  /** A rollback that loses no commit may still lose the handing out of the file's pages. */
+  private boolean idsStand(List<Step.Position> stored) {
+    EditLog log = state.log;
+    if (log.isEmpty()) {
+      return true;
+    }
+    long epoch = state.position().epoch();
+    return log.newIds().allMatch(Lineage.ask(state)::hasPageOf)
+        && (stored.stream().allMatch(each -> each.epoch() == epoch)
+            || !state.shared.runner.read(log.cache, view -> Seals.haveMoved(view, log)));
   }
 
   private boolean isInHistory(Step.Position stored) {

@@ -327,6 +327,8 @@ final class FileKeeper implements Keeper {
     leaveOtherHistory();
     if (saved != 0) {
       outcomes.onSaved(state.lastSave, saved);
+    } else if (next.edits().stream().anyMatch(RecordedEdit::isUnverified)) {
+      state.lastSave.state = new SaveAttempt.Forgotten();
     } else {
       state.lastSave.state = new SaveAttempt.Lost();
     }

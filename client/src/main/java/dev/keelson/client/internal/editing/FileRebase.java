@@ -44,9 +44,7 @@ final class FileRebase {
    */
   @Nullable EditLog onto(boolean isRestored) {
     // A shard's first allocation after a rollback skips the pages that the lost history gave out.
-    old.objects
-        .ids()
-        .filter(old.objects::isCreated)
+    old.newIds()
         .boxed()
         .collect(Collectors.toMap(Ids::shard, id -> id, Math::min, TreeMap::new))
         .values()

@@ -51,12 +51,16 @@ public final class Alternatives {
   /**
    * The object that every change of an alternative replaces.
    *
-   * @param token chosen by the one session that may write
+   * @param token chosen by the one session that may write. It is odd if that runs release 0.5.0.
    * @param chunks the objects that together hold the steps
    * @param loose how many of the last chunks hold one small step each
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Head(long token, String writer, int edits, long[] chunks, int loose) {
+    boolean isOfEarlierRelease() {
+      return (token & 1) != 0;
+    }
+
     byte[] encode() {
       Output out = WorkFormat.begin();
       HEAD.write(this, out);
@@ -216,7 +220,13 @@ public final class Alternatives {
   private long findOrCreate(Tx tx, String name) {
     Map<String, Long> heads = heads(tx);
     if (heads.get(name) instanceof Long found) {
-      return found;
+      long moved = new StoredAlternative(this, name, checked(name, found)).leaveFailedWriter(tx);
+      if (moved != found) {
+        heads.put(name, moved);
+        store(tx, heads);
+        tx.setMessage("Work on the alternative \"" + name + "\"");
+      }
+      return moved;
     }
     long head = createAlone(tx, new Head(0, "", 0, new long[0], 0).encode());
     heads.put(name, head);

@@ -50,6 +50,15 @@ final class StepCodec {
     return out.toArray();
   }
 
+  /** Whether release 0.5.0 can read all these steps. */
+  boolean areOfFirstFormat(byte[] steps) {
+    Input in = Input.ofOwn(steps, 0, steps.length);
+    while (in.remaining() > 0 && in.peekByte() != 0) {
+      first.read(in);
+    }
+    return in.remaining() == 0;
+  }
+
   private Codec<Step> codecOfNext(Input in) {
     if (in.peekByte() != 0) {
       return first;

@@ -111,8 +111,27 @@ public final class StoredAlternative implements StepStore {
 
   /** Throws if it has been merged or dropped. */
   public void checkExists(View view) {
-    if (view.read(id, new byte[0]) < 0) {
+    if (head(view).isOfEarlierRelease() && !Alternatives.heads(view).containsValue(id)) {
       throw gone();
+    }
+  }
+
+  /**
+   * Release 0.5.0 becomes the writer before it reads the steps, and keeps its claim if it cannot.
+   * Such a writer has no session, so the alternative moves to a new head, whose id this returns.
+   */
+  long leaveFailedWriter(Tx tx) {
+    Head head = head(tx);
+    if (!head.isOfEarlierRelease()) {
+      return id;
+    }
+    try {
+      return Step.CODEC.areOfFirstFormat(content(tx))
+          ? id
+          : all.createAlone(
+              tx, new Head(0, head.writer(), head.edits(), head.chunks(), head.loose()).encode());
+    } catch (MalformedException e) {
+      throw Alternatives.unreadable(name, e);
     }
   }
 
@@ -153,10 +172,11 @@ public final class StoredAlternative implements StepStore {
   byte @Nullable [] becomeWriter() {
     String writer = all.claims.take(id);
     holder = writer;
-    token = shared.session.platform.randomLong() | 1;
+    token = (shared.session.platform.randomLong() | 1) << 1;
     try {
       change(
           tx -> {
+            checkExists(tx);
             Head head = head(tx);
             return new Head(token, writer, head.edits(), head.chunks(), head.loose());
           });
@@ -194,6 +214,7 @@ public final class StoredAlternative implements StepStore {
     shared.runner.update(
         cache,
         tx -> {
+          checkExists(tx);
           deleteIn(tx);
           tx.setMessage("Drop the alternative \"" + name + "\"");
           return true;

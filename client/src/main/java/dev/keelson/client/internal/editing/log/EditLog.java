@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,12 @@ public final class EditLog {
   /** The edits so far. Later ones do not show in it. */
   public synchronized Prefix soFar() {
     return new Prefix(this, edits.size());
+  }
+
+  /** The ids that the session has been given: those of its new objects, and its seals. */
+  public LongStream newIds() {
+    return LongStream.concat(
+        objects.ids().filter(objects::isCreated), seals.stream().mapToLong(id -> id));
   }
 
   public long heapBytes() {

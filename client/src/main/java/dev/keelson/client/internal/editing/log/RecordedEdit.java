@@ -171,6 +171,11 @@ public final class RecordedEdit implements Edit {
         : writes.get(index).value().clone();
   }
 
+  /** See {@link EditRevision#markUnverified}. */
+  public boolean isUnverified() {
+    return evidence.seal() != 0 && reads.contains(evidence.seal());
+  }
+
   public boolean isSavedByCopy() {
     return isSavedByCopy;
   }

@@ -98,6 +98,17 @@ public final class Seals {
     return edit -> Objects.requireNonNull(seals.get(runOf(edit)));
   }
 
+  /**
+   * Whether a copy of the file has {@linkplain #adopt adopted} other seals for some of these edits.
+   */
+  public static boolean haveMoved(View view, EditLog log) {
+    long directory = view.root(ReservedRoots.SEALS).orElse(0);
+    Map<Long, Long> seals = SealFormat.decode(directory, view.get(directory));
+    return log.edits().stream()
+        .anyMatch(
+            edit -> seals.get(runOf(edit)) instanceof Long seal && seal != edit.evidence.seal());
+  }
+
   /** Release 0.5.0 had one seal for each run. */
   private static long runOf(RecordedEdit edit) {
     return edit.evidence.run() == 0 ? edit.evidence.seal() : edit.evidence.run();
