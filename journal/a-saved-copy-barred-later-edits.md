@@ -12,3 +12,5 @@
 Two copies that gave out the same ids offline still cannot both be saved.
 
 **Test.** `SessionFileTest.editsAfterACopyWasTakenCanBeSavedOnceTheCopyHasBeen`.
+
+[One seal for a save](seals-are-objects.md) has since replaced this.

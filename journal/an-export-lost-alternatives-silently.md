@@ -13,3 +13,5 @@
 **Cost.** None in format: the names come from the directory, so files of 0.5.0 are covered, though those may name merged alternatives too.
 
 **Test.** `AlternativesTransferTest.exportAndImportNameThoseThatTheyCannotCarryOver`, `DataCommandsTest.anExportNamesAnIndexThatIsStillBeingBuilt`.
+
+The edits are [carried over now](an-import-lost-the-edits-of-alternatives.md).

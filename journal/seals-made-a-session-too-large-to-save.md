@@ -12,3 +12,5 @@ Counting them in `SaveSize.add` was turned down: that also runs when a file is o
 **Left.** By reading, a file that is reopened when exactly full has no room for a resolution's seal. An edit must be discarded first.
 
 **Tests.** `theEditsThatReturnedBeforeOneWasTooManyCanBeResolvedAndSaved` and `aRedoThatLeavesNoRoomForTheSealsIsRefused`, in `SessionFileTest`.
+
+[One seal for a save](seals-are-objects.md) has since ended that cost.
