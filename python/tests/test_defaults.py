@@ -3,6 +3,7 @@
 import copy
 import unittest
 from dataclasses import dataclass, field, replace
+from uuid import UUID, uuid4
 
 from keelson import Document, KeyIndex, Ref
 
@@ -53,6 +54,37 @@ class DefaultsTest(unittest.TestCase):
         self.db.write(lambda tx: tx.modify(weld, lambda old: Weld([*old.inspections, added])))
         user = "bob"
         self.assertEqual(self.db.read(lambda view: view.get(weld)).inspections[-1], added)
+
+    def test_an_object_keeps_a_value_that_its_factory_also_gives(self):
+        @dataclass
+        class Survey:
+            result: str
+            by: str = field(default_factory=lambda: "ann")
+            notes: list[str] = field(default_factory=list)
+
+        def stored_after_putting(value):
+            survey = self.store(Survey, result="failed")
+            self.db.write(lambda tx: tx.put(survey, value))
+            return self.stored(survey)
+
+        for result in ("passed", "failed"):
+            stored = stored_after_putting(Survey(result, by="ann"))
+            self.assertEqual(stored, {"result": result, "by": "ann"})
+
+    def test_an_untouched_element_stores_nothing_that_a_factory_gave(self):
+        @dataclass
+        class Inspection:
+            result: str
+            serial: UUID = field(default_factory=uuid4)
+
+        @dataclass
+        class Weld:
+            tag: str
+            inspections: list[Inspection]
+
+        weld = self.store(Weld, tag="W-1", inspections=[{"result": "failed"}])
+        self.db.write(lambda tx: tx.modify(weld, lambda old: replace(old, tag="W-2")))
+        self.assertEqual(self.stored(weld), {"tag": "W-2", "inspections": ({"result": "failed"},)})
 
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.SkippingStart;
 import dev.keelson.protocol.Ids;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The page in an id is scrambled. Pages are handed out in rising order, and all new members with
  * one value would otherwise meet in one leaf.
  */
-public final class TableKey implements Comparable<TableKey> {
+public final class TableKey implements Comparable<TableKey>, SkippingStart {
   /** A reference, as a value of a key. */
   public record Reference(long id) {}
 
@@ -109,6 +110,24 @@ public final class TableKey implements Comparable<TableKey> {
   /** For the key of an entry, its values alone. */
   TableKey values() {
     return new TableKey(Arrays.copyOf(bytes, bytes.length - ID_BYTES));
+  }
+
+  /** Each of its values as a key, without the member's id. Not for the key of a box. */
+  List<TableKey> split() {
+    List<TableKey> values = new ArrayList<>();
+    for (int at = 0; at < bytes.length && bytes[at] != MEMBER; at = endOfValue(at)) {
+      values.add(new TableKey(Arrays.copyOfRange(bytes, at, endOfValue(at))));
+    }
+    return values;
+  }
+
+  TableKey followedBy(TableKey values) {
+    return append(values.bytes);
+  }
+
+  /** The nearest double, if its one value is a number. */
+  @Nullable Double number() {
+    return bytes[0] >= MINUS_INFINITY && bytes[0] <= NAN ? Double.valueOf(toString()) : null;
   }
 
   /** The id in a key that begins with a reference, or else 0. */
@@ -227,6 +246,11 @@ public final class TableKey implements Comparable<TableKey> {
     byte[] longer = Arrays.copyOf(bytes, bytes.length + more.length);
     System.arraycopy(more, 0, longer, bytes.length, more.length);
     return new TableKey(longer);
+  }
+
+  @Override
+  public TableKey nextWanted(Object key) {
+    return Grid.nextWanted(this, (TableKey) key);
   }
 
   @Override
