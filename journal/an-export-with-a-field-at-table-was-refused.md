@@ -1,6 +1,6 @@
 # An export with an ordinary field `@table` could not be imported
 
-**Found by** a model review.
+**Found by** an independent model tester. 0.5.0's import had accepted the field, and every later export was refused.
 
 **Cause.** Import refuses a `@table` that names no table, so that [a mistyped member is noticed](an-imported-table-had-no-members.md). A database can hold such a field all the same.
 

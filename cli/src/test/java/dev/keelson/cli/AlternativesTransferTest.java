@@ -278,6 +278,18 @@ class AlternativesTransferTest extends RestoreFixture {
     keelson("check", other.at()).succeeds();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anImportedQueryIsStillCheckedByItsResult() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class));
+    db.alternative("trial")
+        .write("count", tx -> stock.create(tx, new Pipe((int) stock.all(tx).count())));
+
+    assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
+  }
+
   private static Deck deckIn(ObjectView view) {
     return view.get(Ref.of(Deck.class, view.raw().root("deck").orElseThrow()));
   }

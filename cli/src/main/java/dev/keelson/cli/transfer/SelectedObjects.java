@@ -4,6 +4,8 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.table.CopyJournal;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
@@ -58,21 +60,22 @@ final class SelectedObjects {
       }
       roots.remove(Upkeep.ROOT);
       roots.remove(ReservedRoots.SEALS);
-      CopyJournal.all(snapshot)
-          .forEach(
-              (name, journal) -> {
-                roots.remove(name);
-                unfinished.add(journal.id());
-                if (journal.state() != CopyJournal.State.COMPLETE
-                    && !UndoCommits.includes(database, snapshot.version(journal.id()))) {
-                  journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
-                }
-              });
+      Map<String, CopyJournal> copies = CopyJournal.all(snapshot);
+      copies.forEach(
+          (name, journal) -> {
+            roots.remove(name);
+            unfinished.add(journal.id());
+            if (journal.state() != CopyJournal.State.COMPLETE
+                && !UndoCommits.includes(database, snapshot.version(journal.id()))) {
+              journal.runs().forEach(run -> run.ids().forEach(unfinished::add));
+            }
+          });
       candidates =
           visitor ->
               snapshot.scan(
                   (id, bytes) -> {
-                    if (!unfinished.contains(id)) {
+                    if (!unfinished.contains(id)
+                        && (copies.isEmpty() || !isNodeOfSetAmong(unfinished, bytes))) {
                       visitor.visit(id, bytes);
                     }
                   });
@@ -131,6 +134,13 @@ final class SelectedObjects {
                       ? ""
                       : " The types include " + String.join(", ", otherTypes) + "."));
     }
+  }
+
+  /** A set that a copy fills takes pages that its journal does not list. */
+  private static boolean isNodeOfSetAmong(IdSet roots, byte[] bytes) {
+    StoredForms forms = StoredForms.installed();
+    return forms.typeOf(bytes).equals(IndexId.SET)
+        && roots.contains(forms.nodes(IndexId.SET).decode(bytes).root());
   }
 
   private byte[] asExported(long id, byte[] stored) {
