@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -133,6 +134,41 @@ class IndexVariantsTest {
         }
       }
     }
+  }
+
+  @Test
+  void anEndlessBoxMeetsAnEndlessDefault() {
+    Function<Optional<Double>, DocumentTable.Declaration> with =
+        absent ->
+            declare(
+                List.of(new Reading("a", "Double", absent), new Reading("b", "Double", absent)),
+                true);
+    long id = db.update(tx -> DocumentTable.create(tx, List.of(with.apply(Optional.empty()))));
+    double far = Double.POSITIVE_INFINITY;
+    DocumentTable table = new DocumentTable(id).using(with.apply(Optional.of(far)));
+    db.write(
+        tx -> {
+          table.createMember(tx, new Document("Mark", JsonNodeFactory.instance.objectNode()), null);
+          assertThat(table.intersecting(tx, List.of("a", "b"), json(new double[] {-far, far})))
+              .hasSize(1);
+        });
+  }
+
+  @Test
+  void aLookUpWithoutTypesCanUseATypedIndexBesideAnOldOne() {
+    var narrow = KeyIndex.of(FloatMark.class, "x", Float.class);
+    long id = db.update(tx -> DocumentTable.create(tx, List.of()));
+    Table<FloatMark> marks = Root.ofTable("any", FloatMark.class).handle(id);
+    TableFormatTest.rewriteInFormat1(db, id);
+    db.addIndex(marks, narrow);
+    TableFormatTest.shutOutOldClients(database);
+    db.addIndex(marks, narrow.unique());
+    DocumentTable table = new DocumentTable(id);
+    db.write(
+        tx -> {
+          marks.add(tx, tx.create(new DoubleMark(7.3)).as(FloatMark.class));
+          assertThat(table.find(tx, List.of("x"), json(new double[] {7.3}))).isPresent();
+        });
   }
 
   private static void checkKeyQueries(

@@ -50,7 +50,7 @@ class TableFormatTest {
               {"kind": "UNIQUE", "restricts": false, "state": "READY",
                "fields": [{"path": "sheet", "order": "VALUE"}], "roots": []}]}
             """);
-    shutOutOldClients();
+    shutOutOldClients(database);
     db.addIndex(drawings, SHEET);
     assertThat(layout())
         .isEqualToIgnoringWhitespace(
@@ -112,7 +112,7 @@ class TableFormatTest {
     db.addIndex(drawings, SHEET);
     Ref<Drawing> first = addOlder("D-1");
     Ref<Drawing> twin = db.update(tx -> drawings.create(tx, new Drawing("D-2", 0)));
-    shutOutOldClients();
+    shutOutOldClients(database);
     assertThatThrownBy(() -> db.addIndex(drawings, SHEET))
         .isInstanceOf(DuplicateKeyException.class);
     assertThatThrownBy(() -> db.write(tx -> drawings.create(tx, new Drawing("D-3", 0))))
@@ -129,7 +129,7 @@ class TableFormatTest {
   void anOldIndexWithTheRightKeysKeepsItsTrees() {
     rewriteInFormat1(db, drawings.id());
     var roots = stored().findValues("roots");
-    shutOutOldClients();
+    shutOutOldClients(database);
     db.addIndex(drawings, NUMBER);
     assertThat(stored().findValuesAsText("type")).containsExactly("TEXT");
     assertThat(stored().findValues("roots")).isEqualTo(roots);
@@ -153,7 +153,7 @@ class TableFormatTest {
     assertThatThrownBy(() -> addOlder("D-1")).isInstanceOf(DuplicateKeyException.class);
   }
 
-  private void shutOutOldClients() {
+  static void shutOutOldClients(TestDatabase database) {
     try (Admin admin = Admin.connect(database.options())) {
       admin.setOldestClient("0.6");
     }

@@ -136,12 +136,12 @@ public record KeyField(String path, Order order, Type type, List<Default> defaul
             || (type.isNumber() && other.type.isNumber()));
   }
 
-  /** Whether it rounds to a float what the other reads as a double. */
+  /** Whether it rounds away digits that the other keeps. */
   boolean isCoarserThan(KeyField other) {
-    return type == Type.FLOAT && other.type == Type.DOUBLE;
+    return (type == Type.FLOAT && other.type == Type.DOUBLE) || other.isFinerThan(this);
   }
 
-  /** Whether it keeps digits that the other rounds away. */
+  /** Whether it takes as stored the numbers that the other rounds. */
   boolean isFinerThan(KeyField other) {
     return type == Type.UNSTATED && other.rounds();
   }
