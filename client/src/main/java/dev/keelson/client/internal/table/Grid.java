@@ -225,7 +225,7 @@ public final class Grid {
   }
 
   private static boolean isAbove(Number low, Number high) {
-    return low.doubleValue() == high.doubleValue() && Double.isFinite(low.doubleValue())
+    return (low.doubleValue() == high.doubleValue() && Double.isFinite(low.doubleValue()))
         ? exact(low).compareTo(exact(high)) > 0
         : low.doubleValue() > high.doubleValue();
   }
