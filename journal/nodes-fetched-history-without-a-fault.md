@@ -17,7 +17,7 @@ That alone would let another program on two disks erase history which the third 
 - The tester's program still failed twice in three runs, with a few wrong answers or some hundred fetched versions. By reading, files written from the reserve went after five seconds without notice.
   They now do that only on a full disk, and the program has passed since. I did not catch that path in a trace.
 
-**What remains.** A full disk still drops without notice, so there `oldest()` can lag until the replicas have compared notes. The known issue was seen on disks of 24 GB at 40,000 updates a second, which I did not repeat.
+**Since then,** [full disks give notice too](full-disks-dropped-history-without-notice.md), and [a majority's notice no longer suffices](fault-tests-that-had-come-to-ask-less.md). The known issue was seen on disks of 24 GB at 40,000 updates a second, which I did not repeat.
 
 **Cost.** Room is made up to 1.5 s later, and writes that have outrun it wait that much longer. With unequal disks the history is as long as most replicas can keep, at once and not after five minutes.
 

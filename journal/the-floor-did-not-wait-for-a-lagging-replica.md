@@ -10,10 +10,10 @@ A replica that had missed more than that did not wait at all.
 
 **Fix.** The bound counts the commits since the wait began. The earlier decisions were in memory already. All 300 runs then passed.
 
-**Left open.** The wait still ends, after half a million commits with a heap of 2 GB and a million from 4 GB. If the replica that is down has the only copy of some versions, not yet checkpointed, and stays away for longer, the history before them is lost.
+**Left open,** and [fixed since](a-long-absence-lost-the-last-copy-of-some-versions.md). The wait still ends, after half a million commits with a heap of 2 GB and a million from 4 GB. If the replica that is down has the only copy of some versions, not yet checkpointed, and stays away for longer, the history before them is lost.
 A baseline is not, since a majority has it in a checkpoint. Without a bound, a dead node would exhaust every heap.
 Applying the decisions in the returning node's own log would not do: it could not tell whether its shard was written between the end of that log and the floor. A fix needs the ledger to keep a window of decisions below the floor.
 
 **Cost.** The ledger may keep that many decisions beyond those that it had.
 
-**Test.** `HistoryUnderThreeFaultsTest`. Its second case is the open one, and is expected to fail.
+**Test.** `HistoryUnderThreeFaultsTest`.

@@ -13,6 +13,7 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Machine.Taker;
 import dev.keelson.simulation.world.Tap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,8 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Baselines outlast the history around them, and every disk that first held them. */
 class BaselinesTest {
@@ -121,8 +124,9 @@ class BaselinesTest {
     assertAllAreKept();
   }
 
-  @Test
-  void oneThatOnlyAMinorityCanSaveIsNotAcknowledgedUntilThereIsRoom() {
+  @ParameterizedTest
+  @EnumSource
+  void oneThatOnlyAMinorityCanSaveIsNotAcknowledgedUntilThereIsRoom(Taker taker) {
     scene.cluster.limitHistory(Long.MAX_VALUE, 1 << 24);
     valueBytes = 100_000;
     List.copyOf(present.keySet()).forEach(this::rewrite);
@@ -130,7 +134,7 @@ class BaselinesTest {
     long commit = user.call(db -> db.history().newest());
     kept.put("old", Map.copyOf(present));
     List.copyOf(present.keySet()).forEach(this::rewrite);
-    scene.followers().forEach(machine -> machine.setSpareForHistory(-(1 << 24)));
+    scene.followers().forEach(machine -> machine.setSpareForHistory(-(1 << 24), taker));
     scene.world.run(20 * SECONDS);
 
     assertThatThrownBy(() -> user.call(db -> db.history().keep("old", commit)))
@@ -199,8 +203,9 @@ class BaselinesTest {
     assertAllAreKept();
   }
 
-  @Test
-  void theOnlyCopyStaysUntilItsSuccessorHasRoom() {
+  @ParameterizedTest
+  @EnumSource
+  void theOnlyCopyStaysUntilItsSuccessorHasRoom(Taker taker) {
     Scene lone = new Scene(cluster -> cluster.found(3, 1, 1), 1000);
     lone.cluster.limitHistory(2000, 1 << 24);
     User writer = lone.connectAnywhere();
@@ -216,7 +221,7 @@ class BaselinesTest {
     writer.call(db -> db.write(tx -> ids.forEach(tx::delete)));
     lone.world.run(20 * SECONDS);
     int holder = lone.leader().status().shards().getFirst().replicas().getFirst();
-    lone.cluster.machines().forEach(machine -> machine.setSpareForHistory(0));
+    lone.cluster.machines().forEach(machine -> machine.setSpareForHistory(0, taker));
 
     lone.ask(lone.open(lone.followers().getFirst()), new Request.Admin.DrainNode(holder));
     lone.world.run(120 * SECONDS);

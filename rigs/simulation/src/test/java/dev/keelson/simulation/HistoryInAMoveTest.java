@@ -12,6 +12,7 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Machine.Taker;
 import dev.keelson.simulation.world.Tap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -133,8 +135,9 @@ class HistoryInAMoveTest implements Tap {
     assertWhole(scene, counter, 44);
   }
 
-  @Test
-  void theLastHolderStaysWhileItsSuccessorIsShortOfRoomForAMoment() {
+  @ParameterizedTest
+  @EnumSource
+  void theLastHolderStaysWhileItsSuccessorIsShortOfRoomForAMoment(Taker taker) {
     Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
     long counter = scene.connect(scene.leader()).create(1)[0];
     Machine holder = replicas(scene, counter).getFirst();
@@ -146,7 +149,7 @@ class HistoryInAMoveTest implements Tap {
             machine ->
                 machine.status().shards().stream()
                     .noneMatch(shard -> shard.replicas().contains(machine.id())))
-        .forEach(machine -> machine.setSpareForHistory(-1));
+        .forEach(machine -> machine.setSpareForHistory(-1, taker));
     scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
     scene.await("copy", () -> !replicas(scene, counter).contains(holder));
     scene.world.run(8 * SECONDS);
@@ -229,14 +232,15 @@ class HistoryInAMoveTest implements Tap {
     scene.order(scene.leader(), new Request.Admin.Revoke("node-" + holder.id()));
   }
 
-  @Test
-  void historyThatDoesNotFitASmallDiskHoldsUpNoMove() {
+  @ParameterizedTest
+  @EnumSource
+  void historyThatDoesNotFitASmallDiskHoldsUpNoMove(Taker taker) {
     Scene scene = new Scene(cluster -> cluster.found(4, 1, 3), 1000);
     long counter = scene.connect(scene.leader()).create(1)[0];
     Machine small = stranger(scene, counter);
     overwrite(scene.connect(small), counter, 9);
     scene.world.run(5 * SECONDS);
-    small.setSpareForHistory(-1);
+    small.setSpareForHistory(-1, taker);
     scene.order(small, new Request.Admin.DrainNode(replicas(scene, counter).getFirst().id()));
 
     assertWholeOnceDrained(scene, counter, 10);

@@ -8,16 +8,19 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Machine.Taker;
 import dev.keelson.simulation.world.Tap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node asks now and then for history that it could not keep. That is no catching up. */
 class HistoryRecheckTest {
   private final Scene scene = new Scene();
   private final User user = scene.connect(scene.leader());
 
-  @Test
-  void shortReadsOfThePastDoNotKeepANodeFetching() {
+  @ParameterizedTest
+  @EnumSource
+  void shortReadsOfThePastDoNotKeepANodeFetching(Taker taker) {
     long counter = user.create(1)[0];
     for (int i = 0; i < 10; i++) {
       byte[] value = {(byte) i};
@@ -25,7 +28,7 @@ class HistoryRecheckTest {
       scene.world.run(SECONDS);
     }
     Machine small = scene.followers().getFirst();
-    small.setSpareForHistory(-1);
+    small.setSpareForHistory(-1, taker);
     small.replaceDisk(new Disk());
     small.start();
     scene.world.run(20 * SECONDS);

@@ -12,9 +12,17 @@ import dev.keelson.simulation.world.Machine;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The disks run out of room before the history has reached its share. */
 class HistoryShortOfRoomTest {
+  enum Filling {
+    BY_DATA,
+    BY_DATA_WITHOUT_RESERVE,
+    CRAMMED
+  }
+
   private static final int VALUE_BYTES = 10_000;
   private static final int ROOM_BYTES = 300 * VALUE_BYTES;
 
@@ -72,6 +80,34 @@ class HistoryShortOfRoomTest {
     assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void theHorizonRisesBeforeFullDisksDropACommit(Filling filling) {
+    work(50);
+    scene.connectAnywhere().call(Database::snapshot); // No later span is joined to a pinned one.
+
+    for (Machine machine : machines) {
+      machine.setReserveFitsHistory(filling != Filling.BY_DATA_WITHOUT_RESERVE);
+      machine.setCrammed(filling == Filling.CRAMMED);
+      if (filling == Filling.CRAMMED) {
+        machine.setDiskFull(true);
+      } else {
+        machine.growReserve(1 << 30);
+        machine.setCapacity(1);
+      }
+    }
+    for (int i = 0; i < 1000; i++) {
+      if (i % 10 == 0 && filling != Filling.CRAMMED) {
+        String name = "root " + i;
+        user.call(db -> db.write(tx -> tx.setRoot(name, id)));
+      }
+      scene.world.run(SECONDS / 50);
+      assertOldestIsReadable();
+    }
+
+    assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
+  }
+
   @Test
   void aSnapshotOutlastsNewDisksThatHaveNoRoomForTheHistoryAroundIt() {
     User reader = scene.connectAnywhere();
@@ -107,7 +143,9 @@ class HistoryShortOfRoomTest {
   private void assertOldestIsReadable() {
     long oldest = user.call(db -> db.history().oldest());
     try {
-      user.call(db -> db.history().changes(oldest + 1));
+      if (user.<Long>call(db -> db.history().commitsAfter(oldest).count()) > 0) {
+        user.call(db -> db.history().changes(oldest + 1));
+      }
     } catch (SnapshotTooOldException e) {
       assertThat(user.<Long>call(db -> db.history().oldest())).isGreaterThan(oldest);
     }

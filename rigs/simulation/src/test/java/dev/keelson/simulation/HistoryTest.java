@@ -20,6 +20,7 @@ import dev.keelson.simulation.world.Cluster;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Machine.Taker;
 import dev.keelson.simulation.world.Tap;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The past outlasts the nodes that first held it. */
@@ -223,16 +225,17 @@ class HistoryTest {
         });
   }
 
-  @Test
-  void aNodeWithNoRoomForAPinIsNotHealthy() {
-    newDiskWithoutRoomForAPin().setSpareForHistory(1 << 30);
+  @ParameterizedTest
+  @EnumSource
+  void aNodeWithNoRoomForAPinIsNotHealthy(Taker taker) {
+    newDiskWithoutRoomForAPin(taker).setSpareForHistory(1 << 30);
     awaitSafety();
   }
 
-  private Machine newDiskWithoutRoomForAPin() {
+  private Machine newDiskWithoutRoomForAPin(Taker taker) {
     pinLargeValuesAndOutlive();
     Machine small = scene.followers().getFirst();
-    small.setSpareForHistory(0);
+    small.setSpareForHistory(0, taker);
     small.replaceDisk(new Disk());
     small.start();
     scene.world.run(40 * SECONDS);
@@ -240,18 +243,20 @@ class HistoryTest {
     return small;
   }
 
-  @Test
-  void aLongSilentPinThatDoesNotFitLeavesANodeHealthy() {
+  @ParameterizedTest
+  @EnumSource
+  void aLongSilentPinThatDoesNotFitLeavesANodeHealthy(Taker taker) {
     scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
-    Machine small = newDiskWithoutRoomForAPin();
+    Machine small = newDiskWithoutRoomForAPin(taker);
     user.workstation.program().freeze();
     scene.world.run(scene.cluster.tuning().deadNodeMicros());
     scene.await("health", () -> small.status().waiting().isEmpty());
     assertThat(small.measure("pinned_snapshots")).isOne();
   }
 
-  @Test
-  void theSnapshotOfASleepingClientOutlastsAllOtherHistory() {
+  @ParameterizedTest
+  @EnumSource
+  void theSnapshotOfASleepingClientOutlastsAllOtherHistory(Taker taker) {
     scene.cluster.keepSilentPinsFor(Long.MAX_VALUE);
     User sleeper = scene.connect(scene.leader());
     Snapshot snapshot = sleeper.call(Database::snapshot);
@@ -260,11 +265,13 @@ class HistoryTest {
     scene.world.run(scene.cluster.tuning().deadNodeMicros());
     work(10);
 
-    founders.forEach(machine -> machine.setSpareForHistory(-(1 << 20)));
+    founders.forEach(machine -> machine.setSpareForHistory(-(1 << 20), taker));
     work(10);
     sleeper.workstation.program().thaw();
 
-    assertThat(user.<Long>call(db -> db.history().oldest())).isGreaterThan(snapshot.commitNumber());
+    long oldest = user.call(db -> db.history().oldest());
+    assertThat(oldest).isGreaterThan(snapshot.commitNumber());
+    assertThat(read(user, oldest)).isEqualTo(states.get((int) oldest));
     assertThat(sleeper.<byte[]>call(_ -> snapshot.get(counters[0]))).containsExactly(0);
   }
 
@@ -334,10 +341,9 @@ class HistoryTest {
               if (scene.world.nowMicros() < restSavedMicros) {
                 return false;
               }
-              if (ranges[0]++ == 0) {
-                small.setCapacity(1);
-                small.setDiskFull(cannotCheckpoint);
-              }
+              ranges[0]++;
+              small.setCapacity(1);
+              small.setDiskFull(cannotCheckpoint);
             }
             return true;
           }
@@ -357,6 +363,32 @@ class HistoryTest {
     }
     assertThat(small.measure("history_fetching")).isZero();
     assertThat(scan(snapshot)).hasSize(8);
+  }
+
+  @Test
+  void aFullNodeAsksForASnapshotAgainOnlyOnceItHasRoom() {
+    Machine small = newDiskWithoutRoomForAPin(Taker.OTHER_PROGRAMS);
+    small.setDiskFull(true);
+    scene.world.run(SECONDS);
+    int[] asked = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.Replaced) {
+              asked[0]++;
+            }
+            return true;
+          }
+        });
+    scene.world.run(70 * SECONDS);
+    assertThat(asked[0]).isZero();
+
+    small.setDiskFull(false);
+    small.setSpareForHistory(1 << 30);
+    awaitSafety();
+    assertThat(asked[0]).isPositive();
   }
 
   @Test
@@ -594,11 +626,12 @@ class HistoryTest {
     assertWholeHistory();
   }
 
-  @Test
-  void theHorizonPassesWhatMostReplicasHaveLongHadNoRoomFor() {
+  @ParameterizedTest
+  @EnumSource
+  void theHorizonPassesWhatMostReplicasHaveLongHadNoRoomFor(Taker taker) {
     work(5);
     settle();
-    scene.followers().forEach(machine -> machine.setSpareForHistory(-(1 << 20)));
+    scene.followers().forEach(machine -> machine.setSpareForHistory(-(1 << 20), taker));
     scene.world.run(60 * SECONDS);
     assertThat(user.<Long>call(db -> db.history().oldest())).isZero();
 

@@ -13,7 +13,6 @@ import dev.keelson.simulation.world.Tap;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica loses its disk while the second is down, and the third is fetching what it missed. */
 class HistoryUnderThreeFaultsTest implements Tap {
@@ -34,18 +33,42 @@ class HistoryUnderThreeFaultsTest implements Tap {
 
   @Test
   void theSecondBringsBackEveryVersion() {
-    assertWholeAfter(0);
+    assertWholeAfter(() -> {});
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The ledger keeps only so many decisions for a node that is down",
-      withExceptions = AssertionError.class)
   void itDoesSoAfterAnyNumberOfCommits() {
-    assertWholeAfter(REMEMBERED_CHANGES);
+    assertWholeAfter(() -> work(REMEMBERED_CHANGES));
   }
 
-  private void assertWholeAfter(int commitsMeanwhile) {
+  @Test
+  void theLedgerDoesNotGrowWhileItWaits() {
+    assertWholeAfter(
+        () -> {
+          work(10 * REMEMBERED_CHANGES);
+          scene.world.run(10 * SECONDS);
+          assertThat(scene.leader().measure("unsettled_batches")).isLessThan(REMEMBERED_CHANGES);
+        });
+
+    scene.await("an empty ledger", () -> scene.total("unsettled_batches") == 0);
+  }
+
+  @Test
+  void theWaitOutlastsRestartsAndTheTimeAfterWhichANodeIsDead() {
+    assertWholeAfter(
+        () -> {
+          work(REMEMBERED_CHANGES);
+          scene.world.run(scene.cluster.tuning().deadNodeMicros() + 10 * SECONDS);
+          work(REMEMBERED_CHANGES);
+          for (Machine machine : List.of(replicas.get(0), replicas.get(2))) {
+            machine.crash();
+            machine.start();
+            scene.world.run(10 * SECONDS);
+          }
+        });
+  }
+
+  private void assertWholeAfter(Runnable meanwhile) {
     scene.cluster.addTap(this);
     cutOff = replicas.get(0).id();
     work(10);
@@ -59,7 +82,7 @@ class HistoryUnderThreeFaultsTest implements Tap {
     replicas.get(2).start();
     fetchesStall = false;
     scene.world.run(5 * SECONDS);
-    work(commitsMeanwhile);
+    meanwhile.run();
     scene.world.run(5 * SECONDS);
     replicas.get(1).start();
     scene.world.run(15 * SECONDS);

@@ -17,6 +17,7 @@ import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Machine.Taker;
 import dev.keelson.simulation.world.Network;
 import dev.keelson.simulation.world.Tap;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A snapshot is called too old only once no replica has it. */
 class SnapshotsTest {
@@ -215,15 +218,16 @@ class SnapshotsTest {
     assertThat(reader.<Byte>call(_ -> snapshot.get(x)[0])).isZero();
   }
 
-  @Test
-  void aSnapshotThatNoCheckpointKnowsOutlastsAStartOnNearlyFullDisks() {
+  @ParameterizedTest
+  @EnumSource
+  void aSnapshotThatNoCheckpointKnowsOutlastsAStartOnNearlyFullDisks(Taker taker) {
     scene.cluster.limitHistory(Long.MAX_VALUE, 1 << 24);
     long number = writer.increment(x);
     age(8);
     Snapshot snapshot = reader.call(db -> db.history().asOf(number));
     for (Machine machine : scene.cluster.machines()) {
       machine.crash();
-      machine.setSpareForHistory(-(1 << 20));
+      machine.setSpareForHistory(-(1 << 20), taker);
     }
     scene.cluster.machines().forEach(Machine::start);
     awaitReadiness();

@@ -58,7 +58,8 @@ final class Backfill {
    *
    * @param lacks whether it is known to lack something that a peer has
    * @param mayLack the same, or it has yet to hear that from a peer
-   * @param awaitsRoom whether it ran out of room for something only a moment ago
+   * @param awaitsRoom whether it ran out of room for something only a moment ago, or has just got
+   *     it back
    * @param lacksRoomForPin whether a baseline or a live client's snapshot does not fit
    * @param lacksBaseline whether it lacks one, for whatever reason
    * @param unasked absent peers that may have something which all others lack
@@ -226,13 +227,13 @@ final class Backfill {
         .distinct();
   }
 
-  /** Whether a peer may have versions after one number and up to another that its disk lacks. */
-  boolean mayLackBetween(int shard, long after, long through) {
+  /** The end of the disk's newest hole up to a number that a peer may be able to fill, or 0. */
+  long mayLackThrough(int shard, long through) {
     ShardHistory past = history.shard(shard);
     List<Want> holes = holes(past, past.ranges(history.spans), through, setting.pins().get());
     return Stream.concat(holes.stream().filter(this::mayExist), unsaved.stream())
-        .anyMatch(
-            want -> want instanceof Hole hole && hole.shard() == past && hole.number() > after);
+        .mapToLong(want -> want instanceof Hole hole && hole.shard() == past ? hole.number() : 0)
+        .reduce(0, Math::max);
   }
 
   boolean hasUnsavedFetches() {
@@ -287,7 +288,7 @@ final class Backfill {
   }
 
   private boolean hasFreeSpaceAgain(Want want) {
-    return attempt(want).state == State.NO_ROOM && retention.hasPlentyFor(want, neededBytes(want));
+    return attempt(want).state == State.NO_ROOM && setting.hasPlentyFor(want, neededBytes(want));
   }
 
   /** More than did not fit the last time, or a disk that is too small would fetch for ever. */
@@ -470,12 +471,22 @@ final class Backfill {
       if (fetches.size() < (want.isCompaction() ? 1 : MAX_FETCHES)
           && retryMicros(want) <= context.now()
           && !fetches.containsKey(want.shard())
+          && !isFutile(want)
           && hasBase(want)) {
         Fetch fetch = Fetch.of(setting, want, neededBytes(want), end -> onEnd(want, end));
         fetches.put(want.shard(), fetch);
         fetch.tick();
       }
     }
+  }
+
+  /** A snapshot that did not fit will not while the disk is full, whatever the peers say. */
+  private boolean isFutile(Want want) {
+    return want instanceof Pinned(_, LongList numbers, boolean isCompaction)
+        && !isCompaction
+        && attempt(want).state == State.NO_ROOM
+        && context.host().diskSpace().isFull()
+        && numbers.longStream().noneMatch(setting.pins().get()::isBaseline);
   }
 
   /** What is fetched is read on top of a checkpoint. If there is none yet, this asks for one. */

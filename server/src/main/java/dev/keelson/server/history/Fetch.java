@@ -33,7 +33,11 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
       History history,
       Retention retention,
       Supplier<Pins> pins,
-      HistorySources peers) {}
+      HistorySources peers) {
+    boolean hasPlentyFor(Want want, long bytes) {
+      return retention.hasPlentyFor(want, bytes, peers.isOneLeaving(want.shard().shard));
+    }
+  }
 
   /** Makes the query that goes on from a version. */
   interface Resumable {
@@ -202,7 +206,7 @@ abstract sealed class Fetch permits PatchFetch, ArchiveFetch, RebaseFetch {
     return mayUseReserve()
         || (want.displacesOlder()
             ? retention.hasFreeSpace()
-            : retention.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
+            : setting.hasPlentyFor(want, hasBegun ? 0 : neededBytes));
   }
 
   private void onResult(ReadResult result, Consumer<ReadResult> onAnswer, Runnable onTooOld) {

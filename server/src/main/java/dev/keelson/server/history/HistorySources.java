@@ -16,6 +16,9 @@ public interface HistorySources {
   /** The peers that are not expected back, whose word no fetch should wait for. */
   List<Integer> unawaited(int shard);
 
+  /** Whether a node waits to erase its history of the shard. */
+  boolean isOneLeaving(int shard);
+
   /** Whether an operator has given up this node, and with it the history that it alone had. */
   boolean isGoneForGood(int node);
 }

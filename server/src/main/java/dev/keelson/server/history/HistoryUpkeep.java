@@ -136,9 +136,9 @@ public final class HistoryUpkeep {
     };
   }
 
-  /** Whether a peer may have versions after one number and up to another that this disk lacks. */
-  public boolean mayLackBetween(int shard, long after, long through) {
-    return backfill.mayLackBetween(shard, after, through);
+  /** The end of the disk's newest hole up to a number that a peer may be able to fill, or 0. */
+  public long mayLackThrough(int shard, long through) {
+    return backfill.mayLackThrough(shard, through);
   }
 
   /** Whether the other nodes have history that this one should have too. */
@@ -190,7 +190,7 @@ public final class HistoryUpkeep {
         saved,
         knowsItsStart,
         inheritedPins(),
-        hasSeenPresent ? retention.forRoom().horizon() : 0);
+        hasSeenPresent ? retention.noRoomBefore() : 0);
   }
 
   public List<NodeStatus.Measure> gauges() {

@@ -21,15 +21,12 @@ import org.jspecify.annotations.Nullable;
  * costs one store snapshot and usually one file, until an {@link Archive} replaces it.
  *
  * <p>Only a disk that runs out of room drops what the ledger wants, and never a baseline. It gives
- * notice first, so that the horizon rises before most replicas have dropped a commit. What it drops
- * alone is a loss like any other, which {@link Backfill} makes good once there is room. So is what
- * most drop because other programs have just filled their disks, while one replica still has it.
+ * notice first, so that the horizon rises before the last replica drops a commit. What another
+ * replica still has is a loss like any other, which {@link Backfill} makes good once there is room.
  */
 final class Retention {
   /** The horizon that a node asks for, which had been reached at least this long ago. */
   record Wish(long horizon, long ageMillis) {
-    static final Wish NONE = new Wish(0, 0);
-
     Wish orHigher(Wish other) {
       return other.horizon > horizon ? other : this;
     }
@@ -47,8 +44,8 @@ final class Retention {
     }
   }
 
-  /** The parts up to one will go for room, once the horizon is as wished or the time is due. */
-  private record Notice(Part last, Wish wish, long dueMicros) {}
+  /** The parts up to one will go for room, once the horizon has passed them or the time is due. */
+  private record Notice(Part last, long through, long dueMicros) {}
 
   private static final int PARTS = 4;
 
@@ -84,21 +81,19 @@ final class Retention {
   private @Nullable Notice notice;
 
   /** The horizon that would pass all that has gone for room, until fetching it again begins. */
-  private Wish displaced = Wish.NONE;
+  private long displacedThrough;
+
+  /** The last commit of the spans that the disk could not keep at all, until it has room again. */
+  private long unkeptThrough;
 
   /** Of the spare bytes, as they would be without other programs. */
   private final RecentMinimum leastOwnSpare = new RecentMinimum(SWING_MICROS);
-
-  /** What other programs have held for as long as a dead node is waited for. */
-  private final RecentMinimum lastingTaken;
 
   Retention(CoreContext context, History history) {
     this.context = context;
     this.history = history;
     spans = history.spans;
     startMicros = context.now();
-    lastingTaken = new RecentMinimum(context.tuning().deadNodeMicros());
-    lastingTaken.add(startMicros, 0);
     pinned = new PinnedParts(history, new long[0]);
   }
 
@@ -110,6 +105,7 @@ final class Retention {
   void collect(Pins pins, boolean areCurrent) {
     dropReplacedDamage();
     pinned = new PinnedParts(history, pins.all());
+    unkeptThrough = hasFreeSpace() ? 0 : unkeptThrough;
     lendReserve();
     freeMemory();
     DiskSpace space = context.host().diskSpace();
@@ -124,7 +120,6 @@ final class Retention {
     } else {
       notice = null;
     }
-    lastingTaken.add(context.now(), budget.takenBytes());
     if (!space.isFull()) {
       leastOwnSpare.add(context.now(), ownSpareBytes());
     }
@@ -155,30 +150,16 @@ final class Retention {
               && fileBytes + snapshotBytes <= budget.shareBytes())) {
         break;
       }
-      wish = wish.orHigher(past(part));
+      wish = wish.orHigher(new Wish(part.lastCommit, ageMillis));
       fileBytes -= part.chargedBytes();
       snapshotBytes = 0;
     }
-    return mayRegainRoom() ? wish : wish.orHigher(forRoom());
+    return wish;
   }
 
   /** The horizon that would pass all that has gone for room, or is about to. */
-  Wish forRoom() {
-    return notice == null ? displaced : displaced.orHigher(notice.wish);
-  }
-
-  private Wish past(Part part) {
-    return new Wish(part.lastCommit, history.nowMillis() - part.closedMillis);
-  }
-
-  /**
-   * Whether the shortage is over, or is a fault that may pass: a full disk, or one that would have
-   * plenty but for what other programs have lately taken.
-   */
-  private boolean mayRegainRoom() {
-    HistoryStore.Budget budget = context.host().history().budget();
-    long latelyTaken = budget.takenBytes() - lastingTaken.with(budget.takenBytes());
-    return context.host().diskSpace().isFull() || steadySpareBytes() + latelyTaken >= slackBytes();
+  long noRoomBefore() {
+    return Math.max(Math.max(unkeptThrough, displacedThrough), notice == null ? 0 : notice.through);
   }
 
   /** The room that the node's own work has lately left free. */
@@ -239,12 +220,15 @@ final class Retention {
         && context.host().history().budget().spareBytes() >= 0;
   }
 
-  /** Whether so many more bytes for a want would leave slack. Any history gives way to a pin. */
-  boolean hasPlentyFor(Want want, long bytes) {
-    long room =
-        want instanceof Want.Hole
-            ? steadySpareBytes()
-            : context.host().history().budget().spareBytes() + unpinnedBytes();
+  /**
+   * Whether so many more bytes for a want would leave slack. Any history gives way to a pin.
+   *
+   * @param isLastChance whether a hole may take room that a merge has lately needed
+   */
+  boolean hasPlentyFor(Want want, long bytes, boolean isLastChance) {
+    long spareBytes = context.host().history().budget().spareBytes();
+    long forHole = isLastChance ? spareBytes : steadySpareBytes();
+    long room = want instanceof Want.Hole ? forHole : spareBytes + unpinnedBytes();
     return hasFreeSpace() && room - bytes >= slackBytes();
   }
 
@@ -270,21 +254,19 @@ final class Retention {
 
   void onFetched() {
     displacedBytes = 0;
-    displaced = Wish.NONE;
+    displacedThrough = 0;
   }
 
   private void makeRoom(long bytes, long horizon) {
     if (notice == null && context.now() >= nextDropMicros) {
       notice = noticeFor(Math.max(1, bytes));
     }
-    if (notice instanceof Notice(Part last, Wish wish, long dueMicros)
-        && (wish.horizon <= horizon
-            || context.now() >= dueMicros
-            || context.host().diskSpace().isFull())) {
+    if (notice instanceof Notice(Part last, long through, long dueMicros)
+        && (through <= horizon || context.now() >= dueMicros)) {
       notice = null;
       displaceClosedBy(last.closedMillis);
-      if (wish.horizon > horizon) {
-        displaced = displaced.orHigher(wish);
+      if (through > horizon) {
+        displacedThrough = Math.max(displacedThrough, through);
         displacedBytes = last.bytes;
       }
     }
@@ -293,17 +275,17 @@ final class Retention {
   /** For the oldest parts that may go and have so many bytes. Null if none may. */
   private @Nullable Notice noticeFor(long bytes) {
     Part last = null;
-    Wish wish = Wish.NONE;
+    long through = 0;
     for (Part part :
         parts().filter(Part::mayGo).sorted(Comparator.comparingLong(Part::closedMillis)).toList()) {
       if (last != null && bytes <= 0 && part.closedMillis > last.closedMillis) {
         break;
       }
       last = part;
-      wish = part.bytes > 0 ? wish.orHigher(past(part)) : wish;
+      through = part.bytes > 0 ? Math.max(through, part.lastCommit) : through;
       bytes -= part.bytes;
     }
-    return last == null ? null : new Notice(last, wish, context.now() + NOTICE_MICROS);
+    return last == null ? null : new Notice(last, through, context.now() + NOTICE_MICROS);
   }
 
   private long oldestCharged() {
@@ -344,8 +326,8 @@ final class Retention {
     spans.forEach(span -> span.favoured = !space.overdrawn() || pinned.spans.contains(span));
     for (Span span : closed()) {
       span.onReserve &= space.isShort();
-      if (span.onReserve && space.isFull() && mayDrop(span)) { // Otherwise it gives notice.
-        drop(span);
+      if (span.onReserve && space.isFull() && mayDrop(span)) {
+        dropAfterNotice(span);
       }
     }
   }
@@ -363,10 +345,24 @@ final class Retention {
               || (!spared && context.now() - span.closedMicros > tuning.historyMicros()))) {
         if (span.saved || spared) {
           history.leaveMemory(span);
-        } else {
+        } else if (history.memoryBytes() > 2 * tuning.historyBytes()) {
           drop(span);
+        } else {
+          dropAfterNotice(span);
         }
       }
+    }
+  }
+
+  /** One that a pin has kept for longer goes at once, since the spans after it have gone. */
+  private void dropAfterNotice(Span span) {
+    long fromMicros = Math.min(context.now(), span.closedMicros + YOUNG_MICROS);
+    span.goesMicros = Math.min(span.goesMicros, fromMicros + NOTICE_MICROS);
+    if (span.hasCommits()) {
+      unkeptThrough = Math.max(unkeptThrough, span.lastCommit());
+    }
+    if (context.now() >= span.goesMicros || !span.hasCommits()) {
+      drop(span);
     }
   }
 

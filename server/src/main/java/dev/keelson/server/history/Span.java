@@ -58,6 +58,9 @@ final class Span {
    */
   boolean onReserve;
 
+  /** When it goes at the latest, once {@link Retention} has given notice of that. */
+  long goesMicros = Long.MAX_VALUE;
+
   /** Null while the checkpoint that makes it is being written. */
   private @Nullable StoredObjects storeSnapshot;
 
@@ -163,6 +166,10 @@ final class Span {
   /** The last commit that it has of any shard, once it is closed. */
   long lastCommit() {
     return through.values().longStream().max().orElse(0);
+  }
+
+  boolean hasCommits() {
+    return from.keySet().intStream().anyMatch(shard -> from.get(shard) < through.get(shard));
   }
 
   long memoryBytes() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The core's view of the ledger, built from the sequencer's log. It also keeps the decisions that
- * some shard has not yet checkpointed.
+ * some shard has not yet checkpointed, and those in a shard's replay window.
  */
 public final class Feed extends LedgerView implements StateMachine {
   public static final FeedCodec CODEC = new FeedCodec();
@@ -37,6 +37,10 @@ public final class Feed extends LedgerView implements StateMachine {
   public record Unsettled(long afterNumber, long throughNumber, long[] shards, byte[] batch) {
     public List<Decision> decisions() {
       return Decision.allIn(Batch.CODEC.decode(batch), afterNumber);
+    }
+
+    boolean overlaps(long after, long through) {
+      return throughNumber > after && afterNumber < through;
     }
   }
 
@@ -75,10 +79,17 @@ public final class Feed extends LedgerView implements StateMachine {
   public void replay(int shard, long after, Consumer<Decision> visitor) {
     CoreContext.check(
         after >= ledger().shard(shard).floor(), "settled decisions are not asked for");
+    replay(shard, after, Long.MAX_VALUE, visitor);
+  }
+
+  /** Those after one number and up to another, as far as they are kept. */
+  public void replay(int shard, long after, long through, Consumer<Decision> visitor) {
     for (Unsettled entry : unsettled) {
-      if (entry.throughNumber > after && Arrays.binarySearch(entry.shards, shard) >= 0) {
+      if (entry.overlaps(after, through) && Arrays.binarySearch(entry.shards, shard) >= 0) {
         for (Decision decision : entry.decisions()) {
-          if (decision.number() > after && Arrays.binarySearch(decision.shards(), shard) >= 0) {
+          if (decision.number() > after
+              && decision.number() <= through
+              && Arrays.binarySearch(decision.shards(), shard) >= 0) {
             visitor.accept(decision);
           }
         }
@@ -116,7 +127,7 @@ public final class Feed extends LedgerView implements StateMachine {
           shards.set(shard);
         }
       }
-      settles |= command instanceof Command.Settle;
+      settles |= command instanceof Command.Settle || command instanceof Command.KeepDecisions;
     }
     byte[] kept =
         lasting.size() == batch.commands().size()
@@ -187,7 +198,9 @@ public final class Feed extends LedgerView implements StateMachine {
 
   private boolean isSettled(Unsettled entry) {
     for (long shard : entry.shards) {
-      if (ledger().shard((int) shard).floor() < entry.throughNumber) {
+      Ledger.ShardNotes notes = ledger().shard((int) shard);
+      if (notes.floor() < entry.throughNumber
+          || entry.overlaps(notes.replayAfter(), notes.replayThrough())) {
         return false;
       }
     }

@@ -54,10 +54,23 @@ public final class Ledger {
    *
    * @param nextPage the number of its first unused page
    * @param floor a majority of its replicas have checkpointed up to this commit number
+   * @param replayAfter with {@code replayThrough}, the <em>replay window</em>: commits whose
+   *     decisions are kept even below the floor, since an absent replica's staged writes may be the
+   *     last copy of their versions. Both are 0 if there is none
    */
   public record ShardNotes(
-      long nextPage, long floor, long bytes, @Since(FormatVersion.V0_5) Command.Growth growth) {
-    static final ShardNotes NEW = new ShardNotes(Ids.FIRST_FREE_PAGE, 0, 0, Command.Growth.ALLOWED);
+      long nextPage,
+      long floor,
+      long bytes,
+      @Since(FormatVersion.V0_5) Command.Growth growth,
+      @Since(FormatVersion.V0_6) long replayAfter,
+      @Since(FormatVersion.V0_6) long replayThrough) {
+    static final ShardNotes NEW =
+        new ShardNotes(Ids.FIRST_FREE_PAGE, 0, 0, Command.Growth.ALLOWED, 0, 0);
+
+    public boolean hasReplayWindow() {
+      return replayThrough > 0;
+    }
 
     public boolean noGrowth() {
       return growth != Command.Growth.ALLOWED;
@@ -543,10 +556,18 @@ public final class Ledger {
           shards.set(
               shard,
               new ShardNotes(
-                  nextPage, shard(shard).floor, shard(shard).bytes, shard(shard).growth));
+                  nextPage,
+                  shard(shard).floor,
+                  shard(shard).bytes,
+                  shard(shard).growth,
+                  shard(shard).replayAfter,
+                  shard(shard).replayThrough));
       case Command.SetGrowth(int shard, Command.Growth growth) -> {
         ShardNotes old = shard(shard);
-        shards.set(shard, new ShardNotes(old.nextPage, old.floor, old.bytes, growth));
+        shards.set(
+            shard,
+            new ShardNotes(
+                old.nextPage, old.floor, old.bytes, growth, old.replayAfter, old.replayThrough));
       }
       case Command.Lock lock -> {
         locks.onUsed(lock.client(), lock.objects().toArray());
@@ -563,11 +584,22 @@ public final class Ledger {
       }
       case Command.Settle(long[] floors, long[] bytes) -> {
         for (int shard = 0; shard < floors.length; shard++) {
+          ShardNotes old = shard(shard);
           shards.set(
               shard,
               new ShardNotes(
-                  shard(shard).nextPage, floors[shard], bytes[shard], shard(shard).growth));
+                  old.nextPage,
+                  floors[shard],
+                  bytes[shard],
+                  old.growth,
+                  old.replayAfter,
+                  old.replayThrough));
         }
+      }
+      case Command.KeepDecisions(int shard, long after, long through) -> {
+        ShardNotes old = shard(shard);
+        shards.set(
+            shard, new ShardNotes(old.nextPage, old.floor, old.bytes, old.growth, after, through));
       }
       case Command.Rearrange rearrange -> {
         topology = rearrange.topology();

@@ -43,10 +43,12 @@ final class HistoryHandover {
     if (ledger.isRevoked(former)) {
       return false;
     }
-    long takers = takers(former, shard);
-    if (ledger.isGoneForGood(former, deadMicros)) {
-      return !areBaselinesSafe(shard);
+    if (mayHaveLastBaseline(former, shard)) {
+      return true;
+    } else if (ledger.isGoneForGood(former, deadMicros)) {
+      return false;
     }
+    long takers = takers(former, shard);
     Placement now = placement(shard);
     boolean hasQuorum = takers >= now.majority();
     if (hasQuorum && ledger.isGone(former, deadMicros)) {
@@ -59,17 +61,31 @@ final class HistoryHandover {
 
   /** A former replica that is not sound cannot supply a baseline, even if it has it. */
   private long takers(int former, int shard) {
-    boolean isSound = reports.of(former, shard).anyMatch(ReplicaReport::ready);
+    boolean isSound = isSound(former, shard);
     return ofReplicas(shard)
         .filter(one -> hasAllHistory(one) && !one.unasked().contains(former))
         .filter(one -> isSound || !one.lacksBaseline())
         .count();
   }
 
-  /** It takes a replica's word. A leader that has no reports, as a new one, knows nothing. */
-  private boolean areBaselinesSafe(int shard) {
-    return ledger.history().baselines().isEmpty()
-        || ofReplicas(shard).anyMatch(one -> one.ready() && !one.lacksBaseline());
+  /**
+   * An old replica's word that it has the baselines proves nothing: its files may have damage that
+   * it has not found since its start. So it takes the word of the replica that joined last, whose
+   * fetch has read every version, and no replica may say that it lacks one.
+   */
+  private boolean mayHaveLastBaseline(int former, int shard) {
+    if (ledger.history().baselines().isEmpty()) {
+      return false;
+    } else if (isSound(former, shard)) {
+      return ofReplicas(shard)
+          .anyMatch(one -> one.lacksBaseline() && one.unasked().contains(former));
+    }
+    return !isSound(placement(shard).replicas().getLast(), shard)
+        || ofReplicas(shard).anyMatch(ReplicaReport::lacksBaseline);
+  }
+
+  private boolean isSound(int node, int shard) {
+    return reports.of(node, shard).anyMatch(ReplicaReport::ready);
   }
 
   /**

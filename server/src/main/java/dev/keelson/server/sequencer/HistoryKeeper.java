@@ -136,6 +136,7 @@ final class HistoryKeeper {
     reports.forEach(
         (node, report) -> {
           if (report.horizon() >= commit
+              || report.noRoomBefore() >= commit
               || report.losses().stream().anyMatch(loss -> loss.before() >= commit)) {
             agreeing.add(node);
           }

@@ -12,6 +12,7 @@ import dev.keelson.server.history.History;
 import dev.keelson.server.host.DiskSpace;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
+import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.wire.Command.Growth;
@@ -46,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy needs no pinned snapshot and no second pass. The replica jumps to the shard's floor and
  * follows the feed from there, and between decisions it copies the next range of objects as of the
- * very number that it has applied.
+ * very number that it has applied. Before it jumps, it applies what it can of the shard's replay
+ * window, since no other replica may have those versions.
  *
  * <p>A replica stays whole on a full disk, since its shard stops growing. If it lacks writes that
  * do not fit even so, it has <em>failed</em>, and counts only for deletions. Once the floor has
@@ -123,6 +125,9 @@ final class Replica {
 
   private long copyFromId;
 
+  /** While the queue holds the replay window in place of the feed, the window's end. */
+  private long replayThrough = NONE;
+
   /** The lowest id that the copy has passed over for lack of room, and must return to. */
   private long skippedFromId = NONE;
 
@@ -191,7 +196,11 @@ final class Replica {
 
   /** Whether it has nothing to do until its next decision, a gap in the feed or a new placement. */
   boolean isIdle() {
-    return isReady() && queue.isEmpty() && !needsCheckpoint() && isWholeAt(applied());
+    return isReady()
+        && queue.isEmpty()
+        && replayThrough == NONE
+        && !needsCheckpoint()
+        && isWholeAt(applied());
   }
 
   /** Whether it, or a move of its shard, waits until what it has applied is stored. */
@@ -290,6 +299,9 @@ final class Replica {
         staging.keep(part); // The log has it on disk, and a checkpoint logs it again if need be.
       }
     }
+    if (decision.number() > replayThrough) {
+      return;
+    }
     history.generation().expect(decision.commit().written());
     queue.add(new Pending(decision, context.now()));
     queuedIds += decision.size();
@@ -309,12 +321,11 @@ final class Replica {
    */
   void boundBacklog(long nodeIds) {
     long remembered = context.tuning().rememberedChanges();
-    if ((queue.size() > remembered / 8
-            || nodeIds > remembered * 4
-            || (state != State.COPYING && hasFailed()))
+    boolean isTooLong = queue.size() > remembered / 8 || nodeIds > remembered * 4;
+    if (((isTooLong && replayThrough == NONE) || (state != State.COPYING && hasFailed()))
         && applied() < feed.ledger().shard(shard).floor()) {
       finishDecision();
-      resumeAfter(applied());
+      followFeedAfter(applied());
     }
   }
 
@@ -355,6 +366,9 @@ final class Replica {
         break;
       }
       removeFirst();
+    }
+    if (replayThrough != NONE && queue.isEmpty()) {
+      followFeedAfter(replayThrough);
     }
     return bytes;
   }
@@ -447,10 +461,23 @@ final class Replica {
   }
 
   private long appliedOr(long fed) {
-    return queue.isEmpty() ? fed : queue.getFirst().decision.number() - 1;
+    return queue.isEmpty() ? Math.min(fed, replayThrough) : queue.getFirst().decision.number() - 1;
   }
 
   private void resumeAfter(long applied) {
+    Ledger.ShardNotes notes = feed.ledger().shard(shard);
+    long windowEnd = Math.min(notes.replayThrough(), notes.floor());
+    if (copySince == WHOLE && notes.replayAfter() <= applied && applied < windowEnd) {
+      state = State.CATCHING_UP;
+      clearQueue();
+      replayThrough = windowEnd;
+      feed.replay(shard, applied, windowEnd, this::onDecision);
+    } else {
+      followFeedAfter(applied);
+    }
+  }
+
+  private void followFeedAfter(long applied) {
     long floor = feed.ledger().shard(shard).floor();
     if (applied < floor && copySince == WHOLE) {
       copySince = applied;
@@ -464,6 +491,12 @@ final class Replica {
     } else if (state == State.SAVING) {
       state = State.CATCHING_UP;
     }
+    clearQueue();
+    replayThrough = NONE;
+    feed.replay(shard, Math.max(applied, floor), this::onDecision);
+  }
+
+  private void clearQueue() {
     restarts++;
     repairing = false;
     releaseRoom();
@@ -472,7 +505,6 @@ final class Replica {
     queue.clear();
     queuedIds = 0;
     queuedBytes = 0;
-    feed.replay(shard, Math.max(applied, floor), this::onDecision);
   }
 
   private void onRange(ReadResult result) {
@@ -610,6 +642,10 @@ final class Replica {
           repairing = false;
           if (result.status() != Status.OK) {
             releaseRoom(); // A shard that is dead must not hold up the others.
+            if (replayThrough != NONE) {
+              finishDecision();
+              followFeedAfter(applied()); // Peers may be waiting for its later writes.
+            }
           }
           for (int i = 0; i < result.versions().size(); i++) {
             Version version = result.versions().get(i);

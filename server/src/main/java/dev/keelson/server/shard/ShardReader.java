@@ -117,6 +117,14 @@ public final class ShardReader implements HistorySources {
   }
 
   @Override
+  public boolean isOneLeaving(int shard) {
+    Topology topology = feed.ledger().topology();
+    return topology.hasShard(shard)
+        ? !topology.shards().get(shard).formerReplicas().isEmpty()
+        : topology.stayingNodes() < topology.nodes().size();
+  }
+
+  @Override
   public boolean isGoneForGood(int node) {
     return feed.ledger().isGoneForGood(node, context.tuning().deadNodeMicros());
   }

@@ -1,6 +1,7 @@
 package dev.keelson.server.wire;
 
 import static dev.keelson.protocol.FormatVersion.V0_5;
+import static dev.keelson.protocol.FormatVersion.V0_6;
 
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.ReleaseNumber;
@@ -82,6 +83,11 @@ public sealed interface Command {
   /** By shard, a number up to which a majority has checkpointed, and its size. */
   @Tag(9)
   record Settle(long[] floors, long[] bytes) implements Command {}
+
+  /** Sets a shard's replay window: the decisions that are kept even below its floor. */
+  @Tag(171)
+  @Since(V0_6)
+  record KeepDecisions(int shard, long after, long through) implements Command {}
 
   @Tag(10)
   record Rearrange(Topology topology) implements Command {}

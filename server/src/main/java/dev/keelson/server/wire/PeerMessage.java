@@ -422,6 +422,8 @@ public sealed interface PeerMessage {
    *     whether a node has more of the commit log
    * @param lacksBaseline whether it lacks one, even if it has given up fetching that
    * @param unasked absent nodes that may have history which it could get from no other
+   * @param lacksThrough the end of its newest hole in the history that a peer may be able to fill,
+   *     if the ledger has decisions before that. Otherwise 0
    */
   record ReplicaReport(
       int shard,
@@ -433,7 +435,8 @@ public sealed interface PeerMessage {
       boolean fetchingHistory,
       boolean mayWantMore,
       @Since(value = FormatVersion.V0_6, droppable = true) boolean lacksBaseline,
-      @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked) {}
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Integer> unasked,
+      @Since(value = FormatVersion.V0_6, droppable = true) long lacksThrough) {}
 
   /**
    * Asks for a decision while the writes are still being staged. It is made once a majority of each

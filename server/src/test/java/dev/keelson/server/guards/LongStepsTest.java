@@ -32,7 +32,8 @@ class LongStepsTest {
           @Override
           public ReplicaReport get(int shard) {
             looks[0]++;
-            return new ReplicaReport(shard, true, false, 0, 0, 0, false, false, false, List.of());
+            return new ReplicaReport(
+                shard, true, false, 0, 0, 0, false, false, false, List.of(), 0);
           }
 
           @Override

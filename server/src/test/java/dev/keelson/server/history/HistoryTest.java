@@ -334,10 +334,8 @@ class HistoryTest {
   void lackOfRoomTakesOnlyAsMuchAsItNeedsAndForgetsNothing() {
     disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, ROOMY);
     writeGenerations(30);
-    disk.budget =
-        new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000, ROOMY); // Taken by another program.
+    disk.budget = new HistoryStore.Budget(ROOMY, 200_000, 0, -20_000);
     host.space = new DiskSpace(DiskSpace.State.CLEARING, false);
-    collect(); // It gives notice.
     collect();
     assertThat(history.at(0, 1)).isNull();
     assertReadsAsItWas(60);
@@ -352,6 +350,7 @@ class HistoryTest {
 
     retention.collect(new Pins(0, baselines, () -> baselines, baselines), true);
     assertReadsAsItWas(1);
+    horizon = retention.noRoomBefore();
     collectNow();
 
     assertThat(history.at(0, 1)).isNull();
@@ -771,7 +770,8 @@ class HistoryTest {
   private void collectNow(long... pins) {
     retention.collect(new Pins(horizon, pins, () -> pins, baselines), true);
     horizon = retention.wish(horizon).horizon();
-    retention.collect(new Pins(horizon, pins, () -> pins, baselines), true);
+    long forRoom = Math.max(horizon, retention.mustMakeRoom() ? retention.noRoomBefore() : 0);
+    retention.collect(new Pins(forRoom, pins, () -> pins, baselines), true);
   }
 
   /** One tick lists the new files, and the next may merge some. */

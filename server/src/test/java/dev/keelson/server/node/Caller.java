@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -24,6 +26,7 @@ import javax.net.ssl.SSLException;
 /** A bare socket to a test's node, which says exactly what the test tells it to. */
 final class Caller implements AutoCloseable {
   private final Socket socket;
+  private final FormatVersion clusterVersion;
   private final DataInputStream in;
 
   Caller(Puppet node) throws IOException {
@@ -31,10 +34,15 @@ final class Caller implements AutoCloseable {
   }
 
   Caller(Puppet node, SocketFactory sockets) throws IOException {
-    this(connect(node, sockets));
+    this(connect(node, sockets), node.clusterVersion);
   }
 
   Caller(Socket socket) throws IOException {
+    this(socket, FormatVersion.NEWEST);
+  }
+
+  private Caller(Socket socket, FormatVersion clusterVersion) throws IOException {
+    this.clusterVersion = clusterVersion;
     this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(30_000);
@@ -67,7 +75,8 @@ final class Caller implements AutoCloseable {
   }
 
   void expectPreamble() throws IOException {
-    assertThat(in.readNBytes(Wire.PREAMBLE_BYTES)).isEqualTo(Wire.preamble());
+    assertThat(in.readNBytes(Wire.PREAMBLE_BYTES))
+        .isEqualTo(Wire.preamble(Offer.ofNodeAt(clusterVersion)));
   }
 
   Caller write(byte[] bytes) throws IOException {
@@ -76,7 +85,7 @@ final class Caller implements AutoCloseable {
   }
 
   Caller send(long id, Request request) throws IOException {
-    return write(frame(Wire.CALL, new Call(id, request)));
+    return write(frame(Wire.CALL.at(clusterVersion), new Call(id, request)));
   }
 
   byte[] readBytes(int count) throws IOException {
@@ -84,7 +93,8 @@ final class Caller implements AutoCloseable {
   }
 
   <T> T read(Codec<T> codec) throws IOException {
-    T message = codec.decode(in.readNBytes(in.readInt()));
+    Codec<T> agreed = codec.equals(Wire.ANSWER) ? codec.at(clusterVersion) : codec;
+    T message = agreed.decode(in.readNBytes(in.readInt()));
     boolean progress = message instanceof Answer answer && answer.reply() instanceof Reply.Progress;
     return progress ? read(codec) : message;
   }

@@ -35,16 +35,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
+@ParameterizedClass
+@MethodSource("dev.keelson.server.node.Puppet#clusterVersions")
 class ClientConnectionsTest {
+  @Parameter FormatVersion clusterVersion;
   private final List<Caller> stalled = new ArrayList<>();
   private Puppet node;
   private Caller bystander;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
-    node = new Puppet(Puppet.config(1, folder));
+    node = new Puppet(Puppet.config(1, folder), clusterVersion);
     bystander = Caller.client(node);
     assertThat(node.connected.take().principal())
         .isEqualTo(new Principal("tester", Principal.Role.ADMIN));
@@ -70,7 +76,9 @@ class ClientConnectionsTest {
     stream.write(Wire.preamble());
     stream.write(Caller.frame(Wire.HELLO, new Hello.Client("eager")));
     for (int size : sizes) {
-      stream.write(Caller.frame(Wire.CALL, new Call(1, new Request.Forget(new long[size]))));
+      stream.write(
+          Caller.frame(
+              Wire.CALL.at(clusterVersion), new Call(1, new Request.Forget(new long[size]))));
     }
     byte[] bytes = stream.toByteArray();
     for (int longestPieceBits : new int[] {2, 12, 24}) {

@@ -3,6 +3,7 @@ package dev.keelson.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Checkpoint;
 import dev.keelson.server.host.Host;
@@ -23,9 +24,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
+@ParameterizedClass
+@MethodSource("dev.keelson.server.node.Puppet#clusterVersions")
 class NodeTest {
+  @Parameter FormatVersion clusterVersion;
   @TempDir Path folder;
   private NodeConfig config;
 
@@ -39,7 +46,7 @@ class NodeTest {
     Checkpoint checkpoint =
         new Checkpoint(
             () -> new byte[] {9}, List.of(), rows -> rows.visit(64, 5, new byte[3], 0, 3));
-    try (Puppet first = new Puppet(config)) {
+    try (Puppet first = new Puppet(config, clusterVersion)) {
       assertThat(first.recovered.state()).isNull();
       CompletableFuture<List<Long>> durableByThen = new CompletableFuture<>();
       first.order(
@@ -51,7 +58,7 @@ class NodeTest {
       assertThat(durableByThen.get()).endsWith(2L);
       Puppet.await(() -> first.ask(host -> host.storedBytes(0)) > 0);
     }
-    try (Puppet second = new Puppet(config)) {
+    try (Puppet second = new Puppet(config, clusterVersion)) {
       assertThat(second.recovered.state()).containsExactly(9);
       assertThat(second.recoveredLog).containsExactly(new WalRecord.Term(2));
       List<Long> numbers = new ArrayList<>();
@@ -64,7 +71,7 @@ class NodeTest {
   @Test
   void anExceptionFromTheLogicHaltsTheNodeBeforeItAnswersAgain() throws Exception {
     RuntimeException broken = new IllegalStateException("broken on purpose");
-    Puppet puppet = new Puppet(config);
+    Puppet puppet = new Puppet(config, clusterVersion);
     puppet.answerer =
         _ -> {
           throw broken;
@@ -73,13 +80,13 @@ class NodeTest {
       caller.send(1, new Request.Register()).expectEnd();
     }
     assertThat(puppet.node.awaitStop()).containsSame(broken);
-    new Puppet(config).close(); // The port and the folder are free.
+    new Puppet(config, clusterVersion).close(); // The port and the folder are free.
   }
 
   @Test
   void aFailedReadHaltsTheNode() {
     RuntimeException damage = new IllegalStateException("damaged on purpose");
-    Puppet puppet = new Puppet(config);
+    Puppet puppet = new Puppet(config, clusterVersion);
     Supplier<Integer> read =
         () -> {
           throw damage;
@@ -90,7 +97,7 @@ class NodeTest {
 
   @Test
   void theDiskIsFullWhileTheFolderIsPastItsLimit() throws Exception {
-    try (Puppet puppet = new Puppet(config.withDiskLimitBytes(2 << 20))) {
+    try (Puppet puppet = new Puppet(config.withDiskLimitBytes(2 << 20), clusterVersion)) {
       assertThat(puppet.ask(Host::diskIsFull)).isFalse();
       Path ballast = Files.write(config.data().resolve("ballast"), new byte[2 << 20]);
       Puppet.await(() -> puppet.ask(Host::diskIsFull));
@@ -101,7 +108,7 @@ class NodeTest {
 
   @Test
   void aFolderServesOneNodeOfOneDatabase() throws Exception {
-    try (Puppet puppet = new Puppet(config)) {
+    try (Puppet puppet = new Puppet(config, clusterVersion)) {
       assertThat(Files.getPosixFilePermissions(config.data()))
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
       assertRefused(config, "is in use by a running node");
@@ -110,7 +117,7 @@ class NodeTest {
     }
     assertRefused(NodeConfig.of(2, config.listen(), config.data()), "to node 1, not to node 2");
     assertRefused(config.withDatabase(0xdef), "0abc, not to 0000000000000def");
-    new Puppet(config.withDatabase(0xabc)).close();
+    new Puppet(config.withDatabase(0xabc), clusterVersion).close();
 
     Files.writeString(
         config.data().resolve("keelson-node"), marker().replaceFirst("format \\d+", "format 99"));
@@ -119,7 +126,7 @@ class NodeTest {
 
   @Test
   void aQuarantinedFolderIsNeverStartedAgain() {
-    Puppet first = new Puppet(config);
+    Puppet first = new Puppet(config, clusterVersion);
     first.order(host -> host.quarantine("Its ledger differs"));
     assertThat(first.node.awaitStop().orElseThrow())
         .hasMessage("Its ledger differs")
@@ -140,14 +147,14 @@ class NodeTest {
     long identity = Node.found(config, nodes, 2, 1);
     assertThatThrownBy(() -> Node.found(config, nodes, 2, 1))
         .hasMessageContaining("needs an empty folder");
-    try (Puppet puppet = new Puppet(config.withDatabase(identity))) {
+    try (Puppet puppet = new Puppet(config.withDatabase(identity), clusterVersion)) {
       assertThat(puppet.recoveredLog).hasSize(1);
     }
   }
 
   @Test
   void aNodeThatJoinsAnotherDatabaseThanItsOwnHalts() {
-    Puppet puppet = new Puppet(config.withDatabase(1));
+    Puppet puppet = new Puppet(config.withDatabase(1), clusterVersion);
     puppet.identity = 2;
     assertThat(puppet.node.awaitStop().orElseThrow()).hasMessageContaining("belongs to database");
   }
@@ -163,10 +170,10 @@ class NodeTest {
 
   @Test
   void aFirstStartThatWasCutShortBeginsAgain() throws IOException {
-    new Puppet(config).close();
+    new Puppet(config, clusterVersion).close();
     Files.move(config.data().resolve("keelson-node"), config.data().resolve("keelson-node.new"));
     Files.delete(config.data().resolve("store/checkpoint"));
-    try (Puppet puppet = new Puppet(config)) {
+    try (Puppet puppet = new Puppet(config, clusterVersion)) {
       assertThat(puppet.recoveredLog).isEmpty();
     }
   }
@@ -174,10 +181,10 @@ class NodeTest {
   @Test
   void aTakenPortIsNamedAndLeavesTheFolderFree() {
     NodeConfig second = Puppet.config(2, folder);
-    try (Puppet _ = new Puppet(config)) {
+    try (Puppet _ = new Puppet(config, clusterVersion)) {
       assertRefused(
           NodeConfig.of(2, config.listen(), second.data()), "cannot listen on " + config.listen());
-      new Puppet(second).close();
+      new Puppet(second, clusterVersion).close();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Wire;
@@ -19,17 +20,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
+@ParameterizedClass
+@MethodSource("dev.keelson.server.node.Puppet#clusterVersions")
 class PeerLinksTest {
+  @Parameter FormatVersion clusterVersion;
   @TempDir Path folder;
   private Puppet one;
   private Puppet two;
 
   @BeforeEach
   void start() {
-    one = new Puppet(Puppet.config(1, folder));
-    two = new Puppet(Puppet.config(2, folder));
+    one = new Puppet(Puppet.config(1, folder), clusterVersion);
+    two = new Puppet(Puppet.config(2, folder), clusterVersion);
     one.order(host -> host.locate(2, two.config.advertise()));
   }
 
@@ -84,7 +91,7 @@ class PeerLinksTest {
     two.close();
     assertThat(one.linksDown.take()).isEqualTo(2);
 
-    two = new Puppet(two.config);
+    two = new Puppet(two.config, clusterVersion);
     one.order(host -> host.send(2, new AskPresent(2)));
     assertThat(two.messages.take().message()).isEqualTo(new AskPresent(2));
   }

@@ -41,6 +41,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   record Message(int from, PeerMessage message) {}
 
   final NodeConfig config;
+  final FormatVersion clusterVersion;
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> linksDown = new LinkedBlockingQueue<>();
   final BlockingQueue<Long> durable = new LinkedBlockingQueue<>();
@@ -57,6 +58,11 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   private Host host;
 
   Puppet(NodeConfig config) {
+    this(config, FormatVersion.NEWEST);
+  }
+
+  Puppet(NodeConfig config, FormatVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.config = config;
     node =
         Node.start(
@@ -64,11 +70,16 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
             Threading.SHARED,
             (host, recovered) -> {
               this.host = host;
-              host.useVersion(FormatVersion.NEWEST);
+              host.useVersion(clusterVersion);
               this.recovered = recovered;
               recovered.log().forEach(recoveredLog::add);
               return this;
             });
+  }
+
+  /** During an upgrade, and after it. */
+  static Stream<FormatVersion> clusterVersions() {
+    return Stream.of(FormatVersion.OLDEST_WRITTEN, FormatVersion.NEWEST).distinct();
   }
 
   /** Settings for a node on a free port, with its data under this folder. */

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A server, with a disk that outlives the runs of its node. */
 public final class Machine {
+  /** What has taken a disk's room. */
+  public enum Taker {
+    OWN_DATA,
+    OTHER_PROGRAMS
+  }
+
   /** What a disk holds beyond its capacity, for the writes that are on their way when it fills. */
   public static final long RESERVE_BYTES = 128 << 10;
 
@@ -35,6 +41,7 @@ public final class Machine {
   private boolean reserveFitsHistory;
   private boolean keepsHistory = true;
   private long spareForHistory = USUAL_SPARE_BYTES;
+  private Taker taker = Taker.OTHER_PROGRAMS;
   private long historyCapacityBytes = Long.MAX_VALUE;
   private long capacityBytes = Long.MAX_VALUE;
   private long reserveBytes = RESERVE_BYTES;
@@ -231,7 +238,12 @@ public final class Machine {
 
   /** The room that other programs leave before the history must give way to new writes. */
   public void setSpareForHistory(long bytes) {
+    setSpareForHistory(bytes, Taker.OTHER_PROGRAMS);
+  }
+
+  public void setSpareForHistory(long bytes, Taker ofTheRest) {
     spareForHistory = bytes;
+    taker = ofTheRest;
   }
 
   /** Instead of a fixed amount, the history has what its files leave of this. */
@@ -255,7 +267,7 @@ public final class Machine {
   }
 
   long takenByOthers() {
-    return USUAL_SPARE_BYTES - spareForHistory;
+    return taker == Taker.OTHER_PROGRAMS ? USUAL_SPARE_BYTES - spareForHistory : 0;
   }
 
   boolean diskIsStuck() {
