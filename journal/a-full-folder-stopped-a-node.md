@@ -6,7 +6,7 @@
 
 **Fix.** A table, history file or log segment that cannot be deleted is kept and counted until it can. After a failed sync, the store's record is written and renamed anew.
 
-**Cost.** That retry needs room for the record. A start that cannot delete its leftovers still fails.
+**Cost.** That retry needs room for the record. A start that cannot delete its leftovers was [fixed later](leftovers-kept-a-full-node-from-starting.md).
 
 **Test.** `FullFolderTest`, for tables and the record.
 

@@ -101,7 +101,7 @@ Not run:
 
 It counts stored bytes, waste included, and a file is rewritten only if 2% of it is waste. A table's member cannot be deleted without rewriting a leaf.
 We tried a store of 400 MB by itself, on a disk that was said to be full, with evenly spread deletions that each rewrote one object of the same size. It grew by 0.25%, and then by 0.5%, before the first file was rewritten.
-The budget is 1 GiB at most, so from 100 or 200 GB up it would be spent first. That size was not run. It is a known issue.
+The budget is 1 GiB at most, so from 100 or 200 GB up it would be spent first. That size was not run. It has been [fixed since](thin-waste-used-up-the-budget.md).
 
 Leaving waste out of the budget would let the disk really fill. Rewriting files with any waste would copy some 1,000 bytes for each that it frees, and the history gives way only once that clearing has ended.
 

@@ -14,7 +14,9 @@ import dev.keelson.server.wire.StagePiece;
 import dev.keelson.server.wire.Staged;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class StageRequests {
   private final WriteThrottle throttle;
   private final IntFunction<@Nullable Replica> replicas;
   private final DeletionBudget budget;
+  private final NetGrowth growth;
 
   /** Whether too much already waits for a decision or for the disk. */
   private final BooleanSupplier isBehind;
@@ -42,6 +45,7 @@ final class StageRequests {
       StageCredits credits,
       WriteThrottle throttle,
       DeletionBudget budget,
+      NetGrowth growth,
       IntFunction<@Nullable Replica> replicas,
       BooleanSupplier isBehind,
       LongSupplier unstoredBytes) {
@@ -51,16 +55,35 @@ final class StageRequests {
     this.credits = credits;
     this.throttle = throttle;
     this.budget = budget;
+    this.growth = growth;
     this.replicas = replicas;
     this.isBehind = isBehind;
     this.unstoredBytes = unstoredBytes;
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
+    weighIfNeeded(stage.parts(), addingNothing -> onStage(from, stage, addingNothing));
+  }
+
+  void onPiece(int from, PeerMessage.Piece message) {
+    weighIfNeeded(
+        List.of(message.piece().staged()), addingNothing -> onPiece(from, message, addingNothing));
+  }
+
+  /** Messages keep their order. */
+  private void weighIfNeeded(List<Staged> parts, Consumer<Set<Long>> then) {
+    if (budget.isSpent() || !growth.isIdle()) {
+      growth.weigh(parts, then);
+    } else {
+      then.accept(Set.of());
+    }
+  }
+
+  private void onStage(int from, PeerMessage.Stage stage, Set<Long> addingNothing) {
     List<PartResult> results = new ArrayList<>(stage.parts().size());
     for (Staged staged : stage.parts()) {
 
-      Status status = admit(stage.identity(), staged);
+      Status status = admit(stage.identity(), staged, addingNothing);
       if (status == Status.OK
           && !onlyDeletes(staged)
           && !context
@@ -81,11 +104,11 @@ final class StageRequests {
     }
   }
 
-  void onPiece(int from, PeerMessage.Piece message) {
+  private void onPiece(int from, PeerMessage.Piece message, Set<Long> addingNothing) {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
 
-    Status status = admit(message.identity(), staged);
+    Status status = admit(message.identity(), staged, addingNothing);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
@@ -105,18 +128,19 @@ final class StageRequests {
 
   void onUnstage(PeerMessage.Unstage unstage) {
     if (unstage.identity() == feed.identity()) {
-      staging.take(unstage.shard(), unstage.key());
+      weighIfNeeded(List.of(), _ -> staging.take(unstage.shard(), unstage.key()));
     }
   }
 
-  private Status admit(long identity, Staged staged) {
+  private Status admit(long identity, Staged staged, Set<Long> addingNothing) {
     if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
       return Status.NOT_READY;
     }
     DiskSpace space = context.host().diskSpace();
     if ((space.isFull() || space.overdrawn())
         && !addsOnlyRoots(staged)
-        && !(hasStoppedGrowing(staged.shard()) && budget.admit())) {
+        && !(hasStoppedGrowing(staged.shard())
+            && budget.admit(addingNothing.contains(staged.key())))) {
       return space.isFull() ? Status.DISK_FULL : Status.BUSY;
     }
     return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;

@@ -100,12 +100,30 @@ class FullDiskGuardsTest {
 
     cluster.nodes().forEach(node -> node.storedBytes = 5000);
     cluster.run(1500);
-    assertFull(put(a, text(bytes)), delete(b));
+    assertFull(put(a, text(bytes + 100)), delete(b));
     ann.commit(delete(a));
 
     cluster.nodes().forEach(node -> node.storedBytes = 0);
     cluster.run(1500);
     ann.commit(delete(b), put(a + 2, text(bytes)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2 * Limits.BULK_BYTES})
+  void deletionsThatAddNothingHaveABudgetOfTheirOwn(int bytes) {
+    ann.commit(put(a + 2, "member"), put(a + 3, "member"));
+    cluster.nodes().forEach(node -> node.marginBytes = 5000);
+    fillDisks();
+    ann.commit(put(a, text(bytes)), delete(z));
+    cluster.nodes().forEach(node -> node.storedBytes = 9000);
+    cluster.run(1500);
+
+    assertFull(put(a, text(bytes + 100)), delete(a + 2));
+    ann.commit(put(a, text(bytes - 1)), delete(a + 2));
+
+    cluster.nodes().forEach(node -> node.storedBytes = 14_000); // As under a baseline.
+    cluster.run(1500);
+    assertFull(put(a, text(bytes - 2)), delete(a + 3));
   }
 
   @Test

@@ -3,7 +3,9 @@ package dev.keelson.server.guards;
 import static dev.keelson.server.guards.Client.blind;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Reply;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A checkpoint is 1 MiB here, and the clock is the script's. */
 class WriteThrottleTest {
@@ -27,6 +29,19 @@ class WriteThrottleTest {
     cluster.nodes().forEach(node -> node.checkpointsStalled = false);
     cluster.run(20_000);
     assertThat(highest("writes_throttled_percent")).isLessThan(15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An answer is delayed by 1.5 s at most, so large writes use up the memory",
+      withExceptions = AssertionError.class)
+  void largeWritesAreNotRefusedWhileACheckpointTakesHalfAMinute() {
+    cluster.nodes().forEach(node -> node.checkpointsStalled = true);
+    for (int commit = 0; commit < 40; commit++) {
+      assertThat(writer.ask(writer.transaction(blind(cluster.a, VALUE.repeat(25)))))
+          .isInstanceOf(Reply.Committed.class);
+      cluster.run(1);
+    }
   }
 
   @Test

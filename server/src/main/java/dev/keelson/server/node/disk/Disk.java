@@ -328,7 +328,8 @@ public final class Disk implements Closeable {
   private void merge() throws IOException, InterruptedException {
     while (true) {
       try {
-        if (!store.merge(() -> measureSpace().forMerging(reserve.bytes(), totalBytes()))) {
+        if (!store.merge(
+            () -> measureSpace().forMerging(reserve.bytes(), totalBytes(), verdict.isFull()))) {
           store.awaitChange();
         }
       } catch (ReadFailedException awaitsRepairOrPasses) {

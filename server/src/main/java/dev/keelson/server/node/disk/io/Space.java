@@ -16,8 +16,10 @@ import java.util.Set;
  * @param roomBytes how much it may grow before it uses its reserve or passes its limit
  * @param allowedBytes how far it is below its limit, plus two margins. Merges keep to that, but for
  *     the rewrites that make room
+ * @param isFull whether the node takes only deletions
  */
-public record Space(long usedBytes, long freeBytes, long roomBytes, long allowedBytes) {
+public record Space(
+    long usedBytes, long freeBytes, long roomBytes, long allowedBytes, boolean isFull) {
   public interface Gauge {
     Space measure() throws IOException;
   }
@@ -47,6 +49,10 @@ public record Space(long usedBytes, long freeBytes, long roomBytes, long allowed
    * A full folder passes its limit by a margin each for writes under way, repairs and deletions.
    */
   public static final int OVERFULL_MARGINS = 3;
+
+  public Space(long usedBytes, long freeBytes, long roomBytes, long allowedBytes) {
+    this(usedBytes, freeBytes, roomBytes, allowedBytes, false);
+  }
 
   /** For a folder without a limit. */
   public Space(long usedBytes, long freeBytes, long roomBytes) {
@@ -81,9 +87,18 @@ public record Space(long usedBytes, long freeBytes, long roomBytes, long allowed
    * What a merge may count on. It leaves the log some room, as far as the reserve file can spare
    * it.
    */
-  public Space forMerging(long reserveFileBytes, long totalBytes) {
+  public Space forMerging(long reserveFileBytes, long totalBytes, boolean isFull) {
     long leftBytes = Math.min(reserveFileBytes, workingBytes(totalBytes));
-    return new Space(usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes, allowedBytes);
+    return new Space(
+        usedBytes, Math.max(0, freeBytes - leftBytes), roomBytes, allowedBytes, isFull);
+  }
+
+  /**
+   * The most that replaced versions may take, however dear they are to clear. On a full disk they
+   * count against {@link DiskSpace#budgetBytes}, and get about a quarter of it.
+   */
+  public long toleratedWasteBytes() {
+    return isFull ? Math.min(freeBytes, allowedBytes) / 16 : Long.MAX_VALUE;
   }
 
   /**

@@ -110,7 +110,7 @@ final class ManifestLog {
     for (Path file : DurableFiles.list(folder)) {
       if (String.valueOf(file.getFileName()).matches("(" + MANIFEST + "|" + IMAGE + ")\\d+")
           && !named.contains(file)) {
-        Files.delete(file);
+        discard(file);
       }
     }
   }

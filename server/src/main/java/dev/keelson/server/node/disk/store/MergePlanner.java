@@ -67,7 +67,10 @@ final class MergePlanner {
   private static final long SMALL_TABLE_BYTES = TABLE_BYTES / 4;
   private static final int MAX_GATHERED_TABLES = 4096;
 
-  /** The share of a table that must be waste for {@link #reclaim} to rewrite it. */
+  /**
+   * The share of a table that must be waste for {@link #reclaim} to rewrite it, unless the store
+   * has more waste than it tolerates.
+   */
   private static final double RECLAIMED_WASTE = 0.02;
 
   private final Tiers tiers;
@@ -151,7 +154,13 @@ final class MergePlanner {
   }
 
   private Stream<Use> reclaimable() {
-    return movable().filter(use -> leftOf(use) <= use.table.bytes() * (1 - RECLAIMED_WASTE));
+    boolean hasTooMuch =
+        movable().mapToLong(use -> use.hiddenBytes).sum() > space.toleratedWasteBytes();
+    return movable()
+        .filter(
+            use ->
+                (hasTooMuch && use.hiddenBytes > 0)
+                    || leftOf(use) <= use.table.bytes() * (1 - RECLAIMED_WASTE));
   }
 
   private static long leftOf(Use use) {

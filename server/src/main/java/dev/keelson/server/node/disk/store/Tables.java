@@ -137,13 +137,17 @@ public final class Tables implements Closeable {
     }
   }
 
-  /** Deletes what an earlier run left behind. */
+  /** Deletes what an earlier run left behind, now or once there is room to. */
   void deleteUnknown() throws IOException {
     for (Path file : DurableFiles.list(folder)) {
       String name = String.valueOf(file.getFileName());
-      if (name.matches(PREFIX + "\\d{1,18}")
-          && !known.containsKey(Long.parseLong(name.substring(PREFIX.length())))) {
-        Files.delete(file);
+      if (name.matches(PREFIX + "\\d{1,18}")) {
+        long number = Long.parseLong(name.substring(PREFIX.length()));
+        if (!known.containsKey(number) && !FullDisk.tryToDelete(file)) {
+          lastNumber.accumulateAndGet(number, Math::max);
+          unwanted.add(new Spare(file, Files.size(file)));
+          bytes.addAndGet(unwanted.getLast().bytes());
+        }
       }
     }
   }

@@ -8,7 +8,6 @@ import dev.keelson.server.node.disk.io.FullDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.BlockingQueue;
@@ -43,8 +42,8 @@ final class SegmentSupply {
     lastNumber = log.unfilled().getLast().number();
     firstKept = log.cut().segment();
     for (long number : Segment.numbersIn(folder)) {
-      if (number < firstKept) {
-        Files.delete(Segment.fileOf(folder, number));
+      if (number < firstKept && !FullDisk.tryToDelete(Segment.fileOf(folder, number))) {
+        spares.add(Segment.fileOf(folder, number));
       }
     }
   }

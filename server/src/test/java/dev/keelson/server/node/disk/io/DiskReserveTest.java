@@ -63,8 +63,8 @@ class DiskReserveTest {
     long held = Space.reserveFileFor(table, total, PLENTY);
     Space filled = Space.of(0, total / 10 + table / 2, total, PLENTY, table, held, 0);
     assertThat(filled.roomBytes()).isZero();
-    assertThat(filled.forMerging(held, total).freeBytes()).isLessThan(filled.freeBytes());
-    assertThat(filled.forMerging(0, total)).isEqualTo(filled);
+    assertThat(filled.forMerging(held, total, false).freeBytes()).isLessThan(filled.freeBytes());
+    assertThat(filled.forMerging(0, total, false)).isEqualTo(filled);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.nio.file.attribute.FileAttributeView;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +102,19 @@ final class ShortOfRoom extends FileSystemProvider {
   @Override
   public DirectoryStream<Path> newDirectoryStream(
       Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
-    return real.newDirectoryStream(plain(folder), filter);
+    List<Path> entries = new ArrayList<>();
+    try (DirectoryStream<Path> listed = real.newDirectoryStream(plain(folder), filter)) {
+      listed.forEach(entry -> entries.add(wrap(entry)));
+    }
+    return new DirectoryStream<>() {
+      @Override
+      public Iterator<Path> iterator() {
+        return entries.iterator();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -1,0 +1,14 @@
+# Deletions that added data used up a full node's budget
+
+**Found by** a model review of [the rule for full disks](no-growth.md).
+
+**How it showed.** Transactions that deleted something and added more spent the budget. After that no member of a table could be deleted, since that rewrites an index. A database of tables stayed full.
+
+**Cause.** One budget served both kinds, and only deletions could refill it.
+
+**Fix.** Once it is spent, a node reads what a commit replaces and deletes there (`NetGrowth`). One that writes no more than that draws on a second budget, half as large.
+Weighing was once removed because races miscounted. Here it only chooses who may go on, and the measured size still bounds the growth.
+
+**Cost.** Those reads, one message at a time, and up to half a GiB more of the reserve. A commit that adds on one node and frees more on another is still refused, and a bulk commit is weighed piece by piece.
+
+**Tests.** `FullDiskGuardsTest.deletionsThatAddNothingHaveABudgetOfTheirOwn` failed before. `whatDeletionsAlsoWriteHasABudgetThatPlainDeletionsRestore` expected the refusal of a rewrite of equal size, which is this bug. Its refused commit now adds 100 bytes.
