@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.OverloadedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads that are near or past what one resource can carry, on the simulation's clock. */
@@ -42,7 +45,6 @@ final class NearCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void tooManyWritersOfOneObjectAreRefusedAndDoNotTimeOut() {
     List<User> users =
         Stream.generate(() -> scene.connect(scene.leader(), Duration.ofSeconds(5)))
@@ -67,5 +69,33 @@ final class NearCapacityTest {
         .filteredOn(thrown -> thrown != null && !(thrown instanceof OverloadedException))
         .map(Throwable::toString)
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueuedUpdateIsRefusedOnlyWhileAQuorumAnswers(boolean losesQuorum) {
+    List<User> patient = Stream.generate(() -> scene.connect(scene.leader())).limit(20).toList();
+    User hasty = scene.connect(scene.leader(), Duration.ofSeconds(2));
+    long id = hasty.create(1)[0];
+    patient.forEach(user -> startSlowIncrement(user, id));
+    world.run(100 * MILLIS);
+    Supplier<Long> last = startSlowIncrement(hasty, id);
+    world.run(2 * SECONDS);
+    if (losesQuorum) {
+      scene.followers().forEach(follower -> follower.program().freeze());
+    }
+
+    assertThat(catchThrowable(last::get))
+        .isInstanceOf(losesQuorum ? UnavailableException.class : OverloadedException.class);
+  }
+
+  private static Supplier<Long> startSlowIncrement(User user, long id) {
+    return user.start(
+        db ->
+            db.write(
+                tx -> {
+                  tx.put(id, new byte[] {(byte) (tx.get(id)[0] + 1)});
+                  user.workstation.sleep(500 * MILLIS);
+                }));
   }
 }

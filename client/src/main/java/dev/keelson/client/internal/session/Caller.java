@@ -13,6 +13,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Reply.Refused;
 import dev.keelson.protocol.Request;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Makes calls for one thread's one operation, and repeats those that are safe to repeat. */
@@ -26,6 +27,11 @@ public final class Caller {
 
   private static final Refused LINK_FULL =
       new Refused(Reason.OVERLOADED, "this client asks more of its link than that can carry");
+
+  private static final Refused QUEUE_TOO_LONG =
+      new Refused(Reason.OVERLOADED, "other updates have reserved the objects that this one needs");
+
+  private static final long LONGEST_COMMIT_SHARE_NANOS = 1_000_000_000;
 
   private final Session session;
   private final Deadline deadline;
@@ -70,6 +76,9 @@ public final class Caller {
   public Reply finish(Exchange first) {
     Exchange exchange = first;
     while (true) {
+      if (exchange.request instanceof Request.Reserve) {
+        leaveQueueInTime(exchange);
+      }
       Reply reply = session.await(exchange, deadlineNanos());
       if (reply == null && !exchange.lost) {
         throw unanswered(exchange);
@@ -80,6 +89,27 @@ public final class Caller {
       }
       exchange = session.submit(exchange.cache, exchange.request, exchange.onReply);
     }
+  }
+
+  /**
+   * Refuses an update whose reservation is still queued when only the time for its commit is left.
+   * A later grant would hold up the queue for a commit that ends in doubt. A read index tells a
+   * queue from a silent cluster.
+   */
+  private void leaveQueueInTime(Exchange reserve) {
+    long commitNanos = Math.clamp(remainingNanos() / 10, 0, LONGEST_COMMIT_SHARE_NANOS);
+    Platform.Signal ended = Objects.requireNonNull(reserve.signal);
+    if (!ended.await(deadlineNanos() - commitNanos)
+        && session.callInOrder(() -> reserve.sent)
+        && quorumAnswers()
+        && !ended.await(session.platform.nanoTime())) {
+      throw timedOutAfter(QUEUE_TOO_LONG);
+    }
+  }
+
+  private boolean quorumAnswers() {
+    return session.await(session.submit(null, Request.Sync.PLAIN, null), deadlineNanos())
+        instanceof Reply.Synced;
   }
 
   public static boolean passes(Refused refused) {
