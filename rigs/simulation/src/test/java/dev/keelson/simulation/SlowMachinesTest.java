@@ -267,6 +267,38 @@ class SlowMachinesTest {
     assertThat(scene.cluster.running()).isEmpty();
   }
 
+  @Test
+  void aLeaderThatStopsDoesNotWaitForSuccessorsThatStopJustAfterItsHandover() {
+    startWork(3);
+    working = false;
+    List<Machine> others = scene.followers();
+    scene.loseNext(
+        PeerMessage.TakeOver.class, () -> others.forEach(other -> other.stopInOrder(() -> {})));
+    scene.leader().stopInOrder(() -> {});
+    scene.world.run(SECONDS);
+
+    assertThat(scene.cluster.running()).isEmpty();
+  }
+
+  /** Otherwise its figures would lag, and a peer that is just as slow would stand out. */
+  @Test
+  void aThrottledNodeSendsAPulseEachTimeThatItRuns() {
+    startWork(5);
+    scene.cluster.machines().forEach(machine -> machine.program().throttle());
+    int[] pulses = new int[5];
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            pulses[from - 1] += message instanceof PeerMessage.Pulse && to == from % 5 + 1 ? 1 : 0;
+            return true;
+          }
+        });
+    scene.world.run(10 * SECONDS);
+
+    assertThat(IntStream.of(pulses)).allMatch(count -> count >= 99);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"DELAY", "CPU"})
   void aSlowRelayOfTheFeedIsPassedOver(Fault fault) {

@@ -64,7 +64,9 @@ public final class Outliers {
   private final Prober prober;
   private final Judge judge;
 
-  /** What the leader has said or, at the leader, what the other nodes have said of themselves. */
+  /**
+   * What the leader has said. A node that leads or stops also keeps what others say of themselves.
+   */
   private final Map<Integer, Entry> reported = new TreeMap<>();
 
   private Map<Integer, Outlier> current = Map.of();
@@ -90,7 +92,7 @@ public final class Outliers {
     }
     switch (message) {
       case Pulse pulse -> prober.onPulse(from, pulse);
-      case SelfReport report when leads() -> {
+      case SelfReport report when leads() || stopping -> {
         reported.remove(from);
         report.diagnosis().forEach(this::note);
       }
@@ -163,6 +165,14 @@ public final class Outliers {
     if ((diagnosis != null || own != null) && follows()) {
       List<Outlier> said = diagnosis == null ? List.of() : List.of(diagnosis);
       context.send(raft.leader(), new SelfReport(feed.identity(), said));
+    }
+    if (stopping && diagnosis != null) {
+      // A leader that has handed over hears from no leader that its successors are stopping too.
+      current.values().stream()
+          .filter(other -> other.reason() == Reason.STOPPING && other.node() != context.node())
+          .forEach(
+              other ->
+                  context.send(other.node(), new SelfReport(feed.identity(), List.of(diagnosis))));
     }
     own = diagnosis;
   }

@@ -50,7 +50,6 @@ final class Prober {
   private final Raft raft;
   private final LedgerView feed;
   private final Map<Integer, Peer> peers = new TreeMap<>();
-  private final Period pulsing = new Period(PULSE_MICROS);
   private final Period timingLog = new Period(PULSE_MICROS);
   private final Samples stalls = new Samples(STALL_SAMPLES);
   private final Period askingHost = new Period(HOST_SAMPLE_MICROS);
@@ -63,6 +62,7 @@ final class Prober {
   private @Nullable Topology topology;
   private final long startMicros;
   private long tickMicros;
+  private long pulseDueMicros = Long.MIN_VALUE;
   private long longestStallMicros;
 
   /** While {@link #feedLag} runs, the index that a peer had applied when it started. */
@@ -79,11 +79,15 @@ final class Prober {
   /** Returns this node's vitals if it has just sent them, and otherwise null. */
   @Nullable Vitals tick() {
     long now = context.now();
-    longestStallMicros = Math.max(longestStallMicros, now - tickMicros - CoreContext.TICK_MICROS);
+    long stallMicros = now - tickMicros - CoreContext.TICK_MICROS;
+    longestStallMicros = Math.max(longestStallMicros, stallMicros);
     tickMicros = now;
-    if (!pulsing.isDue(now)) {
+    if (now < pulseDueMicros) {
       return null;
     }
+    // A CPU quota lets a process run once in 100 ms, which may be just too early for a whole
+    // period.
+    pulseDueMicros = now + (stallMicros > PULSE_MICROS / 2 ? PULSE_MICROS / 2 : PULSE_MICROS);
     stalls.add(longestStallMicros);
     longestStallMicros = 0;
     if (askingHost.isDue(now)) {
