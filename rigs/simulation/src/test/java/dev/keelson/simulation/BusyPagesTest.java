@@ -134,7 +134,7 @@ final class BusyPagesTest {
 
   @Test
   void onlyAnObjectThatEveryCommitChangesIsHot() {
-    readers.getFirst().call(db -> db.watch(parts, _ -> {}));
+    watchParts();
     for (int i = 0; i < 60; i++) {
       change(LongStream.concat(LongStream.of(parts[0]), someParts()).distinct().toArray());
       scene.world.run(30 * MILLIS);
@@ -144,6 +144,41 @@ final class BusyPagesTest {
         .filteredOn(one -> one.changesPerSecond() > 2)
         .isNotEmpty()
         .allMatch(one -> one.id() == parts[0]);
+  }
+
+  /** The changes that heat is judged by begin in the middle of a commit, 256 changes ago. */
+  @Test
+  void anObjectThatEveryCommitChangesStaysHotOnAVeryBusyPage() {
+    watchParts();
+    for (int i = 0; i < 300; i++) {
+      if (i == 100) {
+        heard.clear();
+      }
+      int first = 1 + i % 4 * WRITES;
+      change(
+          LongStream.concat(LongStream.of(parts[0]), LongStream.of(parts).skip(first).limit(WRITES))
+              .toArray());
+      scene.world.run(10 * MILLIS);
+    }
+
+    assertThat(heard.stream().flatMap(changes -> changes.hot().stream()))
+        .filteredOn(one -> one.id() == parts[0])
+        .isNotEmpty()
+        .allMatch(one -> one.changesPerSecond() > 10);
+  }
+
+  /** A watcher hears of nearly all changes by pushes, so those count as heard too. */
+  private void watchParts() {
+    readers.getFirst().call(db -> db.watch(parts, _ -> {}));
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onPush(Connection connection, Answer answer) {
+            if (answer.changes() != null) {
+              heard.add(answer.changes());
+            }
+          }
+        });
   }
 
   private long[] createParts() {

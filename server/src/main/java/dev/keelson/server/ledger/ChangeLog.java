@@ -21,7 +21,10 @@ public final class ChangeLog {
   private static final int MAX_BUCKETS = 1 << 18;
   private static final int MAX_CONFLICTS = 64;
 
-  /** Enough to find three changes of each object of a page that is rewritten whole. */
+  /**
+   * Enough to find three changes of each object of a page that is rewritten whole. A count goes on
+   * to the end of the commit in which it passes this.
+   */
   private static final int MAX_COUNTED = 4 * Ids.SLOTS;
 
   // A change in the ring: the id, or its complement for a deletion; the commit number; and how far
@@ -137,11 +140,13 @@ public final class ChangeLog {
     }
     int count = 0;
     long position = buckets[bucket + 1];
-    for (int looked = 0; looked < MAX_COUNTED && nextPosition - position <= capacity; looked++) {
+    long oldest = after;
+    for (int looked = 1; nextPosition - position <= capacity; looked++) {
       int at = placeOf(position);
-      if (ring[at + NUMBER] <= after) {
+      if (ring[at + NUMBER] <= oldest) {
         break;
       }
+      oldest = looked == MAX_COUNTED ? ring[at + NUMBER] - 1 : oldest;
       count += ring[at + ID] == id ? 1 : 0;
       if (ring[at + STEP] == 0) {
         break;
@@ -161,13 +166,14 @@ public final class ChangeLog {
     int changes = 0;
     long lastNumber = 0;
     long position = buckets[bucket + 1];
-    for (int looked = 0;
-        buckets[bucket] > after && looked < MAX_COUNTED && nextPosition - position <= capacity;
-        looked++) {
+    long oldest = after;
+    for (int looked = 1; buckets[bucket] > after && nextPosition - position <= capacity; looked++) {
       int at = placeOf(position);
-      if (ring[at + NUMBER] <= after) {
+      if (ring[at + NUMBER] <= oldest) {
         break;
-      } else if (ring[at + ID] >= 0 && Ids.page(ring[at + ID]) == page) {
+      }
+      oldest = looked == MAX_COUNTED ? ring[at + NUMBER] - 1 : oldest;
+      if (ring[at + ID] >= 0 && Ids.page(ring[at + ID]) == page) {
         changes++;
         commits += ring[at + NUMBER] == lastNumber ? 0 : 1;
         lastNumber = ring[at + NUMBER];

@@ -240,6 +240,11 @@ public final class Cluster {
     }
 
     @Override
+    public void onPush(Connection connection, Answer answer) {
+      taps.forEach(each -> each.onPush(connection, answer));
+    }
+
+    @Override
     public void onSiteAnswer(Workstation workstation, Request request, Answer answer) {
       taps.forEach(each -> each.onSiteAnswer(workstation, request, answer));
     }

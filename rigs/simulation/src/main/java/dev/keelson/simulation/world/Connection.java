@@ -243,6 +243,8 @@ public final class Connection {
           () -> {
             if (request != null) {
               cluster.tap().onAnswer(Connection.this, request, answer);
+            } else {
+              cluster.tap().onPush(Connection.this, answer);
             }
             down.send(encoded.length, client::onProgress, () -> client.onAnswer(encoded));
           });

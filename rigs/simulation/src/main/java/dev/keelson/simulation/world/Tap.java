@@ -33,6 +33,9 @@ public interface Tap {
    */
   default void onAnswer(Connection connection, Request request, Answer answer) {}
 
+  /** A gateway sends changes or advice unasked. */
+  default void onPush(Connection connection, Answer answer) {}
+
   /** A site node sends its answer to a workstation's request. */
   default void onSiteAnswer(Workstation workstation, Request request, Answer answer) {}
 }
