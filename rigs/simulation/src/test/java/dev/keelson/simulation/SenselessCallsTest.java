@@ -78,8 +78,10 @@ class SenselessCallsTest {
             "UNKNOWN_CLIENT",
             "LOCK_LOST");
     assertThat(scene.cluster.machines()).allMatch(node -> node.status().waiting().isEmpty());
+    assertThat(scene.total("commits_in_flight")).isZero();
     bystander.increment(counter);
     assertThat(bystander.read(counter)).isEqualTo(1);
+    scene.world.run(120 * MILLIS); // Gateways report their gauges every 100 ms.
     assertThat(scene.total("commits_in_flight")).isZero();
   }
 
