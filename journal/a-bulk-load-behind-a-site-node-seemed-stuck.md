@@ -11,6 +11,9 @@ The client was behind a site node. `Workload` counts a batch's steps through `Ta
 
 **Test.** `SitesTest.tapsSeeEveryPageThatASiteNodeAnswers`.
 
-**Left.** With this change, seed 1169 at `17c118b5` keeps its pace for 14 s of that batch, not 1.2 s, and then still fails. So the first guess was partly right.
-The client never stands still, but about a third of its answers have one page: a large value, or a page that it asks for again. `BulkLoad` counts none of those as a step of a batch, with or without a site node.
-Either a batch with a tiny cache must need fewer of them, or the check must demand two pages an answer on average. Neither is done, so a rare seed can still fail in this way.
+**Left.** With this change, seed 1169 at `17c118b5` keeps its pace for 14 s of that batch, not 1.2 s, and then still fails. So the first guess was partly right, and here the checker is.
+`Fetcher.prefetch` asks for large values only on pages that are still cached, and a tiny cache has evicted them by then. Each large value then costs its page again, and a round trip of its own.
+
+Counting answers of one page as steps, while the batch averages two, was tried on that seed and dropped. The load then failed at its limit of one page for each object.
+A fix needs a view to keep large values beside the evicted pages that it holds, and was not tried. So a rare seed can still fail in this way, with or without a site node.
+`BatchOnATinyCacheTest.aBatchKeepsItsPaceWithACacheOfAboutOnePage` shows it, and is expected to fail.
