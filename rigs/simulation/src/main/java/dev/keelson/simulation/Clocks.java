@@ -48,6 +48,9 @@ final class Clocks implements Tap {
   /** A leader waits longer than this for most clocks before it leaves a commit undated. */
   private static final long PATIENCE_MICROS = 600 * MILLIS;
 
+  /** After clocks have jumped, later times may be refused for this long. */
+  private static final long DOUBT_MICROS = 30 * SECONDS;
+
   private static final long WATCH_MICROS = 50 * MILLIS;
 
   /** A stretch of true time, and how wrong the times given in it may be. */
@@ -60,6 +63,11 @@ final class Clocks implements Tap {
     /** Whether a clock may have shown this time in it, or skipped it. */
     boolean reaches(long micros) {
       return earliestMicros() <= micros && micros <= toMicros + errorMillis * MILLIS;
+    }
+
+    /** Whether this time is too late for a jump in the spell to leave it in doubt. */
+    boolean isLongBefore(long micros) {
+      return micros > toMicros + Math.max(errorMillis * MILLIS, DOUBT_MICROS);
     }
   }
 
@@ -98,6 +106,7 @@ final class Clocks implements Tap {
   private final Map<Program, Asker> askers = new HashMap<>();
   private final List<Spell> misdating = new ArrayList<>();
   private final List<Spell> undating = new ArrayList<>();
+  private final List<Spell> leaderChanges = new ArrayList<>();
   private @Nullable Asker lastAsker;
   private boolean isWatching;
 
@@ -133,6 +142,11 @@ final class Clocks implements Tap {
   /** Whether too few right clocks were heard in one of these spells. */
   boolean mayBeUndated(Predicate<Spell> during) {
     return undating.stream().anyMatch(during);
+  }
+
+  /** Whether a leader took office, or began anew to ask for the time, in one of these spells. */
+  boolean changedLeader(Predicate<Spell> during) {
+    return leaderChanges.stream().anyMatch(during);
   }
 
   /** Steps these clocks alike, forwards or back, until the result is run. */
@@ -193,6 +207,9 @@ final class Clocks implements Tap {
       asker.questions.clear();
     }
     asker.questions.put(ask.askedMillis(), now);
+    if (lastAsker != null && (!asker.equals(lastAsker) || asker.roundMicros == now)) {
+      leaderChanges.add(new Spell(lastAsker.lastAskMicros, now, 0));
+    }
     lastAsker = asker;
     if (now != asker.lastAskMicros) {
       // All are asked at once, so one that was passed over has left, and its clock does not count.

@@ -136,7 +136,8 @@ final class Historian {
     } catch (IllegalArgumentException e) {
       Clocks clocks = workload.clocks();
       boolean isExcused =
-          clocks.mayHaveJumped(spell -> !isSettledBefore(spell, time))
+          clocks.mayHaveJumped(
+                  spell -> !isSettledBefore(spell, time) && !isSettledAfter(spell, time))
               || (e.toString().contains("too few of the servers' clocks")
                   && clocks.mayBeUndated(
                       spell ->
@@ -155,6 +156,12 @@ final class Historian {
   private boolean isSettledBefore(Clocks.Spell spell, Instant time) {
     long micros = Clocks.microsOf(time);
     return oracle.hasCommitBetween(micros + errorMicrosAt(micros), spell.earliestMicros());
+  }
+
+  /** Whether that time is long after the spell, and in no outage. */
+  private boolean isSettledAfter(Clocks.Spell spell, Instant time) {
+    return spell.isLongBefore(Clocks.microsOf(time))
+        && !workload.clocks().changedLeader(change -> adjoins(change, time));
   }
 
   private long errorMicrosAt(long micros) {

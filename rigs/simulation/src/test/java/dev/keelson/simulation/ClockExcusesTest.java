@@ -42,6 +42,22 @@ class ClockExcusesTest {
         .isLessThanOrEqualTo(Clocks.SKEW_MILLIS + 1);
   }
 
+  @Test
+  void aJumpExcusesNoRefusalOfATimeLongAfterIt() {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    scene.cluster.machines().forEach(machine -> clocks.set(machine, 5_000));
+    scene.world.run(SECONDS);
+    scene.cluster.machines().forEach(clocks::mend);
+    long soon = scene.world.nowMicros() + 29 * SECONDS;
+    scene.world.run(40 * SECONDS);
+    long late = scene.world.nowMicros();
+
+    assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(soon))).isTrue();
+    assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(late))).isFalse();
+    assertThat(clocks.changedLeader(change -> change.toMicros() > soon)).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"4, false", "5, true"})
   void aClockGoesWrongJustAfterAFailover(int nodes, boolean mostAgree) {

@@ -38,6 +38,23 @@ class FullNodesMoveTest {
   }
 
   @Test
+  void writesResumeOnceTwoReplicasHaveLeftDisksThatAreMerelyFull() {
+    long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
+    scene.world.run(3 * SECONDS);
+    List<Integer> before = shardOf(id).replicas();
+    List<Machine> full =
+        scene.followers().stream().filter(one -> before.contains(one.id())).limit(2).toList();
+    full.forEach(machine -> machine.setCapacity(1));
+    full.forEach(machine -> machine.growReserve(4 * VALUE_BYTES));
+    scene.await("first move", () -> !shardOf(id).replicas().equals(before));
+
+    user.call(db -> db.write(tx -> tx.overwrite(id, new byte[VALUE_BYTES + 1])));
+
+    assertThat(full).noneMatch(one -> shardOf(id).replicas().contains(one.id()));
+    scene.await("end of both moves", () -> shardOf(id).moving() == 0);
+  }
+
+  @Test
   void aMoveEndsThoughAReplicaThatStaysFailsMeanwhile() {
     long id = user.call(db -> db.update(tx -> tx.create(new byte[VALUE_BYTES])));
     scene.world.run(3 * SECONDS);

@@ -80,6 +80,19 @@ class LoggedWritesTest {
     }
 
     @Test
+    void smallCommitDoesNotReachAFullReplicaThroughTheLog() {
+      cluster.node(3).diskFull = true;
+      cluster.run(300);
+      assertThat(ann.ask(ann.transaction(put(a, "1")))).asString().contains("out of disk space");
+
+      cluster.node(3).diskFull = false;
+      cluster.run(3000);
+      long number = ann.commit(put(a, "2"));
+      cluster.run(300);
+      assertThat(cluster.replica(3, number)).isEqualTo("2,0");
+    }
+
+    @Test
     void commitsThatHaveWaitedTogetherMakeNoHugeEntry() {
       Cluster roomy = new Cluster(3, 64 << 10);
       Client writer = roomy.connect(2);

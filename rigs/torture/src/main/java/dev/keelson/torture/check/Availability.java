@@ -130,12 +130,18 @@ final class Availability {
         .isPresent();
   }
 
-  /** For each fault, the longest time in which one client had no update acknowledged. */
+  /**
+   * For each fault, the longest time in which one client had no update acknowledged, or waited for
+   * a read while a disk was full.
+   */
   Map<Fault, Long> clientPauses() {
     Map<Fault, Long> pauses = noPauses();
     updates()
         .collect(Collectors.groupingBy(run -> run.source.client()))
         .forEach((client, runs) -> attributeGaps(runs.stream(), client, pauses));
+    readsWithoutRoom()
+        .forEach(
+            read -> attribute(read.span(), read.span().micros(), read.source.client(), pauses));
     return pauses;
   }
 
@@ -170,18 +176,32 @@ final class Availability {
 
   private void attributeGaps(Stream<Run> updates, String client, Map<Fault, Long> pauses) {
     for (Span gap : gaps(updates).toList()) {
-      List<Fault> during = during(gap);
-      if (during.stream().noneMatch(fault -> fault.client().equals(client))) {
-        boolean outage = during.stream().anyMatch(fault -> !fault.tolerated());
-        long micros =
-            gap.micros()
-                - microsWithoutRoom(
-                    gap, other -> client.equals(EVERY_CLIENT) || client.equals(other));
-        during.stream()
-            .filter(fault -> fault.tolerated() != outage)
-            .forEach(fault -> pauses.merge(fault, micros, Math::max));
-      }
+      long excused =
+          microsWithoutRoom(gap, other -> client.equals(EVERY_CLIENT) || client.equals(other));
+      attribute(gap, gap.micros() - excused, client, pauses);
     }
+  }
+
+  private void attribute(Span pause, long micros, String client, Map<Fault, Long> pauses) {
+    List<Fault> during = during(pause);
+    if (during.stream().noneMatch(fault -> fault.client().equals(client))) {
+      boolean outage = during.stream().anyMatch(fault -> !fault.tolerated());
+      during.stream()
+          .filter(fault -> fault.tolerated() != outage)
+          .forEach(fault -> pauses.merge(fault, micros, Math::max));
+    }
+  }
+
+  /** A full disk explains a gap between updates, but no read's wait within that gap. */
+  private Stream<Run> readsWithoutRoom() {
+    return history.runs.stream()
+        .filter(
+            run ->
+                run.result == Event.Result.COMMITTED
+                    && run.mustBeFresh()
+                    && run.writes.length == 0
+                    && run.reads.length > 0)
+        .filter(run -> noGrowth.stream().anyMatch(full -> full.span().overlaps(run.span())));
   }
 
   private static Stream<Span> gaps(Stream<Run> updates) {

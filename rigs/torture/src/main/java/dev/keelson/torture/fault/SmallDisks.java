@@ -63,11 +63,22 @@ final class SmallDisks {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
     roomyUntil = scene.history().now();
     shards.addAll(shardsOnSmallDisks());
+    Set<Integer> everOnSmallDisks = new TreeSet<>(shards);
     for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
       look();
+      everOnSmallDisks.addAll(shards);
       if (wasFull && cargo.findsNoRoom()) {
         break;
+      }
+    }
+    for (int shard : cargo.refusingShards()) {
+      if (!everOnSmallDisks.contains(shard)) {
+        scene
+            .history()
+            .add(
+                new Event.Incident(
+                    "Shard " + shard + " refused to grow, though it is on no small disk"));
       }
     }
     for (int looks = 0; looks < LOOKS_WHEN_FULL; looks++) {

@@ -8,7 +8,11 @@ import dev.keelson.client.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Large objects that fill disks, and are then deleted. */
 public final class Cargo {
@@ -16,6 +20,7 @@ public final class Cargo {
   private static final int OBJECTS_PER_COMMIT = 8;
   private static final int COMMITS_PER_LOAD = 4;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Pattern NO_ROOM = Pattern.compile("Shard (\\d+) is out of disk space");
 
   /** What one {@link #load} offers. */
   public static final long LOAD_BYTES = (long) OBJECT_BYTES * OBJECTS_PER_COMMIT * COMMITS_PER_LOAD;
@@ -27,6 +32,7 @@ public final class Cargo {
   /** The objects of each run of a body, whether or not it committed. */
   private final List<List<Long>> groups = new ArrayList<>();
 
+  private final Set<Integer> refusingShards = new TreeSet<>();
   private long goneBy;
   private int refusalsInARow;
 
@@ -49,8 +55,11 @@ public final class Cargo {
         written += (long) OBJECT_BYTES * OBJECTS_PER_COMMIT;
       }
     } catch (KeelsonException refused) {
-      // That shard is full. The next load may find another.
-      refusalsInARow += String.valueOf(refused.getMessage()).contains("out of disk space") ? 1 : 0;
+      Matcher noRoom = NO_ROOM.matcher(String.valueOf(refused.getMessage()));
+      if (noRoom.find()) { // The next load may find another shard.
+        refusalsInARow++;
+        refusingShards.add(Integer.parseInt(noRoom.group(1)));
+      }
     }
     return written;
   }
@@ -58,6 +67,11 @@ public final class Cargo {
   /** Whether the last loads found no shard that may grow. */
   public boolean findsNoRoom() {
     return refusalsInARow >= 2;
+  }
+
+  /** The shards that have refused a load for lack of space. */
+  public Set<Integer> refusingShards() {
+    return Set.copyOf(refusingShards);
   }
 
   private void createGroup(Transaction tx) {

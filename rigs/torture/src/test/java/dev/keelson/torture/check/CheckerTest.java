@@ -465,6 +465,16 @@ class CheckerTest {
   }
 
   @Test
+  void aFullDiskHidesNoReadThatStalls() {
+    add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 0));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    new Tx(3).reads(X, 2).ends(COMMITTED, 12 * SECOND, 19 * SECOND);
+    new Tx(4).appends(X, 2).ends(COMMITTED, 19 * SECOND, 21 * SECOND);
+    assertThat(audit(4, SETUP).longestPauseMs()).isEqualTo(7000);
+  }
+
+  @Test
   void aFullDiskExcusesNoRefusalByAShardWithRoom() {
     String full = OverloadedException.class.getName() + ": Shard %d is out of disk space";
     add("bob", new Event.Supervised());
