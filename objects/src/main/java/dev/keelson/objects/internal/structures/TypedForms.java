@@ -14,6 +14,7 @@ import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -65,6 +66,11 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
+  public Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs) {
+    return DocumentBase.of(sources, mine, theirs);
+  }
+
+  @Override
   public Nodes nodes(String type) {
     return type.equals(Membership.NODE)
         ? TableNodeCodec.INSTANCE
@@ -108,7 +114,8 @@ public final class TypedForms implements TableForms {
 
   @Override
   public byte[] relink(byte[] value, LongUnaryOperator ids) {
-    if (LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
+    if (!Membership.isInternal(value)
+        && LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
       return value;
     } else if (ForeignCbor.firstLoss(value) instanceof Loss loss) {
       throw new WrongTypeException("Cannot copy a " + storedType(value) + ": " + loss.explain());

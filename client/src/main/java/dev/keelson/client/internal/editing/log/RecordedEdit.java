@@ -60,8 +60,8 @@ public final class RecordedEdit implements Edit {
   final long[] replaced;
 
   /**
-   * For each write, {@link #REPLACED}, {@link #NO_BASE}, or the earlier version that the display
-   * showed, if the body replaced a later one without reading it.
+   * For each write, {@link #REPLACED} unless it replaces a later version than the display showed.
+   * Then it is the latest version that the body can have used, or {@link #NO_BASE}.
    */
   final long[] madeFrom;
 
@@ -74,6 +74,14 @@ public final class RecordedEdit implements Edit {
   public final Step.Evidence evidence;
 
   private final String label;
+
+  /**
+   * Shared with its {@linkplain EditRevision revisions}, which the application takes for this edit.
+   */
+  Object identity = new Object();
+
+  /** Whether a copy of its file has been found to have saved it. */
+  volatile boolean isSavedByCopy;
 
   public RecordedEdit(
       long serial,
@@ -161,6 +169,20 @@ public final class RecordedEdit implements Edit {
     return index < 0 || writes.get(index).kind() == Write.Kind.DELETE
         ? null
         : writes.get(index).value().clone();
+  }
+
+  public boolean isSavedByCopy() {
+    return isSavedByCopy;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordedEdit edit && identity.equals(edit.identity);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(serial);
   }
 
   @Override
