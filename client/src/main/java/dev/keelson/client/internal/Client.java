@@ -98,7 +98,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
         new Session(platform, options, new Cache(options.cacheBytes(), platform::forcesRarePath));
     fetcher = new Fetcher(session, timeoutNanos);
     revalidator = new Revalidator(session, fetcher);
-    refiller = new Refiller(session, revalidator);
+    refiller = new Refiller(session, revalidator, this::awaitSaved);
     transactions = new Transactions(session, fetcher, refiller, Bookkeeping.GUARD, timeoutNanos);
     locks = transactions.locks;
     watches = new Watches(session, fetcher, refiller);
@@ -322,7 +322,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     Doubt doubt = Doubt.parse(transactionId);
     Deadline deadline = fetcher.newDeadline();
     Outcome outcome = inOneHistory(cache -> transactions.committer.resolve(cache, doubt));
-    refiller.awaitPicture(deadline);
+    refiller.awaitOwnWork(deadline);
     return outcome;
   }
 
@@ -342,6 +342,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     watches.close();
     long patienceNanos = Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS);
     locks.close(patienceNanos);
+    catchUpLargeFile();
     refiller.awaitPresent(session.platform.nanoTime() + patienceNanos);
     session.releasePins(patienceNanos);
     session.close();
@@ -351,6 +352,27 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
       }
     } finally {
       session.runInOrder(() -> session.cache().clear());
+    }
+  }
+
+  /**
+   * Does for a large cache file what {@link #start} did not wait for. Pages that stayed unchecked
+   * could not be read offline together with what this run has read or written.
+   */
+  private void catchUpLargeFile() {
+    Cache cache = session.cache();
+    if (cacheFile != null
+        && !cacheFile.wasLoadedAtOnce()
+        && session.isOpen()
+        && !session.callInOrder(() -> cache.picture.reaches(cache.through()))) {
+      cacheFile.finishLoading();
+      revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, fetcher.newDeadline());
+    }
+  }
+
+  private void awaitSaved(Deadline deadline) {
+    if (cacheFile != null) {
+      cacheFile.awaitSaved(deadline);
     }
   }
 

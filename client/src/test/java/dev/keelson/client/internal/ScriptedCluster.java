@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +45,9 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
   public final List<Connection> connections = new CopyOnWriteArrayList<>();
   public volatile ModelDatabase model = new ModelDatabase(7);
+
+  /** So many of the next preemptible threads do nothing, like those on a disk that hangs. */
+  public final AtomicInteger threadsToHang = new AtomicInteger();
 
   private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
 
@@ -152,6 +156,9 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
 
   @Override
   public void startPreemptible(String name, Runnable task) {
+    if (threadsToHang.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      return;
+    }
     clock.start(Thread.ofPlatform().name(name).daemon(), task);
   }
 

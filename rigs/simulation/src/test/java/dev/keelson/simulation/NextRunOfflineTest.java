@@ -2,10 +2,8 @@ package dev.keelson.simulation;
 
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.EditingSession;
-import dev.keelson.client.UnavailableException;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import java.io.IOException;
@@ -15,7 +13,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a laptop reads offline from the cache file that its last run has left. */
 final class NextRunOfflineTest {
@@ -37,7 +34,7 @@ final class NextRunOfflineTest {
 
     for (int run = 0; run < 2; run++) {
       User next = start(afterCrash);
-      assertThatThrownBy(() -> readOffline(next, counter)).isInstanceOf(UnavailableException.class);
+      assertThat(readOffline(next, counter)).containsExactly(1);
       close(next);
     }
   }
@@ -67,7 +64,6 @@ final class NextRunOfflineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
   void aShortRunLeavesALargeFileReadable() {
     long[] meshes =
         LongStream.range(0, 36)
@@ -85,7 +81,6 @@ final class NextRunOfflineTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
   void aReopenedSessionReadsWhatItsLastEditRead() throws IOException {
     User laptop = start(folder);
     laptop.read(colleague.create(1)[0]);

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.LongConsumer;
 
 /**
  * For a client with a cache file, the last commit at which the cache is <i>whole</i>: it has the
@@ -24,6 +23,7 @@ public final class OfflinePicture {
   private static final long NONE = -1;
 
   public final ChangedIndexes indexes;
+  public final TouchedPages touched = new TouchedPages();
 
   private final Cache cache;
   private final SequencedSet<Long> toReview = new LinkedHashSet<>();
@@ -55,7 +55,6 @@ public final class OfflinePicture {
   private long overdue;
 
   private long lastReported;
-  private LongConsumer ownCommitListener = number -> {};
 
   OfflinePicture(Cache cache) {
     this.cache = cache;
@@ -154,12 +153,11 @@ public final class OfflinePicture {
   public void onOwnCommit(long number) {
     ownCommit = Math.max(ownCommit, number);
     onOwnWork(number);
-    ownCommitListener.accept(ownCommit);
   }
 
-  /** The listener hears the number of the last own commit, before the application does. */
-  public void reportOwnCommitsTo(LongConsumer listener) {
-    ownCommitListener = listener;
+  /** The last commit that the workstation's own commits and edits rest on. */
+  public long ownWork() {
+    return ownWork;
   }
 
   /** The workstation has done something that rests on this commit, such as an unsaved edit. */
@@ -232,6 +230,7 @@ public final class OfflinePicture {
   void onChanged(long page) {
     if (isKept) {
       toReview.add(page);
+      touched.add(page);
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Page {
   /** The verified number of a page whose changes arrive with every answer. */
-  static final long TRACKED = Long.MAX_VALUE;
+  public static final long TRACKED = Long.MAX_VALUE;
 
   public static final long UNKNOWN_NUMBER = Long.MAX_VALUE;
 

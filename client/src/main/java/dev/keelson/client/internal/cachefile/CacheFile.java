@@ -5,10 +5,12 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.session.ClientLock;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * own verified number, so any subset of the records is a valid cache and damage only costs a
  * refetch (I6). The last record names the history, which the next session checks (I10).
  *
+ * <p>A commit or an edit {@linkplain #awaitSaved waits} for a save of its own, which is incremental
+ * and synced. If that is late or fails, the {@link OwnCommitNote} keeps the next run from hiding
+ * the commit. If the note fails too, the file is erased.
+ *
  * <p>A large file is loaded in the background, and a page that is needed sooner by whoever needs
  * it. A client that is told of its revocation erases the file, and saves no more.
  */
@@ -32,23 +38,40 @@ public final class CacheFile implements Session.Participant {
   private static final long LONGEST_PERIOD_NANOS = 30_000_000_000L;
   private static final int ROUNDS_A_FORCED_SAVE = 15;
 
-  /** Each save lists every page, so a cache of very many is saved less often. */
+  /** A periodic save lists every page, so a cache of very many is saved less often. */
   private static final long NANOS_A_PAGE = 50_000;
 
   /** Loading this much takes about as long as connecting. */
   private static final long AT_ONCE_BYTES = 32 << 20;
+
+  private static final long SAVE_PATIENCE_NANOS = 1_000_000_000;
+  private static final long NOTE_PATIENCE_NANOS = 5_000_000_000L;
+
+  /** A commit that is confirmed at its deadline still gives each of those writes this long. */
+  private static final long LEAST_WAIT_NANOS = 100_000_000;
+
+  private enum Occasion {
+    PERIODIC,
+    FORCED,
+    OWN_WORK
+  }
 
   private final Path path;
   private final Session session;
   private final FileClaim claim;
   private final PageLog log;
   private final OwnCommitNote ownCommit;
+  private final DiskTask ownWorkSaver;
+  private final DiskTask noteWriter;
+
+  /** Guards the note. It is taken inside the file's lock, and the client's lock inside it. */
+  private final ClientLock noteLock = new ClientLock();
 
   /** Guards the file and all below. The client's lock is taken inside it. */
   private final ClientLock fileLock = new ClientLock();
 
   /** The cache whose history the file holds. */
-  private Cache saving;
+  private volatile Cache saving;
 
   private boolean hadPages;
   private boolean loadedAtOnce;
@@ -58,9 +81,10 @@ public final class CacheFile implements Session.Participant {
   private int roundsSinceSave;
   private int clearingsSeen;
 
-  /** The last of the client's own commits that the file's last checkpoint covers. */
-  private long savedEarliestView;
+  /** The last of the client's own commits that a synced save covers. */
+  private volatile long savedEarliestView;
 
+  private boolean wasLastSaveComplete;
   private boolean isFailing;
   private volatile boolean revoked;
   private boolean closed;
@@ -73,6 +97,10 @@ public final class CacheFile implements Session.Participant {
     this.log = new PageLog(path, saving.budget);
     this.savedEarliestView = log.earliestView();
     this.ownCommit = new OwnCommitNote(path);
+    this.ownWorkSaver =
+        new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
+    this.noteWriter =
+        new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -98,11 +126,26 @@ public final class CacheFile implements Session.Participant {
     return loadedAtOnce;
   }
 
-  /** The session may have replaced its cache. */
-  @Override
-  public void onOpened() {
+  /** Follows a commit or an edit. Waits until the disk has it, unless the disk hangs. */
+  public void awaitSaved(Deadline deadline) {
     Cache cache = session.cache();
-    cache.picture.reportOwnCommitsTo(number -> ownCommit.write(cache.identity(), number));
+    long commit = lastCommitIn(cache);
+    ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
+    if (lacks(cache, commit)) {
+      noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
+    }
+  }
+
+  /** Loads now what is still to be loaded in the background. */
+  public void finishLoading() {
+    Cache cache = session.cache();
+    if (cache.unloaded.isLoading()) {
+      long[] ids;
+      try (var held = fileLock.acquire()) {
+        ids = log.pageIds();
+      }
+      loadWhileFitting(cache, ids);
+    }
   }
 
   @Override
@@ -126,14 +169,13 @@ public final class CacheFile implements Session.Participant {
       if (!closed) {
         closed = true;
         try (claim;
-            log) {
+            log;
+            Closeable note = this::closeNote) {
           if (revoked) {
             log.erase();
           } else {
             saveLast();
           }
-        } finally {
-          closeNote();
         }
       }
     } catch (IOException e) {
@@ -143,9 +185,46 @@ public final class CacheFile implements Session.Participant {
   }
 
   private void closeNote() {
-    long database = log.stamp().identity();
-    session.runInOrder(
-        () -> ownCommit.close(!revoked && ownCommit.numberIn(database) > savedEarliestView));
+    try (var held = noteLock.acquire()) {
+      boolean isAhead = ownCommit.numberIn(log.stamp().identity()) > savedEarliestView;
+      ownCommit.close(!revoked && (isAhead || ownCommit.isOfOtherHistory()));
+    }
+  }
+
+  private long lastCommitIn(Cache cache) {
+    return session.callInOrder(cache.picture::earliestView);
+  }
+
+  private boolean lacks(Cache cache, long commit) {
+    return commit > (cache == saving ? savedEarliestView : 0);
+  }
+
+  private boolean lacksLastCommit() {
+    Cache cache = session.cache();
+    return lacks(cache, lastCommitIn(cache));
+  }
+
+  /** Tells whether the disk has the note. */
+  private boolean noteLastCommit() {
+    try (var held = noteLock.acquire()) {
+      Cache cache = session.cache();
+      return ownCommit.write(
+          cache.identity(), cache == saving ? lastCommitIn(cache) : OwnCommitNote.OTHER_HISTORY);
+    }
+  }
+
+  private void noteOrErase() {
+    if (lacksLastCommit() && !noteLastCommit()) {
+      try (var held = fileLock.acquire()) {
+        if (!closed && lacksLastCommit()) {
+          log.erase();
+        }
+      } catch (IOException e) {
+        LOG.log(
+            Level.WARNING,
+            "The cache file " + path + " lacks this client's commits, and cannot be erased: " + e);
+      }
+    }
   }
 
   private void erase() {
@@ -159,11 +238,11 @@ public final class CacheFile implements Session.Participant {
   /** A file that lacks a commit of this client's must go, or the next run would hide that. */
   private void saveLast() {
     try {
-      save(true);
+      save(Occasion.FORCED);
     } catch (IOException | MalformedException e) {
       session.counters.onFailedCacheSave();
       String message = "Cannot save the cache file " + path + ": " + e + ". No commit is lost.";
-      if (session.callInOrder(() -> session.cache().picture.earliestView()) > savedEarliestView) {
+      if (lacksLastCommit()) {
         try {
           log.erase();
           message += " The file lacked this client's commits, so it was erased.";
@@ -180,7 +259,7 @@ public final class CacheFile implements Session.Participant {
     CacheFile opened = new CacheFile(claim, session);
     try {
       opened.load();
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       opened.abandon();
       throw e;
     }
@@ -196,7 +275,10 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private void load() {
+  private void load() throws IOException {
+    if (ownCommit.isOfOtherHistory()) {
+      startAfresh(saving);
+    }
     saving.picture.keepFrom(log.picture());
     saving.picture.onOwnCommit(
         Math.max(log.earliestView(), ownCommit.numberIn(log.stamp().identity())));
@@ -219,14 +301,21 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  /** Loads pages while they fit, and then begins to save. */
+  /** Loads the pages, and then begins to save periodically. */
   private void loadAll(Cache cache, long[] ids) {
+    try {
+      loadWhileFitting(cache, ids);
+    } finally {
+      schedule(this::round);
+    }
+  }
+
+  private void loadWhileFitting(Cache cache, long[] ids) {
     try {
       for (int i = 0; i < ids.length && loadPage(cache, ids[i]); i++) {}
     } finally {
       holdsWholePicture = session.callInOrder(() -> cache.picture.reaches(0));
       session.runInOrder(cache.unloaded::end);
-      schedule(this::round);
     }
   }
 
@@ -263,7 +352,6 @@ public final class CacheFile implements Session.Participant {
     session.platform.schedule(periodNanos, () -> session.platform.startPreemptible(THREAD, task));
   }
 
-  /** A cache that cannot be saved is no reason to stop working. */
   private void round() {
     try (var held = fileLock.acquire()) {
       if (closed) {
@@ -271,25 +359,48 @@ public final class CacheFile implements Session.Participant {
       }
       try {
         roundsSinceSave++;
-        save(++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing);
-        isFailing = false;
-      } catch (IOException | MalformedException e) {
-        session.counters.onFailedCacheSave();
-        LOG.log(isFailing ? Level.DEBUG : Level.WARNING, "Cannot save the cache file " + path, e);
-        isFailing = true;
+        boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing;
+        tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
         schedule(this::round);
       }
     }
   }
 
-  private void save(boolean forced) throws IOException {
+  private void saveOwnWork() {
+    try (var held = fileLock.acquire()) {
+      if (!closed && !revoked) {
+        tryToSave(Occasion.OWN_WORK);
+      }
+    }
+  }
+
+  /** A cache that cannot be saved is no reason to stop working. */
+  private void tryToSave(Occasion occasion) {
+    try {
+      save(occasion);
+      isFailing = false;
+    } catch (IOException | MalformedException e) {
+      session.counters.onFailedCacheSave();
+      LOG.log(isFailing ? Level.DEBUG : Level.WARNING, "Cannot save the cache file " + path, e);
+      isFailing = true;
+    }
+  }
+
+  /** Gives the file to another history. The note changes only once the old pages are gone. */
+  private void startAfresh(Cache cache) throws IOException {
+    log.clear();
+    log.sync();
+    savedEarliestView = 0;
+    saving = cache;
+    noteLastCommit();
+  }
+
+  private void save(Occasion occasion) throws IOException {
     Cache cache = session.cache();
     log.reopen();
     if (cache != saving) {
-      log.clear();
-      saving = cache;
-      session.runInOrder(() -> ownCommit.write(cache.identity(), cache.picture.earliestView()));
+      startAfresh(cache);
     }
     if (clearingsSeen != log.clearings()) {
       session.runInOrder(() -> cache.pages().forEach(page -> page.saved = false));
@@ -297,12 +408,17 @@ public final class CacheFile implements Session.Participant {
       holdsWholePicture = false;
       savedEarliestView = 0;
     }
-    if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, forced)) instanceof Save save) {
+    if (session.<@Nullable Save>callInOrder(() -> beginSave(cache, occasion))
+        instanceof Save save) {
       try {
         write(save);
       } finally {
         session.runInOrder(save::end);
       }
+    }
+    if (occasion == Occasion.OWN_WORK) {
+      log.sync();
+    } else if (wasLastSaveComplete) {
       compactIfDue();
     }
   }
@@ -318,18 +434,29 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private @Nullable Save beginSave(Cache cache, boolean forced) {
-    Save save = new Save(cache, log.picture());
+  private @Nullable Save beginSave(Cache cache, Occasion occasion) {
+    boolean mayBeIncremental =
+        occasion == Occasion.OWN_WORK && wasLastSaveComplete && log.takesIncrement();
+    Save save = new Save(cache, log.picture(), mayBeIncremental);
     // A whole picture stays in the file for a while, if all that could replace it has gaps.
     boolean mayWait = (roundsSinceSave + 1) * periodNanos <= LONGEST_PERIOD_NANOS;
     boolean isDue =
-        forced
-            || (save.isWhole == holdsWholePicture
-                ? !save.changed.isEmpty()
-                : save.isWhole || !mayWait);
+        switch (occasion) {
+          case FORCED -> true;
+          case PERIODIC ->
+              save.isWhole == holdsWholePicture
+                  ? !save.changed.isEmpty()
+                  : save.isWhole || !mayWait;
+          case OWN_WORK ->
+              !save.isIncremental
+                  || !save.touched.isEmpty()
+                  || save.earliestView > savedEarliestView
+                  || cache.picture.ownWork() > log.picture();
+        };
     if (cache.through() == 0 || !isDue) {
       return null;
     }
+    wasLastSaveComplete = false;
     save.begin();
     return save;
   }
@@ -340,13 +467,21 @@ public final class CacheFile implements Session.Participant {
     for (Page page : save.changed) {
       append(save, page);
     }
-    SavedPages.Index index = save.index();
-    log.appendCheckpoint(index, save.picture, save.earliestView, save.branches);
+    if (save.isIncremental) {
+      log.appendIncrement(save);
+    } else {
+      SavedPages.Index index = save.index();
+      log.appendCheckpoint(index, save.picture, save.earliestView, save.branches);
+      periodNanos =
+          Math.clamp(index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, LONGEST_PERIOD_NANOS);
+    }
+    if (save.earliestView > savedEarliestView) {
+      log.sync();
+    }
+    wasLastSaveComplete = true;
     holdsWholePicture = save.isWhole;
     savedEarliestView = save.earliestView;
     roundsSinceSave = 0;
-    periodNanos =
-        Math.clamp(index.pages().length * NANOS_A_PAGE, PERIOD_NANOS, LONGEST_PERIOD_NANOS);
   }
 
   private void append(Save save, Page page) throws IOException {

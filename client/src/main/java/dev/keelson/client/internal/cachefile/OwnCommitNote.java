@@ -9,14 +9,16 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The number of the client's last commit, in a small file beside the cache file. Saves lag by
- * seconds and may fail, so after a crash only this tells that the cache file lacks a commit.
+ * The number of a commit of the client's that the cache file could not take in time, in a small
+ * file beside it. After a crash only this tells that the cache file lacks that commit.
  *
- * <p>It is overwritten in place, so a disk that fills up does not stop it. It is not synced, so it
- * outlasts the program, but maybe not a power cut. The client's lock guards it.
+ * <p>It is overwritten in place, so a disk that fills up does not stop it. Not thread-safe.
  */
 final class OwnCommitNote {
   private static final System.Logger LOG = System.getLogger(OwnCommitNote.class.getName());
+
+  /** In place of a number: the commit is in another history than the one in the cache file. */
+  static final long OTHER_HISTORY = Long.MAX_VALUE;
 
   /** "KEELOWN1". The database's identity and the number follow. */
   private static final long MAGIC = 0x4B45454C4F574E31L;
@@ -34,7 +36,7 @@ final class OwnCommitNote {
       RecordFile.createPrivate(path);
       read();
       file = new RandomAccessFile(path.toFile(), "rw");
-      write(identity, number);
+      overwrite(file, identity, number);
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot note this client's commits in " + path, e);
     }
@@ -45,17 +47,24 @@ final class OwnCommitNote {
     return database == identity ? number : 0;
   }
 
-  void write(long database, long commit) {
+  boolean isOfOtherHistory() {
+    return number == OTHER_HISTORY;
+  }
+
+  /** Tells whether the disk has it. */
+  boolean write(long database, long commit) {
     identity = database;
     number = commit;
     try {
       if (file != null) {
-        file.seek(0);
-        file.write(content.clear().putLong(MAGIC).putLong(identity).putLong(number).array());
+        overwrite(file, database, commit);
+        file.getFD().sync();
+        return true;
       }
     } catch (IOException e) {
       LOG.log(Level.DEBUG, "Cannot write " + path, e);
     }
+    return false;
   }
 
   /** Deletes the note, unless the cache file still lacks its commit. */
@@ -71,6 +80,11 @@ final class OwnCommitNote {
     } catch (IOException e) {
       LOG.log(Level.DEBUG, "Cannot close " + path, e);
     }
+  }
+
+  private void overwrite(RandomAccessFile open, long database, long commit) throws IOException {
+    open.seek(0);
+    open.write(content.clear().putLong(MAGIC).putLong(database).putLong(commit).array());
   }
 
   private void read() throws IOException {

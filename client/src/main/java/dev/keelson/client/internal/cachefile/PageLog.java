@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.heap.Account;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Codec;
@@ -21,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * The contents of a cache file: a log of {@link SavedPages}, and where each page's last record
  * lies. It may hold more pages than memory does, so a run with a small cache loses none.
  *
- * <p>Each save ends in a checkpoint, and the file opens as its last intact checkpoint left it, so a
- * crash leaves no mix of two saves. In a file that has none the pages' last records count. A record
- * is checked when its page is read.
+ * <p>Each save ends in a checkpoint or an increment to one. The file opens as its last intact
+ * checkpoint and the unbroken chain of increments after it left it, so a crash leaves no mix of two
+ * saves. In a file that has no checkpoint the pages' last records count. A record is checked when
+ * its page is read.
  */
 final class PageLog implements AutoCloseable {
   static final Codec<SavedPages> CODEC = Codec.of(SavedPages.class);
 
   private static final long OPEN = -1;
+  private static final long NOWHERE = -1;
   private static final long SLACK_BYTES = 16 << 20;
 
   /** A larger cache's file is rounded up to this, so that a few more bytes cost it no page. */
@@ -47,6 +50,19 @@ final class PageLog implements AutoCloseable {
   private record Located(long position, int bytes, long fingerprint, long verified) {
     Located(long position, int bytes) {
       this(position, bytes, 0, 0);
+    }
+
+    static Located in(SavedPages.Directory directory, int i) {
+      return new Located(
+          directory.positions()[i],
+          (int) directory.lengths()[i],
+          directory.fingerprints()[i],
+          directory.verified()[i]);
+    }
+
+    /** The same for a page that is not known to be tracked after this commit. */
+    Located frozenAt(long through) {
+      return verified == Page.TRACKED ? new Located(position, bytes, fingerprint, through) : this;
     }
   }
 
@@ -67,6 +83,12 @@ final class PageLog implements AutoCloseable {
 
   /** The commit as of which the pages were last saved. */
   private long picture;
+
+  /** Where the cache stood at the last complete save. Tracked pages are verified up to there. */
+  private long savedThrough;
+
+  /** The position of the record that ended the last save, if an increment can follow it. */
+  private long lastSavePosition = NOWHERE;
 
   private long earliestView;
   private List<SavedPages.Branch> branches = List.of();
@@ -97,6 +119,7 @@ final class PageLog implements AutoCloseable {
       file.close();
       throw e;
     }
+    freezeAll();
     capacityBytes =
         capacityBytes <= cacheBytes
             ? cacheBytes
@@ -170,17 +193,44 @@ final class PageLog implements AutoCloseable {
   void appendCheckpoint(
       SavedPages.Index inMemory, long picture, long earliestView, List<SavedPages.Branch> branches)
       throws IOException {
-    this.branches = branches;
-    this.earliestView = earliestView;
-    this.picture = picture;
-    stamp = stampOf(inMemory);
+    freezeAll();
+    moveTo(inMemory, picture, earliestView, branches);
     promote(inMemory, file.size());
     long bytes = pageBytes();
     while (bytes > capacityBytes) {
       bytes -= pages.pollLastEntry().getValue().bytes;
     }
     charge();
-    file.appendFindable(checkpoint(pages));
+    long position = file.size();
+    file.appendFindable(CODEC.encode(checkpoint(pages)));
+    lastSavePosition = position;
+  }
+
+  /** Whether the file ends in a save of this run's that {@link #appendIncrement} can build on. */
+  boolean takesIncrement() {
+    return lastSavePosition != NOWHERE;
+  }
+
+  /** Ends an incremental save. */
+  void appendIncrement(Save save) throws IOException {
+    long previous = lastSavePosition;
+    SavedPages.Index index = save.index();
+    for (long id : save.touched) {
+      pages.computeIfPresent(id, (unused, located) -> located.frozenAt(savedThrough));
+    }
+    moveTo(index, save.picture, save.earliestView, save.branches);
+    long position = file.size();
+    promote(index, position);
+    SequencedMap<Long, Located> listed = new LinkedHashMap<>();
+    save.touched.stream().filter(pages::containsKey).forEach(id -> listed.put(id, locate(id)));
+    long[] removed =
+        save.touched.stream().filter(id -> !pages.containsKey(id)).mapToLong(id -> id).toArray();
+    file.append(CODEC.encode(new SavedPages.Increment(previous, removed, checkpoint(listed))));
+    lastSavePosition = position;
+  }
+
+  void sync() throws IOException {
+    file.sync();
   }
 
   /** Changes whenever all pages have to be saved again. */
@@ -191,6 +241,7 @@ final class PageLog implements AutoCloseable {
   /** Empties the file. */
   void clear() throws IOException {
     clearings++;
+    lastSavePosition = NOWHERE;
     pages.clear();
     damaged.clear();
     charge();
@@ -221,6 +272,7 @@ final class PageLog implements AutoCloseable {
       Files.move(draft(), path, StandardCopyOption.ATOMIC_MOVE);
       closedAtBytes = copiedBytes;
       pages = copied;
+      lastSavePosition = NOWHERE;
       damaged.clear();
       failedAtBytes = 0;
     } finally {
@@ -241,10 +293,13 @@ final class PageLog implements AutoCloseable {
     }
   }
 
-  /** Empties and closes the file, or else deletes it. Any draft goes too. */
+  /**
+   * Empties the file and closes it until {@link #reopen}, or else deletes it. Any draft goes too.
+   */
   void erase() throws IOException {
+    closedAtBytes = 0;
     try (RecordFile open = file) {
-      open.clear();
+      clear();
       open.sync();
     } catch (IOException closedOrBroken) {
       if (RecordFile.isOurs(path)) {
@@ -288,7 +343,7 @@ final class PageLog implements AutoCloseable {
           copied.put(id, write(page, to));
         }
       }
-      to.appendFindable(checkpoint(copied));
+      to.appendFindable(CODEC.encode(checkpoint(copied)));
       to.sync(); // Or a power cut could leave an empty file under the old one's name.
     }
     return copied;
@@ -300,7 +355,7 @@ final class PageLog implements AutoCloseable {
         && heads.page() == id
         && heads.identity() == stamp.identity) {
       PageRecords page = new PageRecords(stamp, heads);
-      page.vouch(located.fingerprint, located.verified);
+      page.vouch(located.fingerprint, located.frozenAt(savedThrough).verified);
       return page;
     }
     return null;
@@ -315,35 +370,40 @@ final class PageLog implements AutoCloseable {
         position, record.length + heads.large().stream().mapToInt(SavedPages.Place::bytes).sum());
   }
 
+  private void freezeAll() {
+    pages.replaceAll((id, located) -> located.frozenAt(savedThrough));
+  }
+
+  private void moveTo(
+      SavedPages end, long picture, long earliestView, List<SavedPages.Branch> branches) {
+    this.picture = picture;
+    this.earliestView = earliestView;
+    this.branches = branches;
+    stamp = stampOf(end);
+    savedThrough = end.through();
+    lastSavePosition = NOWHERE;
+  }
+
   /** Takes the pages from a record that says where they all lie, if this is one. */
   private boolean adopt(SavedPages record) {
-    if (record instanceof SavedPages.Checkpoint checkpoint) {
-      adopt(checkpoint.directory(), checkpoint.picture());
-      earliestView = checkpoint.earliestView();
-      branches = checkpoint.branches();
+    if (record instanceof SavedPages.Checkpoint last) {
+      moveTo(last, last.picture(), last.earliestView(), last.branches());
+      adoptPages(last.directory());
       return true;
     } else if (record instanceof SavedPages.Directory directory) {
-      adopt(directory, directory.through());
+      moveTo(directory, directory.through(), 0, List.of());
+      adoptPages(directory);
       return true;
     }
     return false;
   }
 
-  private void adopt(SavedPages.Directory directory, long picture) {
-    this.picture = picture;
-    stamp = stampOf(directory);
+  private void adoptPages(SavedPages.Directory directory) {
     int count = (int) Math.min(directory.pages().length, account.limit() / ENTRY_BYTES);
     pages = LinkedHashMap.newLinkedHashMap(count);
     for (int i = 0; i < count; i++) {
-      int bytes = (int) directory.lengths()[i];
-      pages.put(
-          directory.pages()[i],
-          new Located(
-              directory.positions()[i],
-              bytes,
-              directory.fingerprints()[i],
-              directory.verified()[i]));
-      capacityBytes += bytes;
+      pages.put(directory.pages()[i], Located.in(directory, i));
+      capacityBytes += directory.lengths()[i];
     }
     charge();
   }
@@ -376,7 +436,8 @@ final class PageLog implements AutoCloseable {
     for (long position : indexes) {
       SavedPages record = readAt(position);
       if (record instanceof SavedPages.Checkpoint && adopt(record)) {
-        file.cutAfter(position);
+        recoverIncrements(
+            position, indexes.reversed().stream().filter(at -> at > position).toList());
         return;
       } else if (asIndex(record) instanceof SavedPages.Index index) {
         List<Long> later =
@@ -389,6 +450,35 @@ final class PageLog implements AutoCloseable {
       }
     }
     recoverStamp(pages.keySet());
+  }
+
+  /** An increment beyond a damaged one tells only which commit no view may hide. */
+  private void recoverIncrements(long checkpoint, List<Long> positions) throws IOException {
+    long lastApplied = checkpoint;
+    long lastIntact = checkpoint;
+    for (long position : positions) {
+      if (readAt(position) instanceof SavedPages.Increment increment) {
+        lastIntact = position;
+        earliestView = increment.changes().earliestView();
+        if (increment.previous() == lastApplied) {
+          apply(increment);
+          lastApplied = position;
+        }
+      }
+    }
+    file.cutAfter(lastIntact);
+  }
+
+  private void apply(SavedPages.Increment increment) {
+    SavedPages.Checkpoint changes = increment.changes();
+    moveTo(changes, changes.picture(), changes.earliestView(), changes.branches());
+    for (long id : increment.removed()) {
+      pages.remove(id);
+    }
+    SavedPages.Directory listed = changes.directory();
+    for (int i = 0; i < listed.pages().length; i++) {
+      add(listed.pages()[i], Located.in(listed, i));
+    }
   }
 
   private void recoverStamp(Iterable<Long> latestFirst) throws IOException {
@@ -438,8 +528,8 @@ final class PageLog implements AutoCloseable {
     return bytes;
   }
 
-  private byte[] checkpoint(SequencedMap<Long, Located> of) {
-    return CODEC.encode(new SavedPages.Checkpoint(picture, earliestView, branches, directory(of)));
+  private SavedPages.Checkpoint checkpoint(SequencedMap<Long, Located> of) {
+    return new SavedPages.Checkpoint(picture, earliestView, branches, directory(of));
   }
 
   private SavedPages.Directory directory(SequencedMap<Long, Located> of) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordFile implements AutoCloseable {
   private static final byte[] MAGIC = "KEELSON CACHE".getBytes(StandardCharsets.US_ASCII);
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   /** Its records, and those of the formats between, are all valid in this format too. */
   private static final int OLDEST_FORMAT = 1;
@@ -47,6 +47,7 @@ public final class RecordFile implements AutoCloseable {
 
   private final RandomAccessFile file;
   private long size;
+  private boolean isSynced;
 
   /** Opens or makes a file. One with our magic and an unknown format is emptied. */
   public RecordFile(Path path) throws IOException {
@@ -175,6 +176,7 @@ public final class RecordFile implements AutoCloseable {
     int first = Math.min(PIECE_BYTES, rest.length);
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + start.length + first);
     head.putInt(length).putInt(~length).putInt(checksum(start, rest));
+    isSynced = false;
     file.seek(size);
     file.write(head.put(start).put(rest, 0, first).array());
     for (int at = first; at < rest.length; at += PIECE_BYTES) {
@@ -211,11 +213,15 @@ public final class RecordFile implements AutoCloseable {
   }
 
   void sync() throws IOException {
-    file.getFD().sync();
+    if (!isSynced) {
+      file.getFD().sync();
+      isSynced = true;
+    }
   }
 
   /** Removes every record. */
   void clear() throws IOException {
+    isSynced = false;
     file.setLength(START);
     size = START;
   }

@@ -9,11 +9,13 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * What one save writes: the changed pages as of the cache's picture, and an index of all. The cache
- * moves on meanwhile, and keeps the versions at that number, so the file can be read in one view.
- * Every method but {@link #index} needs the client's lock.
+ * What one save writes: the changed pages as of the cache's picture, and an index of all, or in an
+ * incremental save of those touched since the last. The cache moves on meanwhile, and keeps the
+ * versions at that number, so the file can be read in one view. Every method but {@link #index}
+ * needs the client's lock.
  */
 final class Save {
   private record Entry(long page, long lastUsed, long fingerprint, long verified) {}
@@ -21,6 +23,8 @@ final class Save {
   final long picture;
   final long earliestView;
   final boolean isWhole;
+  final boolean isIncremental;
+  final List<Long> touched;
   final List<Page> changed;
   final List<SavedPages.Branch> branches = new ArrayList<>();
 
@@ -28,20 +32,29 @@ final class Save {
   final List<Long> dropped = new ArrayList<>();
 
   private final Cache cache;
+  private final List<Page> listed;
   private final PageLog.Stamp stamp;
   private final List<Entry> entries = new ArrayList<>();
 
   /**
    * @param lastPicture the number of the last save, which left out all later versions
+   * @param mayBeIncremental only if the last save was of this cache, and succeeded
    */
-  Save(Cache cache, long lastPicture) {
+  Save(Cache cache, long lastPicture, boolean mayBeIncremental) {
     this.cache = cache;
     stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
     picture = cache.picture.number();
     earliestView = Math.min(cache.picture.earliestView(), picture);
     isWhole = cache.picture.reaches(picture);
     long agreed = picture == lastPicture ? Long.MAX_VALUE : Math.min(picture, lastPicture);
-    changed = cache.pages().stream().filter(page -> !page.saved || page.newest() > agreed).toList();
+    isIncremental =
+        mayBeIncremental && picture >= lastPicture && cache.picture.touched.areAllKnown();
+    touched = cache.picture.touched.ids();
+    listed =
+        isIncremental
+            ? touched.stream().map(cache::page).filter(Objects::nonNull).toList()
+            : cache.pages();
+    changed = listed.stream().filter(page -> !page.saved || page.newest() > agreed).toList();
   }
 
   /** Must follow the constructor with no break in the lock. */
@@ -52,8 +65,12 @@ final class Save {
       long[] children = before.children().stream().mapToLong(id -> id).toArray();
       branches.add(new SavedPages.Branch(before.id(), children, before.until()));
     }
-    for (Page page : cache.pages()) {
-      long verified = Math.min(page.verified(), stamp.through());
+    cache.picture.touched.clear();
+    for (Page page : listed) {
+      if (page.newest() > picture) {
+        cache.picture.touched.add(page.id); // This save leaves out its latest versions.
+      }
+      long verified = page.isTracked() ? Page.TRACKED : Math.min(page.verified(), stamp.through());
       entries.add(new Entry(page.id, page.lastUsed, fingerprint(page), verified));
     }
   }

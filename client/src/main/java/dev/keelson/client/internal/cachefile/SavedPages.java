@@ -13,6 +13,7 @@ public sealed interface SavedPages {
   int INDEX_TAG = 2;
   int DIRECTORY_TAG = 4;
   int CHECKPOINT_TAG = 7;
+  int INCREMENT_TAG = 9;
 
   /** Begins a record that holds one large value. See {@link PageRecords}. */
   int VALUE_TAG = 8;
@@ -37,7 +38,11 @@ public sealed interface SavedPages {
     try {
       Input in = new Input(start, 0, start.length);
       int tag = in.readByte();
-      if (tag == INDEX_TAG || tag == DIRECTORY_TAG || tag == CHECKPOINT_TAG || tag == VALUE_TAG) {
+      if (tag == INDEX_TAG
+          || tag == DIRECTORY_TAG
+          || tag == CHECKPOINT_TAG
+          || tag == INCREMENT_TAG
+          || tag == VALUE_TAG) {
         return OptionalLong.empty();
       }
       in.readVarLong(); // The identity, the epoch and the number come first.
@@ -141,6 +146,8 @@ public sealed interface SavedPages {
   /**
    * The pages that were cached, the most recently used first. One whose {@link #fingerprint} is
    * still the one given here is verified up to the number given here, without being written again.
+   * Since format 5 that may be {@link Long#MAX_VALUE}, for a page that the gateway tracked. It
+   * stands for the {@code through} of the last checkpoint or {@link Increment}.
    */
   @Tag(INDEX_TAG)
   record Index(
@@ -189,6 +196,30 @@ public sealed interface SavedPages {
     @Override
     public long through() {
       return directory.through();
+    }
+  }
+
+  /**
+   * Ends a save that lists only the pages which differ from the save before. Since format 5.
+   *
+   * @param previous the position of the checkpoint or increment that ended that save
+   * @param removed pages that the file no longer has
+   */
+  @Tag(INCREMENT_TAG)
+  record Increment(long previous, long[] removed, Checkpoint changes) implements SavedPages {
+    @Override
+    public long identity() {
+      return changes.identity();
+    }
+
+    @Override
+    public long epoch() {
+      return changes.epoch();
+    }
+
+    @Override
+    public long through() {
+      return changes.through();
     }
   }
 }

@@ -78,7 +78,7 @@ public final class Editor implements EditingSession {
           state.keeper.prepareEdit(isOnline);
           try {
             Edit edit = drafter.make(label, body, present);
-            shared.refiller.awaitPicture(deadline);
+            shared.refiller.awaitOwnWork(deadline);
             return edit;
           } catch (NoSuchObjectException e) {
             throw state.explained(
@@ -247,7 +247,7 @@ public final class Editor implements EditingSession {
           shared.session.runInOrder(
               () -> state.log.cache.picture.onOwnWork(edit.objects.newestRead()));
           state.add(edit);
-          shared.refiller.awaitPicture(shared.fetcher.newDeadline());
+          shared.refiller.awaitOwnWork(shared.fetcher.newDeadline());
           return edit;
         });
   }

@@ -60,6 +60,7 @@ final class SaveOutcomes {
         }
         shared.session.runInOrder(() -> cache.picture.onOwnCommit(number));
         onSaved(save, number);
+        shared.refiller.awaitOwnWork(shared.fetcher.newDeadline());
       }
       case Outcome.Aborted aborted -> save.state = new SaveAttempt.Lost();
       case Outcome.Unknown unknown -> {
@@ -86,7 +87,6 @@ final class SaveOutcomes {
     if (!state.log.cache.isVoid()) {
       if (state.lastSave.isInDoubt()) {
         ask(state.lastSave);
-        shared.refiller.awaitPicture(shared.fetcher.newDeadline());
       }
       state.keeper.noteOutcome();
     } else if (state.log.isEmpty()) {

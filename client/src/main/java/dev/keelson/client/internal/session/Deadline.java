@@ -25,7 +25,7 @@ public final class Deadline {
     return endNanos;
   }
 
-  long remainingNanos() {
+  public long remainingNanos() {
     return endNanos - platform.nanoTime();
   }
 

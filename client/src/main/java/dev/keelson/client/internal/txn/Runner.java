@@ -126,7 +126,7 @@ public final class Runner {
       result = update(cache, body, early, deadline, permit);
     }
     onCommitted.accept(result.commitNumber());
-    shared.refiller.awaitPicture(deadline);
+    shared.refiller.awaitOwnWork(deadline);
     return result;
   }
 

@@ -486,7 +486,7 @@ public sealed class Tx extends Attempt
         throw e;
       }
       long number = tryCommit(null).orElseThrow(this::conflict);
-      shared.refiller.awaitPicture(deadline());
+      shared.refiller.awaitOwnWork(deadline());
       return number;
     } finally {
       viewLock.holder = outer;

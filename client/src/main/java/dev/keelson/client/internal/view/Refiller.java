@@ -9,6 +9,7 @@ import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class Refiller implements Session.Participant {
 
   private final Session session;
   private final Revalidator revalidator;
+  private final Consumer<Deadline> awaitSaved;
   private final List<Waiter> waiters = new ArrayList<>();
   private @Nullable Refill refill;
   private long openedNanos;
@@ -45,9 +47,10 @@ public final class Refiller implements Session.Participant {
   private long markNumber;
   private long markNanos;
 
-  public Refiller(Session session, Revalidator revalidator) {
+  public Refiller(Session session, Revalidator revalidator, Consumer<Deadline> awaitSaved) {
     this.session = session;
     this.revalidator = revalidator;
+    this.awaitSaved = awaitSaved;
   }
 
   /** Waits until the cache is whole at the present, but not past this time. */
@@ -64,7 +67,15 @@ public final class Refiller implements Session.Participant {
     awaitPicture(0, deadline);
   }
 
-  /** The same, for a picture that reaches this commit. */
+  /**
+   * Follows a commit or an edit: waits for a picture with it, and for the cache file to have that.
+   */
+  public void awaitOwnWork(Deadline deadline) {
+    awaitPicture(deadline);
+    awaitSaved.accept(deadline);
+  }
+
+  /** Like {@link #awaitPicture(Deadline)}, for a picture that reaches this commit. */
   void awaitPicture(long number, Deadline deadline) {
     if (!session.cache().picture.isKept()) {
       return;

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
@@ -44,21 +45,33 @@ public final class Revalidator implements Session.Participant {
   private long roundNanos;
   private long quickestNanos;
   private int ticksToWait;
+  private long checkedPages;
 
   public Revalidator(Session session, Fetcher fetcher) {
     this.session = session;
     this.fetcher = fetcher;
   }
 
-  /** Waits at most this long for all pages to be checked. */
-  public void await(long patienceNanos) {
+  /** Waits at most this long for all pages to be checked. False if the time ran out. */
+  public boolean await(long patienceNanos) {
     Platform.Signal done = session.platform.newSignal();
     if (!session.callInOrder(() -> enlist(done))) {
-      return;
+      return true;
     }
     session.flush();
-    done.await(session.platform.nanoTime() + patienceNanos);
+    boolean isDone = done.await(session.platform.nanoTime() + patienceNanos);
     session.runInOrder(() -> waiting.remove(done));
+    return isDone;
+  }
+
+  /** Waits for all pages to be checked, while some are in each stretch of this length. */
+  public void awaitWhileProgressing(long patienceNanos, Deadline deadline) {
+    long before;
+    do {
+      before = session.callInOrder(() -> checkedPages);
+    } while (!await(Math.min(patienceNanos, deadline.remainingNanos()))
+        && deadline.remainingNanos() > 0
+        && session.callInOrder(() -> checkedPages) > before);
   }
 
   boolean isBusy() {
@@ -121,7 +134,9 @@ public final class Revalidator implements Session.Participant {
     long nanos = session.platform.nanoTime() - roundNanos;
     quickestNanos = Math.min(quickestNanos, nanos);
     inFlight.remove(pages.getFirst());
-    if (!(reply instanceof Reply.Pages)) {
+    if (reply instanceof Reply.Pages) {
+      checkedPages += pages.size();
+    } else {
       requeue(pages);
       ticksToWait = TICKS_AFTER_REFUSAL;
     }

@@ -38,7 +38,9 @@ class CacheFileTest extends ScriptedTest {
                 + " 5=(long long long long long long long (long long [VALUE, DELETED, WITHHELD,"
                 + " DELTA] bytes)*), 6=(long long long long long long long (long long [VALUE,"
                 + " DELETED, WITHHELD, DELTA] bytes)* (long long int)*),"
-                + " 7=(long long (long longs long)* (long long long longs longs longs longs longs bytes))}");
+                + " 7=(long long (long longs long)* (long long long longs longs longs longs longs bytes)),"
+                + " 9=(long longs (long long (long longs long)* (long long long longs longs longs longs"
+                + " longs bytes)))}");
   }
 
   @Test

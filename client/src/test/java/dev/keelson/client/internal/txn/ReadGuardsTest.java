@@ -173,7 +173,8 @@ class ReadGuardsTest extends ScriptedTest {
         new Transactions(
             client.session,
             client.fetcher,
-            new Refiller(client.session, new Revalidator(client.session, client.fetcher)),
+            new Refiller(
+                client.session, new Revalidator(client.session, client.fetcher), deadline -> {}),
             Bookkeeping.GUARD,
             1);
     var making =

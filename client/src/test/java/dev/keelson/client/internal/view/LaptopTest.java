@@ -67,15 +67,24 @@ abstract class LaptopTest extends ScriptedTest {
 
   /** Starts a client with no cluster in reach, from what a crash has left of a file. */
   boolean afterCrash(byte[] file, Predicate<View> check) {
+    return afterCrash(file, new byte[0], check);
+  }
+
+  /** The same with a note of the last commit beside it. */
+  boolean afterCrash(byte[] file, byte[] note, Predicate<View> check) {
+    Path copy = folder.resolve("crashed" + copies++);
     try (ScriptedCluster away = new ScriptedCluster()) {
       refuseSessions(away);
-      Path copy = Files.write(folder.resolve("crashed" + copies++), file);
+      Files.write(copy, file);
+      Files.write(Path.of(copy + ".commit"), note);
       ClientOptions options = options().withCacheFile(copy).withTimeout(Duration.ofMillis(1));
       return check.test(away.connect(options).offline());
     } catch (UnavailableException nothingSaved) {
       return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      copy.toFile().delete();
     }
   }
 

@@ -39,7 +39,13 @@ class OfflineModelTest extends LaptopTest {
     laptop = cluster.connect(options());
     for (int step = 0; step < 150; step++) {
       cluster.model.pushesValues = random.nextBoolean();
+      long before = lastOwnCommit;
       step();
+      if (lastOwnCommit > before) {
+        assertThat(afterCrash(file(), view -> showsCommitFrom(lastOwnCommit, view, shuffled())))
+            .as("a crash after step %d", step)
+            .isTrue();
+      }
       assertThat(showsCommitFrom(lastOwnCommit, laptop.offline(), shuffled()))
           .as("step %d", step)
           .isTrue();

@@ -1,0 +1,168 @@
+package dev.keelson.client.internal.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ModelDatabase;
+import dev.keelson.protocol.Ids;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the cache file holds when a commit returns, also if its disk is late. */
+class CrashAfterCommitTest extends LaptopTest {
+  @Test
+  void theFileAloneHasTheCommitAndAllTheRest() {
+    Database laptop = returningLaptop();
+    for (int i = 0; i < 3; i++) {
+      set(i, Y);
+      increment(laptop, X);
+      assertThat(afterCrash(file(), view -> showsThePresent(view, X, Y))).isTrue();
+    }
+  }
+
+  @Test
+  void aCommitWritesOnlyWhatHasChanged() {
+    long[] ids = onePerPage(1000);
+    Database laptop = returningLaptop();
+    laptop.read(view -> view.getMany(ids));
+    increment(laptop, X);
+    int before = file().length;
+    increment(laptop, X);
+
+    assertThat(file().length - before).isLessThan(ids.length);
+    assertThat(afterCrash(file(), view -> value(view, X) == 2 && showsThePresent(view, ids)))
+        .isTrue();
+  }
+
+  @Test
+  void theFirstCommitInAnotherDatabaseTakesThePlaceOfTheOld() {
+    returningLaptop().close();
+    replaceDatabase();
+    increment(cluster.connect(options()), X);
+
+    assertThat(afterCrash(file(), view -> showsThePresent(view, X))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateSaveHidesNoCommit(boolean isAnotherDatabase) throws IOException {
+    returningLaptop().close();
+    if (isAnotherDatabase) {
+      replaceDatabase();
+    }
+    byte[] unsaved = file();
+    Database laptop = cluster.connect(options());
+    cluster.threadsToHang.set(1);
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+  }
+
+  @Test
+  void aLateSaveWithoutANoteHidesNoCommit() throws IOException {
+    Files.createDirectory(folder.resolve("ship.commit"));
+    Database laptop = returningLaptop();
+    cluster.threadsToHang.set(1);
+    increment(laptop, X);
+
+    assertThat(afterCrash(file(), view -> value(view, X) == 0)).isFalse();
+    passTimeUntil(() -> afterCrash(file(), view -> showsThePresent(view, X, Y)));
+  }
+
+  @Test
+  void commitsStopWaitingForADiskThatHangs() {
+    Database laptop = returningLaptop();
+    cluster.threadsToHang.set(Integer.MAX_VALUE);
+    long start = cluster.nanoTime();
+    for (int i = 0; i < 50; i++) {
+      increment(laptop, X);
+    }
+
+    assertThat(Duration.ofNanos(cluster.nanoTime() - start)).isLessThan(Duration.ofSeconds(10));
+    assertThat(value(laptop.offline(), X)).isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aCrashWhileTheDiskTakesNoWriteHidesNoCommit() throws IOException {
+    Database laptop = returningLaptop();
+    cluster.threadsToHang.set(Integer.MAX_VALUE);
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(file(), note, view -> value(view, X) == 0)).isFalse();
+  }
+
+  /** The cache overflows and the link breaks, so pages stop being tracked between two saves. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noSaveMixesCommitsEvenIfTheFileIsDamaged(int seed) {
+    Random random = new Random(seed);
+    long[] ids = onePerPage(60);
+    change(30_000, ids);
+    Database laptop = cluster.connect(options().withCacheBytes(1 << 20));
+    for (int step = 0; step < 80; step++) {
+      cluster.model.pushesValues = random.nextBoolean();
+      for (int i = 0; i < 2; i++) {
+        change(30_000, ids[random.nextInt(ids.length)]);
+        long id = ids[random.nextInt(ids.length)];
+        laptop.read(view -> view.get(id));
+      }
+      if (random.nextInt(20) == 0) {
+        cluster.cutAll();
+      }
+      int earlierEnd = file().length;
+      long commit = increment(laptop, X);
+      assertThat(afterCrash(file(), view -> showsThePresent(view, X) && isAt(commit, view, ids)))
+          .isTrue();
+      if (step > 0) {
+        byte[] damaged = file();
+        damaged[earlierEnd - 1] ^= 1;
+        afterCrash(damaged, view -> isAt(commit, view, ids) && isAt(commit, view, X));
+      }
+    }
+  }
+
+  /** Fails unless each object is refused, or is as that commit left it. */
+  private boolean isAt(long commit, View view, long... ids) {
+    for (long id : ids) {
+      try {
+        assertThat(Arrays.equals(view.get(id), cluster.model.at(id, commit).bytes()))
+            .as("object %d at commit %d", id, commit)
+            .isTrue();
+      } catch (UnavailableException evicted) {
+        // A refusal is no wrong answer.
+      }
+    }
+    return true;
+  }
+
+  private long[] onePerPage(int pages) {
+    long[] ids = LongStream.range(100, 100 + pages).map(page -> Ids.of(page, 0)).toArray();
+    set(0, ids);
+    return ids;
+  }
+
+  private Database returningLaptop() {
+    try (Database first = cluster.connect(options())) {
+      first.read(view -> view.getMany(new long[] {X, Y}));
+    }
+    return cluster.connect(options());
+  }
+
+  private void replaceDatabase() {
+    cluster.model = new ModelDatabase(8);
+    set(5, X, Y);
+  }
+}
