@@ -570,12 +570,14 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
 - [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
 - [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
 - [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
+- [An object that every commit changed ceased to count as hot](a-hot-object-on-a-busy-page-cooled.md)
 - [A lapsed lock on a sum came back after a colleague's change](a-lapsed-lock-on-a-sum-came-back.md)
 - [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
 - [A node miscounted its own files](a-node-miscounted-its-own-files.md)
@@ -590,18 +592,26 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
 - [A sleeping laptop lost its snapshot](a-sleeping-laptop-lost-its-snapshot.md)
 - [A snapshot returned before its pin was logged](a-snapshot-returned-before-its-pin.md)
+- [A stopping leader waited for peers that had stopped](a-stopping-leader-waited-for-stopped-peers.md)
+- [One of five equally throttled nodes called itself slow](a-throttled-node-blamed-itself.md)
 - [A watch of an index with a large root was silent](a-watch-of-a-large-root-was-silent.md)
+- [A client of 0.5.0 locked an alternative's owner out](an-old-client-locked-an-owner-out.md)
 - [An overdrawn disk kept a snapshot in memory alone](an-overdrawn-disk-kept-a-snapshot-in-memory.md)
 - [Baselines held data that they never showed](baselines-held-data-they-never-showed.md)
 - [`connect` never reached the one live address](connect-never-reached-the-one-live-address.md)
+- [Deletions that added data used up a full node's budget](deletions-that-added-used-up-the-budget.md)
 - [Dropping a baseline put the others at risk](dropping-a-baseline-risked-the-others.md)
+- [Fault tests that had come to ask less](fault-tests-that-had-come-to-ask-less.md)
 - [`find` chose between twins](find-chose-between-twins.md)
+- [Full disks dropped history without notice](full-disks-dropped-history-without-notice.md)
+- [Leftovers kept a full node from starting](leftovers-kept-a-full-node-from-starting.md)
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
 - [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
+- [Thinly spread waste used up a full node's budget](thin-waste-used-up-the-budget.md)
 - [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
 
 ### Caches, sites and contention
@@ -611,6 +621,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
+- [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
 - [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
 
 ### Typed objects
@@ -630,6 +641,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A constructor changes a key (open)](a-constructor-changes-a-key.md)
 - [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
+- [A long absence lost the last copy of some versions](a-long-absence-lost-the-last-copy-of-some-versions.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
 - [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
 - [addIndex ran out of heap](add-index-ran-out-of-heap.md)
@@ -663,6 +675,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
+- [A session's file could not be saved after a restore](a-session-file-died-in-a-restore.md)
 - [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
 - [A session's file needed a folder that can be synced](a-session-file-needed-a-folder-sync.md)
 - [A large box query in an edit missed a colleague's change](box-query-in-an-edit-missed-a-newcomer.md)
@@ -688,6 +701,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Merging a restored alternative deleted a colleague's roots](restored-merge-deleted-roots.md)
 - [A save committed on a query of a dropped index](save-committed-a-query-of-a-dropped-index.md)
 - [A save clashed again and again until its object was called hot](saves-clashed-until-the-plan-was-hot.md)
+- [Seals took room from a save, and copies of a file lost work](seals-are-objects.md)
 - [Seals made a session too large to save](seals-made-a-session-too-large-to-save.md)
 - [A session's calls outlasted their timeout](session-calls-outlasted-their-timeout.md)
 - [A session took edits that it could never save](session-was-too-large-to-save.md)
@@ -696,12 +710,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Undo, alternatives and claims
 
+- [A write by id damaged an alternative](a-blind-write-damaged-an-alternative.md)
 - [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
 - [A claimed sum still changed](a-claimed-sum-still-changed.md)
 - [A dead client took a turn on a claim](a-dead-client-took-a-turn.md)
 - [A dropped table could not return](a-dropped-table-could-not-return.md)
 - [A merge by field undid a colleague's change](a-merge-by-field-undid-a-colleagues-change.md)
 - [A reopened alternative lost its claim](a-reopened-alternative-lost-its-claim.md)
+- [Undoing a drop twice revived a merged alternative](a-second-undo-revived-a-merged-alternative.md)
+- [An alternative clashed over a sum after its merge was undone](an-alternative-clashed-over-an-unchanged-sum.md)
 - [An edit that was "unavailable" appeared in its alternative](an-unavailable-edit-appeared-later.md)
 - [An undo changed an alternative's format](an-undo-changed-an-alternatives-format.md)
 - [An undo stranded a table's later members](an-undo-stranded-later-members.md)
@@ -719,8 +736,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [One deck's export or copy took the whole ship](a-deck-took-the-whole-ship.md)
 - [An import that was run again after its last commit stored everything twice](a-finished-import-ran-twice.md)
+- [An export had part of an unfinished copy](an-export-had-part-of-an-unfinished-copy.md)
 - [An export lost alternatives and unfinished indexes without a word](an-export-lost-alternatives-silently.md)
+- [An export with an ordinary field `@table` could not be imported](an-export-with-a-field-at-table-was-refused.md)
 - [An import that filled the disk kept it full](an-import-kept-the-disk-full.md)
+- [An export and import lost the edits of alternatives](an-import-lost-the-edits-of-alternatives.md)
 - [An import's index errors named no line](an-import-named-no-line.md)
 - [An import reported success, and its root led elsewhere](an-import-skipped-a-replaced-root.md)
 - [An imported table had no members](an-imported-table-had-no-members.md)
@@ -758,6 +778,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Python and the bridge
 
+- [A dead bridge left commits that could not be resolved](a-dead-bridge-left-unknown-outcomes.md)
 - [A Python factory stamped untouched elements](a-python-factory-stamped-untouched-elements.md)
 - [A Python field that equalled its factory's value was not stored](a-python-field-equal-to-its-factory-was-lost.md)
 - [A bridge that died in a commit left no id to resolve](bridge-dies-without-an-id.md)
