@@ -8,6 +8,7 @@
 
 **Fix.** That exception and its clock are deleted. Each run needs an answer of its own.
 
-**Cost.** A `read` that runs again takes two round trips instead of one. Two cases of `PulledPagesTest` demanded the one, and now demand exactly two.
+**Cost.** A `read` that runs again takes two round trips instead of one. Two cases of `PulledPagesTest` and one of `QuickReadsTest` demanded the one, and now demand exactly one for each run.
+`peak-a` sends [a sixth more requests](cost-of-the-fixes.md). Letting quick reads run on old copies of hot objects (`riskHotCopies`) no longer saves a round trip, and could be deleted.
 
 **Test.** `CutOffRerunTest`.

@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Reads of a hot object: when they run twice to save a round trip, and when they do not. */
+/**
+ * Reads of a hot object: when they run twice instead of waiting in their body, and when they do
+ * not.
+ */
 final class QuickReadsTest {
   private static final int READS = 100;
   private static final int PLAN_READS = READS / 5;
@@ -29,9 +32,9 @@ final class QuickReadsTest {
   private long runs;
 
   @Test
-  void aQuickReadTakesOneRoundTrip() {
+  void aQuickReadTakesOneRoundTripForEachRun() {
     Cost cost = onceSettled(0, false);
-    assertThat(cost.requests).isEqualTo(READS);
+    assertThat(cost.requests).isEqualTo(READS + PLAN_READS);
     assertThat(cost.runs).isEqualTo(READS + PLAN_READS);
     assertThat(cost.bytes).isLessThan(READS * 200);
   }
