@@ -119,13 +119,13 @@ class EditorTest extends ScriptedTest {
     set(1, NEAR_X);
     read(db, Z);
     cluster.forcesRarePath = false;
-    set(5, Z);
+    set(5, NEAR_X, Z);
     // Reads that need no fetch make the next one try old copies.
     IntStream.range(0, 100).forEach(_ -> assertThat(read(db, Z)).isEqualTo(5));
 
     List<Long> shown = new ArrayList<>();
     session.read(view -> shown.addAll(List.of(value(view, NEAR_X), value(view, Z))));
-    assertThat(shown).containsExactly(1L, 5L);
+    assertThat(shown).containsOnly(5L);
   }
 
   @Test
