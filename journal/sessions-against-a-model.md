@@ -8,6 +8,6 @@ The model demands each clash that it can derive by value, and allows others only
 `-Dkeelson.seeds=N` runs more seeds.
 
 **On the code of 0.5.0** all 14 runs fail. Ten stop at a clash or a refusal over a whole bucket of roots, before the merge that would lose one. Two find a missed change in the box, and two a display with members of later edits.
-It has no restore, and creates no objects. `RestoredAlternativesTest` and `RedoIdsTest` cover those.
+Further runs, and the threads, also add to sums and read them, half of which are spread. It has no restore, and creates no objects. `RestoredAlternativesTest` and `RedoModelTest` cover those.
 
 **What else it found.** One of the fixes left a merge without a base, when the edit had replaced the present version. Its other failures were the model's: removing an absent key is no change, and a save that writes nothing shows nothing.

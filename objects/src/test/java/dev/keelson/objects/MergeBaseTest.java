@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge's base is what the session's value was made from, so a merge by field loses nothing. */
 class MergeBaseTest {
@@ -127,6 +128,18 @@ class MergeBaseTest {
     var versions = List.of(new Pipe(50, 1), new Pipe(60, 2), new Pipe(70, 3));
     assertThat(baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length)))
         .contains(new Pipe(50, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The only base that gives this sum would hide that both have changed the field",
+      withExceptions = AssertionError.class)
+  void aMergeThatAddsBothChangesCountsEachOnce() {
+    var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(50, 4));
+    Pipe base =
+        baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length + 10))
+            .orElseThrow();
+    assertThat(13 + 4 - base.length).isEqualTo(14);
   }
 
   @Test
