@@ -4,8 +4,10 @@
 
 **Cause.** An undo goes by values, and the head was absent after either commit.
 
-**Fix.** An alternative returns only if the commit is the last that changed its head. The refusal names the later one.
+**Fix.** An alternative returns only if the commit is the last that ended it, or the last has only made it again by undoing its undo. The refusal names the later one.
 
-**Cost.** After the undo of an undo, it is that last commit which must be undone.
+**Wrong guess.** The first rule lacked that exception. A random model of undos and `TablePropertyTest` showed the needless refusal.
+
+**Cost.** Such an undo reads the messages of those later commits.
 
 **Test.** `BookkeepingTest.aDropIsNotUndoneAgainOnceTheAlternativeHasBeenMerged`.

@@ -18,6 +18,7 @@ import dev.keelson.objects.ObjectView;
 import dev.keelson.objects.Ref;
 import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Sum;
+import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,9 @@ class SessionFileRestoreTest extends RestoreFixture {
       return pipes.stream(view).map(pipe -> view.get(pipe).bore).sorted().toList();
     }
   }
+
+  /** An id on a shard that no backup here has. */
+  private static final long ON_A_LATER_SHARD = Ids.of(Ids.pageOf(1000, 1L << 27), 0);
 
   Cluster original;
   Keelson db;
@@ -133,22 +137,45 @@ class SessionFileRestoreTest extends RestoreFixture {
 
   @Test
   void newObjectsMoveIfTheDatabaseLacksTheirPages() throws IOException {
-    try (ObjectEditingSession session = restore(backup(original)).edit(file)) {
+    try (ObjectEditingSession session = db.edit(file)) {
       Zone deck = session.update("lay out", SessionFileRestoreTest::createZone);
       session.write("name", tx -> tx.raw().setRoot("deck", tx.create(deck).id()));
-      session.write("route", tx -> deck.route(tx, 5));
+      session.write(
+          "route",
+          tx -> {
+            ((Tx) tx.raw()).createAt(ON_A_LATER_SHARD, tx.raw().get(deck.spare.id()));
+            deck.pipes.add(tx, Ref.of(Pipe.class, ON_A_LATER_SHARD));
+            tx.raw()
+                .setRoot(
+                    "deck",
+                    tx.create(
+                            new Zone(
+                                Ref.of(Pipe.class, ON_A_LATER_SHARD),
+                                deck.spare,
+                                deck.pipes,
+                                deck.weight))
+                        .id());
+          });
       session.write("route more", tx -> deck.route(tx, deck.bores(tx).getFirst() + 1));
     }
     Path twin = copy("twin");
 
-    Keelson restored = originalAgain();
+    Keelson restored = restore(backup(original));
     restored.edit(file).save();
+    assertThat(
+            restored.<Pipe>read(
+                    view ->
+                        view.get(
+                            view.get(Ref.of(Zone.class, view.raw().root("deck").orElseThrow()))
+                                .main))
+                .bore)
+        .isEqualTo(2);
     assertThat(
             restored.<List<Integer>>read(
                 view ->
                     view.get(Ref.of(Zone.class, view.raw().root("deck").orElseThrow()))
                         .bores(view)))
-        .containsExactly(5, 6);
+        .containsExactly(2, 3);
     assertThat(restored.edit(twin).clashes()).hasSize(4).allMatch(Clash::isSavedCopy);
   }
 
@@ -244,11 +271,11 @@ class SessionFileRestoreTest extends RestoreFixture {
   @Test
   @ExpectedToFail(withExceptions = DatabaseReplacedException.class)
   void plainBytesAreSavedThoughTheDatabaseLacksTheirPages() throws IOException {
-    try (EditingSession session = restore(backup(original)).raw().edit(file)) {
-      session.write("scan", tx -> tx.create(VALUE));
+    try (EditingSession session = db.raw().edit(file)) {
+      session.write("scan", tx -> ((Tx) tx).createAt(ON_A_LATER_SHARD, VALUE));
     }
 
-    assertThat(originalAgain().edit(file).save()).isPositive();
+    assertThat(restore(backup(original)).edit(file).save()).isPositive();
   }
 
   /** Takes out the runs and digests, which release 0.5.0 did not store. */
@@ -290,12 +317,6 @@ class SessionFileRestoreTest extends RestoreFixture {
   private static Zone createZone(ObjectTransaction tx) {
     return new Zone(
         tx.create(new Pipe(1)), tx.create(new Pipe(2)), tx.createSet(Pipe.class), tx.createSum());
-  }
-
-  /** It lacks all the pages that a restore of its backup has handed out. */
-  private Keelson originalAgain() throws IOException {
-    restart(original);
-    return Keelson.of(connect(original.options()));
   }
 
   private Path copy(String name) throws IOException {

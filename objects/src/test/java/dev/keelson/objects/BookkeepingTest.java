@@ -147,6 +147,16 @@ class BookkeepingTest {
   }
 
   @Test
+  void aMergeCanBeUndoneAgainOnceItsUndoHasBeenUndone() {
+    long merge = trial.save();
+    db.history().undo(db.history().undo(merge));
+    db.history().undo(merge);
+
+    db.alternative("trial").save();
+    assertThat(db.<List<Integer>>read(zone::bores)).containsExactly(1);
+  }
+
+  @Test
   void aMergeIsNotUndoneWhileAnotherAlternativeHasItsName() {
     long merge = trial.save();
     db.alternative("trial").close();

@@ -153,7 +153,8 @@ final class ClientHistory implements History {
             record.message(),
             changesToUndo(reads, commit, changedBy(record)),
             bookkeepingAt(reads, commit),
-            new Alternatives(client.transactions, reads.cache()));
+            new Alternatives(client.transactions, reads.cache()),
+            later -> new CommitLogReader(reads).record(later).message());
     return client.runner.update(reads.cache(), undo).commitNumber();
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.work;
 
 import dev.keelson.client.History.Change;
 import dev.keelson.client.UndoRefusedException;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
@@ -10,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Decides what the undo of a commit does about the library's {@link Bookkeeping}.
@@ -22,6 +26,8 @@ import java.util.function.Function;
  * </ul>
  */
 public final class UndoPlan {
+  private static final Pattern UNDO = Pattern.compile(UndoCommits.MESSAGE + "(\\d{1,18})");
+
   private UndoPlan() {}
 
   /**
@@ -29,9 +35,15 @@ public final class UndoPlan {
    *
    * @param changes as {@link Undo} takes them
    * @param books as the commit left them
+   * @param messages gives those of later commits
    */
   public static Function<Tx, Boolean> of(
-      long commit, String message, List<Change> changes, Bookkeeping books, Alternatives all) {
+      long commit,
+      String message,
+      List<Change> changes,
+      Bookkeeping books,
+      Alternatives all,
+      LongFunction<String> messages) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
@@ -56,21 +68,17 @@ public final class UndoPlan {
       all.releaseLeftOverClaims();
     }
     return tx -> {
-      returning.forEach(
-          (name, head) -> {
-            long last = tx.version(head);
-            if (last != commit) {
-              throw new UndoRefusedException(
-                  commit,
-                  "The alternative \"%s\" has returned since, and commit %d has changed or ended it"
-                      .formatted(name, last),
-                  List.of(head));
-            }
-          });
       boolean result = undo.apply(tx);
       returning.forEach(
           (name, head) -> {
-            if (!all.listAgain(tx, name, head)) {
+            long last = tx.version(head);
+            if (!repeats(last, commit, messages)) {
+              throw new UndoRefusedException(
+                  commit,
+                  "The alternative \"%s\" has returned since, and commit %d has ended it"
+                      .formatted(name, last),
+                  List.of(head));
+            } else if (!all.listAgain(tx, name, head)) {
               throw new UndoRefusedException(
                   commit,
                   "Another alternative is called \"%s\" now. Merge or drop that first"
@@ -80,6 +88,19 @@ public final class UndoPlan {
           });
       return result;
     };
+  }
+
+  /** Whether a commit is an earlier one, or has made it again by undoing its undo. */
+  private static boolean repeats(long later, long earlier, LongFunction<String> messages) {
+    long commit = later;
+    boolean isReversed = false;
+    while (commit > earlier) {
+      Matcher undo = UNDO.matcher(messages.apply(commit));
+      long undone = undo.matches() ? Long.parseLong(undo.group(1)) : 0;
+      commit = undone < commit ? undone : 0;
+      isReversed = !isReversed;
+    }
+    return commit == earlier && !isReversed;
   }
 
   /** Leaves out the directory, and notes the alternatives that the commit merged or dropped. */
