@@ -213,12 +213,9 @@ final class Clocks implements Tap {
     lastAsker = asker;
     if (now != asker.lastAskMicros) {
       // All are asked at once, so one that was passed over has left, and its clock does not count.
-      asker
-          .answeredMicros
-          .keySet()
-          .removeIf(node -> asker.askedMicros.getOrDefault(node, 0L) < asker.lastAskMicros);
+      asker.askedMicros.values().removeIf(micros -> micros < asker.lastAskMicros);
+      asker.answeredMicros.keySet().retainAll(asker.askedMicros.keySet());
     }
-    asker.askedMicros.values().removeIf(micros -> micros < asker.lastAskMicros - SECONDS);
     asker.askedMicros.put(to, now);
     asker.lastAskMicros = now;
 

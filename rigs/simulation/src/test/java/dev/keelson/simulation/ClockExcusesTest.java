@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import dev.keelson.protocol.Request;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +57,26 @@ class ClockExcusesTest {
     assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(soon))).isTrue();
     assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(late))).isFalse();
     assertThat(clocks.changedLeader(change -> change.toMicros() > soon)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void aLeadersClockGoesWrongJustAfterANodeHasLeft(int nodes, boolean mostAgree) {
+    Scene scene = new Scene(cluster -> cluster.found(nodes, 2, 1));
+    Clocks clocks = new Clocks(scene.cluster);
+    Machine leader = scene.leader();
+    User user = scene.connect(leader);
+    long counter = user.create(1)[0];
+    scene.world.run(SECONDS);
+    scene.order(leader, new Request.Admin.DrainNode(scene.followers().getLast().id()));
+    scene.await("end of the drain", () -> leader.status().members().size() < nodes);
+    scene.world.run(300 * MILLIS);
+
+    clocks.set(leader, -5_000);
+    long number = user.increment(counter);
+
+    assertThat(clocks.mayBeUndated(_ -> true)).isNotEqualTo(mostAgree);
+    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated())).isEqualTo(mostAgree);
   }
 
   @ParameterizedTest
