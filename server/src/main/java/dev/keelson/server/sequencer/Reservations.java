@@ -455,10 +455,14 @@ final class Reservations {
   /** A short reader delays no writer if it ends well before the readers that already hold. */
   private static boolean fitsBesideLongReaders(Entry entry, long now) {
     Reservation request = entry.reservation;
+    long micros = 2 * request.holdMicros;
+    if (request.holdMicros > SlowRounds.QUICK_MICROS) {
+      micros = Math.max(micros, request.limitMicros); // A slow holder's end is its limit too.
+    }
     return request.isReader()
         && !request.isSlow()
         && !request.isCommitting()
-        && entry.isReadBeyond(now + 2 * request.holdMicros);
+        && entry.isReadBeyond(now + micros);
   }
 
   /** Gives a reader its place, or else returns what it must wait for first. */

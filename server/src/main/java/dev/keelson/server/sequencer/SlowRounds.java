@@ -25,7 +25,7 @@ final class SlowRounds {
   private static final long MAX_UNUSED_MICROS = 3_000_000;
 
   /** A near reader of up to this length is never slow. */
-  private static final long QUICK_MICROS = 64_000;
+  static final long QUICK_MICROS = 64_000;
 
   private final Set<Reservation> waiting = new LinkedHashSet<>();
 

@@ -168,6 +168,18 @@ class ReservationsTest {
   }
 
   @Test
+  void aReaderAsLongAsTheSlowOneDoesNotPassAWaitingChange() {
+    reserveSlowly(1, ObjectSet.of(PLAN), ObjectSet.EMPTY, 800);
+    changePlan(101, 1);
+    pass(90_000);
+    reserve(2, ObjectSet.of(PLAN), ObjectSet.of(KEEL), 100, 800);
+    pass(10_000);
+    release(1);
+    assertThat(committed).containsExactly(101L);
+    assertThat(granted).endsWith(2L);
+  }
+
+  @Test
   void oneThatClaimsToBeSlowAndIsNotHoldsOnlyForItsLimit() {
     reserve(1, ObjectSet.of(KEEL), ObjectSet.EMPTY, 60, NO_LIMIT);
     reserveSlowly(2, ObjectSet.EMPTY, ObjectSet.of(PLAN), 150);
