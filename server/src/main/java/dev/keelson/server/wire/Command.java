@@ -102,6 +102,11 @@ public sealed interface Command {
   @Tag(9)
   record Settle(long[] floors, long[] bytes) implements Command {}
 
+  /** Sets a shard's replay window: the decisions that are kept even below its floor. */
+  @Tag(171)
+  @Since(V0_6)
+  record KeepDecisions(int shard, long after, long through) implements Command {}
+
   @Tag(10)
   record Rearrange(Topology topology) implements Command {}
 
