@@ -14,4 +14,6 @@ A close that leaves the commit in the cache file deletes the note. The cache fil
 
 **Left.** A power cut can lose the note. Syncing it would add a disk's flush to each commit, and was not tried. A client that cannot create the note warns and goes on.
 
+**Since then** the note is only a fallback for [a save at each commit](a-crash-left-nothing-readable-offline.md).
+
 **Test.** `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit` failed before the fix.

@@ -96,7 +96,8 @@ public record ClientOptions(
    *
    * <p>The file is saved every 2 s, or up to every 30 s if it has over 40,000 pages or values are
    * still arriving. If it holds up to 32 MiB, {@code connect} waits up to 3 s for it to be
-   * validated. A larger one is loaded and validated in the background.
+   * validated. A larger one is loaded and validated in the background, and {@code close} finishes
+   * that while the cluster answers.
    *
    * <ul>
    *   <li>If the file holds objects and no node answers within 3 s, the client starts offline, and
@@ -109,6 +110,9 @@ public record ClientOptions(
    *       is fetched again.
    *   <li>If {@code NAME.new} is another program's file, it is left alone. The cache file then
    *       grows, and the client logs why.
+   *   <li>If the disk hangs, commits and edits wait for it during the first 6 s at most, and then
+   *       go on without it. {@code connect}, {@code close} and reads of pages that are still to be
+   *       loaded wait until it answers.
    *   <li>If a save fails, the client logs it, counts it in {@link ClientStats#failedCacheSaves}
    *       and tries again at the next save.
    *   <li>If the save in {@code close} fails, that throws after doing everything else. It erases a

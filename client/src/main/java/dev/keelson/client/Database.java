@@ -223,9 +223,11 @@ public interface Database extends AutoCloseable {
    *       fetches. So does an open snapshot or {@code begin} after each fetch and when it closes,
    *       and a watch before it calls its listener. If the fetches take longer, the view can lack
    *       those objects. A commit in doubt counts once it is resolved.
-   *   <li>After a crash, the view is that of the file's last successful save. If that lacks one of
-   *       the client's commits, it refuses every object until the client has been online again. A
-   *       power cut can leave that unnoticed.
+   *   <li>After a crash or a power cut, the view is that of the file's last successful save. Each
+   *       commit and edit waits up to a second for a synced save. If the program ends while a
+   *       commit's save is late or has failed, the view refuses every object until the client has
+   *       been online again. Only a disk that takes no write from the commit to the crash leaves
+   *       that unnoticed.
    * </ul>
    *
    * <p>Keelson cannot detect other ways in which an old value reaches a write: one read before the

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.System.Logger.Level;
@@ -59,6 +60,7 @@ final class OwnCommitNote {
       if (file != null) {
         overwrite(file, database, commit);
         file.getFD().sync();
+        Folders.sync(path.toAbsolutePath().resolveSibling("."));
         return true;
       }
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.heap.Account;
 import dev.keelson.client.internal.heap.Budget;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,9 @@ final class PageLog implements AutoCloseable {
 
   /** The size that the file should have when it is opened again, or {@link #OPEN}. */
   private long closedAtBytes = OPEN;
+
+  /** Until it is, a power cut can bring back the file that compaction has replaced. */
+  private boolean isNameSynced;
 
   /** How often it has been emptied. */
   private int clearings;
@@ -231,6 +235,10 @@ final class PageLog implements AutoCloseable {
 
   void sync() throws IOException {
     file.sync();
+    if (!isNameSynced) {
+      Folders.sync(path.toAbsolutePath().resolveSibling("."));
+      isNameSynced = true;
+    }
   }
 
   /** Changes whenever all pages have to be saved again. */
@@ -286,6 +294,7 @@ final class PageLog implements AutoCloseable {
     if (closedAtBytes != OPEN) {
       file.close();
       file = new RecordFile(path);
+      isNameSynced = false;
       if (file.size() != closedAtBytes) {
         clear();
       }

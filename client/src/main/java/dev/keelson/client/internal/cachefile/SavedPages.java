@@ -173,7 +173,7 @@ public sealed interface SavedPages {
       implements SavedPages {}
 
   /**
-   * Ends each save, since format 4. Records after the last one are of a save that was cut short.
+   * Ends a save that lists every page, since format 4.
    *
    * @param picture the commit as of which the pages were saved
    * @param earliestView no offline view may show an earlier commit, which would hide the client's

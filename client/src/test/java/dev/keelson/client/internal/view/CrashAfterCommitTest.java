@@ -104,6 +104,18 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(afterCrash(file(), note, view -> value(view, X) == 0)).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aCrashBeforeALateSaveLeavesTheRestReadable() throws IOException {
+    Database laptop = returningLaptop();
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(1);
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
   /** The cache overflows and the link breaks, so pages stop being tracked between two saves. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
