@@ -134,6 +134,14 @@ class IndexOfflineTest {
         laptop.write(tx -> tx.put(note, new Stamp(keys.size())));
       }
       assertThat(viewWith(nextStamp(), laptop).getAll(zone)).hasSameSizeAs(zone);
+
+      List<Ref<Part>> nextZone =
+          colleague.update(
+              tx ->
+                  Stream.generate(() -> tx.create(new Part("q".repeat(500)))).limit(2000).toList());
+      laptop.read(view -> view.getAll(nextZone));
+      assertThat(viewWith(nextStamp(), laptop).getAll(zone)).hasSameSizeAs(zone);
+      assertThat(laptop.offline().getAll(nextZone)).hasSameSizeAs(nextZone);
     }
   }
 

@@ -1,0 +1,27 @@
+# Two ways in which what was read stays unreadable offline
+
+Both were known issues of 0.5.0, and are still open. Each is a refusal, and no wrong answer.
+
+## A change whose value has not come
+
+A colleague changes a mesh at commit 10, the laptop commits at 11, and the link is cut before the mesh arrives: `CutOffBeforeChangesArrive`.
+No moment has both the old mesh and the laptop's commit, so a view must refuse one of them. These options were reasoned about, and none was built.
+
+| option | why not |
+|---|---|
+| The commit returns only once the mesh has come | It would pass the test, which cuts the link after the return. A user whose link breaks at the same second loses the same mesh, and every commit on a slow link waits for colleagues' downloads |
+| The commit is sent only once the cache is whole | A change between that check and the commit has the same effect, and busy colleagues starve the laptop |
+| Show the old mesh | It mixes two commits |
+
+A cache file is saved with such gaps too. In 1 of 10 kills of a laptop that committed without pause beside a busy colleague, the next run had all 9,944 objects that it had made, but refused one that the colleague kept changing.
+That laptop had four writers. The likely cause, which was not traced, is a save for one thread just after another's commit had ended the last whole picture.
+
+## An index that outgrows its share
+
+Nodes to which colleagues' splits have moved keys are fetched up to an eighth of the cache: `IndexOutgrowsItsShare`.
+
+**Tried:** letting them take all free room. That program then passed, and so did every test in `IndexOfflineTest`.
+But a growing index now filled the cache with nodes that nobody had read, and the next read pushed out parts that had been read and would have fitted.
+`aGrowingIndexPushesOutNothingThatWasRead` now goes on to such a read, and failed. The change was undone.
+
+**Still to try:** evict such nodes first. The cache file would have to mark them, or after a restart they would count as read.
