@@ -568,32 +568,50 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
+- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
 - [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
 - [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
 - [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
+- [An object that every commit changed ceased to count as hot](a-hot-object-on-a-busy-page-cooled.md)
+- [A lapsed lock on a sum came back after a colleague's change](a-lapsed-lock-on-a-sum-came-back.md)
 - [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
 - [A node miscounted its own files](a-node-miscounted-its-own-files.md)
 - [A passing read error erased history](a-passing-read-error-erased-history.md)
 - [A past view fetched a page of meshes](a-past-view-fetched-a-page-of-meshes.md)
+- [A distant update held a reservation for four times its limit](a-quick-holder-had-four-times-its-limit.md)
 - [A node under rebuild was said to slow writers](a-rebuilt-node-was-said-to-slow-writers.md)
 - [A refilling node ran out of heap](a-refill-ran-out-of-heap.md)
+- [A refused request ended everybody's lapsed locks](a-refused-request-ended-lapsed-locks.md)
 - [A repair left a baseline damaged](a-repair-left-a-baseline-damaged.md)
 - [A restart forgot who filled the disk](a-restart-forgot-who-filled-the-disk.md)
 - [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
 - [A sleeping laptop lost its snapshot](a-sleeping-laptop-lost-its-snapshot.md)
 - [A snapshot returned before its pin was logged](a-snapshot-returned-before-its-pin.md)
+- [A stopping leader waited for peers that had stopped](a-stopping-leader-waited-for-stopped-peers.md)
+- [One of five equally throttled nodes called itself slow](a-throttled-node-blamed-itself.md)
 - [A watch of an index with a large root was silent](a-watch-of-a-large-root-was-silent.md)
+- [A client of 0.5.0 locked an alternative's owner out](an-old-client-locked-an-owner-out.md)
 - [An overdrawn disk kept a snapshot in memory alone](an-overdrawn-disk-kept-a-snapshot-in-memory.md)
 - [Baselines held data that they never showed](baselines-held-data-they-never-showed.md)
+- [`connect` never reached the one live address](connect-never-reached-the-one-live-address.md)
+- [Deletions that added data used up a full node's budget](deletions-that-added-used-up-the-budget.md)
 - [Dropping a baseline put the others at risk](dropping-a-baseline-risked-the-others.md)
+- [Fault tests that had come to ask less](fault-tests-that-had-come-to-ask-less.md)
+- [`find` chose between twins](find-chose-between-twins.md)
+- [Full disks dropped history without notice](full-disks-dropped-history-without-notice.md)
+- [Leftovers kept a full node from starting](leftovers-kept-a-full-node-from-starting.md)
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
+- [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
+- [Thinly spread waste used up a full node's budget](thin-waste-used-up-the-budget.md)
 - [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
 
 ### Caches, sites and contention
@@ -603,10 +621,13 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
+- [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
 - [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
 
 ### Typed objects
 
+- [A query missed members that had its default](a-query-missed-its-own-default.md)
+- [A tree of records could not lose a child](a-tree-of-records-could-not-lose-a-child.md)
 - [An indexed reference with a default was refused](default-reference-was-refused.md)
 - [An object with 17-digit numbers could not be edited](imported-long-digits.md)
 - [A nested default was stored unasked](nested-default-is-stored-unasked.md)
@@ -618,8 +639,14 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [A constructor changes a key (open)](a-constructor-changes-a-key.md)
+- [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
+- [A long absence lost the last copy of some versions](a-long-absence-lost-the-last-copy-of-some-versions.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
+- [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
 - [addIndex ran out of heap](add-index-ran-out-of-heap.md)
+- [An old client spoiled a typed index](an-old-client-spoiled-a-typed-index.md)
+- [An index of 0.5.0 missed members](an-old-index-missed-members.md)
 - [A box with UnknownFields was refused](box-with-unknown-fields-was-refused.md)
 - [Boxes met by rounding](boxes-met-by-rounding.md)
 - [addIndex and copy went on in a restored database](bulk-work-went-on-in-a-restore.md)
@@ -629,9 +656,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [distinct() repeated members](distinct-repeated-members.md)
 - [dropIndex deleted the leaves of a restored index](drop-index-gutted-a-restored-index.md)
 - [A failed addIndex dropped a colleague's index](failed-add-index-dropped-a-colleagues.md)
+- [A followed query compared versions across histories](follow-compared-versions-across-histories.md)
 - [A followed query ended below the watch limit](follow-ended-below-the-watch-limit.md)
 - [A followed query missed a changed root](follow-missed-a-changed-root.md)
 - [An imported number escaped its key](imported-number-escaped-its-key.md)
+- [An offline query lost its index](offline-query-lost-its-index.md)
 - [A prefetch stopped at a table](prefetch-stopped-at-a-table.md)
 - [A query over a written member's keys was quadratic](query-of-a-written-member-was-quadratic.md)
 - [A query used an index of another type](query-used-an-index-of-another-type.md)
@@ -646,6 +675,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
+- [A session's file could not be saved after a restore](a-session-file-died-in-a-restore.md)
 - [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
 - [A session's file needed a folder that can be synced](a-session-file-needed-a-folder-sync.md)
 - [A large box query in an edit missed a colleague's change](box-query-in-an-edit-missed-a-newcomer.md)
@@ -671,6 +701,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Merging a restored alternative deleted a colleague's roots](restored-merge-deleted-roots.md)
 - [A save committed on a query of a dropped index](save-committed-a-query-of-a-dropped-index.md)
 - [A save clashed again and again until its object was called hot](saves-clashed-until-the-plan-was-hot.md)
+- [Seals took room from a save, and copies of a file lost work](seals-are-objects.md)
 - [Seals made a session too large to save](seals-made-a-session-too-large-to-save.md)
 - [A session's calls outlasted their timeout](session-calls-outlasted-their-timeout.md)
 - [A session took edits that it could never save](session-was-too-large-to-save.md)
@@ -679,11 +710,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Undo, alternatives and claims
 
+- [A write by id damaged an alternative](a-blind-write-damaged-an-alternative.md)
 - [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
 - [A claimed sum still changed](a-claimed-sum-still-changed.md)
 - [A dead client took a turn on a claim](a-dead-client-took-a-turn.md)
 - [A dropped table could not return](a-dropped-table-could-not-return.md)
+- [A merge by field undid a colleague's change](a-merge-by-field-undid-a-colleagues-change.md)
 - [A reopened alternative lost its claim](a-reopened-alternative-lost-its-claim.md)
+- [Undoing a drop twice revived a merged alternative](a-second-undo-revived-a-merged-alternative.md)
+- [An alternative clashed over a sum after its merge was undone](an-alternative-clashed-over-an-unchanged-sum.md)
 - [An edit that was "unavailable" appeared in its alternative](an-unavailable-edit-appeared-later.md)
 - [An undo changed an alternative's format](an-undo-changed-an-alternatives-format.md)
 - [An undo stranded a table's later members](an-undo-stranded-later-members.md)
@@ -701,8 +736,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [One deck's export or copy took the whole ship](a-deck-took-the-whole-ship.md)
 - [An import that was run again after its last commit stored everything twice](a-finished-import-ran-twice.md)
+- [An export had part of an unfinished copy](an-export-had-part-of-an-unfinished-copy.md)
 - [An export lost alternatives and unfinished indexes without a word](an-export-lost-alternatives-silently.md)
+- [An export with an ordinary field `@table` could not be imported](an-export-with-a-field-at-table-was-refused.md)
 - [An import that filled the disk kept it full](an-import-kept-the-disk-full.md)
+- [An export and import lost the edits of alternatives](an-import-lost-the-edits-of-alternatives.md)
 - [An import's index errors named no line](an-import-named-no-line.md)
 - [An import reported success, and its root led elsewhere](an-import-skipped-a-replaced-root.md)
 - [An imported table had no members](an-imported-table-had-no-members.md)
@@ -720,6 +758,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A salvage of a restored baseline never restored](a-salvage-of-a-restored-baseline-never-restored.md)
 - [A baseline's second name stopped a restore](a-second-name-stopped-a-restore.md)
 - [Another database erased a cache file](another-database-erased-a-cache-file.md)
+- [`backup begin` pinned nothing after one with a fast clock](backup-begin-pinned-nothing-after-a-fast-clock.md)
 - [A user's control characters reached another's terminal](control-characters-reached-the-terminal.md)
 - [A distant standby repeated a node number](distant-standby-repeated-a-node-number.md)
 - [A forgotten site's key still read](forgotten-sites-key-still-read.md)
@@ -739,6 +778,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Python and the bridge
 
+- [A dead bridge left commits that could not be resolved](a-dead-bridge-left-unknown-outcomes.md)
+- [A Python factory stamped untouched elements](a-python-factory-stamped-untouched-elements.md)
+- [A Python field that equalled its factory's value was not stored](a-python-field-equal-to-its-factory-was-lost.md)
 - [A bridge that died in a commit left no id to resolve](bridge-dies-without-an-id.md)
 - [A bridge outlived a Python program that had forked](bridge-outlives-its-program.md)
 - [The bridge told a followed query's changes out of order](follow-is-not-in-commit-order.md)
@@ -760,6 +802,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes.md)
 - [The simulation's checkers excused more than the promises do](excuses-in-the-simulation.md)
 - [The torture run excused too much beside full disks](excuses-in-the-torture-run.md)
 - [Baselines and snapshots against a plain model](pins-against-a-model.md)

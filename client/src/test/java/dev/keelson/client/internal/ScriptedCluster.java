@@ -45,6 +45,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public final List<Request.Heartbeat> heartbeats = new CopyOnWriteArrayList<>();
   public final List<Connection> connections = new CopyOnWriteArrayList<>();
   public volatile ModelDatabase model = new ModelDatabase(7);
+  public volatile boolean forcesRarePath;
 
   /** So many of the next preemptible threads do nothing, like those on a disk that hangs. */
   public final AtomicInteger threadsToHang = new AtomicInteger();
@@ -137,6 +138,11 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   @Override
   public long nanoTime() {
     return clock.nanoTime();
+  }
+
+  @Override
+  public boolean forcesRarePath() {
+    return forcesRarePath;
   }
 
   @Override
