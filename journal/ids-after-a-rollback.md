@@ -8,7 +8,7 @@ runs draw from one distribution. With N numbers to choose from, they pick the sa
 | option | why not |
 |---|---|
 | The clock | The second run must leap past all that the first may have used since. A shard has 2³⁴ pages, which is five a second for a century, and one client can take thousands a second. Clocks may also be wrong |
-| A note beside the settings, as for the voters | It needs an fsync on a majority before pages are handed out, and goes back with a whole machine. Two restores share no folder |
+| A note beside the settings, as for the voters | It needs an fsync on a majority before pages are handed out, and goes back with a whole machine. Two restores that share a folder do [use it](two-restores-shared-ids.md) |
 | What clients remember | Those that kept an id may be switched off. A client that does return drops its cache and its pages already |
 | Longer leaps at each restart of all nodes | They lower the chance, and use a shard's numbers up as much sooner: a leap like a restore's leaves about 28 |
 | Wider ids | Stored references and the API fix them at 53 bits |

@@ -9,7 +9,7 @@ With those and `--unreached-are-gone`, `promote` called two running nodes gone, 
 
 **Fix.** A node that proves who it is runs, whether or not the client will speak with it. `promote` refuses until it is stopped. It costs nothing.
 
-**Left.** The killed run's revocations stay in the rehearsal. Revoking after retiring would instead leave a retired node's key an admin, if the command died between the two.
+**Left.** The killed run's revocations stay in the rehearsal, but [reach no credentials](a-rehearsals-credentials-refused-live-nodes.md). Revoking after retiring would instead leave a retired node's key an admin, if the command died between the two.
 A try at showing this by a refused retirement failed: that refusal comes before any revocation.
 
 **Test.** `PromotionTest.noWordPassesOverANodeThatTheCredentialsRefuse`, which printed "Gone, by your word" before the fix.

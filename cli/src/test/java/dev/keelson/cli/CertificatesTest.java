@@ -335,7 +335,8 @@ class CertificatesTest {
       int leader = admin.status(own.address(1)).leader();
       int follower = leader % 3 + 1;
       admin.revoke("node-" + follower);
-      long before = bytesReceived(own, follower);
+      int other = follower % 3 + 1;
+      long before = bytesSentElsewhere(own, leader, other);
       try (Database db =
           Database.connect(
               ClientOptions.of(own.address(leader)).withCredentials(own.credentials()))) {
@@ -343,16 +344,23 @@ class CertificatesTest {
           db.write(tx -> tx.create(new byte[1 << 20]));
         }
       }
-      assertThat(bytesReceived(own, follower) - before).isLessThan(1 << 20);
+      assertThat(bytesSentElsewhere(own, leader, other) - before).isLessThan(1 << 20);
     }
   }
 
-  /** Asks without the library, which refuses a revoked node. */
-  private static long bytesReceived(LocalCluster cluster, int node) throws IOException {
+  /** What two nodes have sent, less what the second has received. A revoked node tells nothing. */
+  private static long bytesSentElsewhere(LocalCluster cluster, int first, int second)
+      throws IOException {
+    return counter(cluster, first, "bytes_sent")
+        + counter(cluster, second, "bytes_sent")
+        - counter(cluster, second, "bytes_received");
+  }
+
+  private static long counter(LocalCluster cluster, int node, String name) throws IOException {
     try (RawClient client = new RawClient(cluster.address(node), cluster.credentials())) {
       return ((Reply.Status) client.call(new Request.Admin.Status()).reply())
           .status().counters().stream()
-              .filter(counter -> counter.name().equals("bytes_received"))
+              .filter(counter -> counter.name().equals(name))
               .findAny()
               .orElseThrow()
               .value();

@@ -3,12 +3,20 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.Backup;
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.backup.PromotionNotes;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
 import dev.keelson.client.Database;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,15 +28,15 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of promotions and of the backups before them. */
+/**
+ * Promotions that meet one another, are interrupted or are repeated, and the backups before them.
+ */
 @Timeout(180)
 class PromotionGapsTest extends RestoreFixture {
   private static final String ABANDON = "--abandon-later-commits";
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   @SuppressWarnings("try") // The sockets only hold their places.
   void ofTwoPromotionsAtOnceOnlyOneSucceeds() throws IOException {
     Cluster old = cluster(1);
@@ -48,7 +56,6 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRefusalResumesWhatAnInterruptedPromotionHasSuspended() throws IOException {
     Cluster old = cluster(1);
     Cluster target = rehearsalOf(old, backup(old));
@@ -62,7 +69,6 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepChangesCoversABaselineThatTheRehearsalHasDropped() throws IOException {
     Cluster old = cluster(1);
     connect(old.options()).write(tx -> tx.create(VALUE));
@@ -73,7 +79,6 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRestoreErasesARevokedCacheOfTheRestoreThatItReplaced() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
@@ -97,7 +102,6 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void onlyAnAdminMovesThePinOfABackupInParts() throws IOException {
     Cluster live = cluster(1);
     Database db = connect(live.options());
@@ -109,6 +113,127 @@ class PromotionGapsTest extends RestoreFixture {
     try (Admin admin = Admin.connect(live.options())) {
       assertThat(admin.pins()).extracting(Admin.Pins::oldest).contains(commit);
     }
+  }
+
+  @Test
+  void aKilledPromotionsMarkStopsAnotherRestoresUntilItsOwnIsRunAgain() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster east = rehearsalOf(old, file);
+    Cluster west = rehearsalOf(old, file);
+    old.stop();
+    try (AdminClient killed = AdminClient.connect(east.options()).ofEitherKind()) {
+      Reply.Described before = killed.describe();
+      String marked =
+          Original.withPromotionNotes(before.source(), new PromotionNotes(7, List.of()));
+      killed.amendSource(before.source(), marked);
+      restart(east);
+      keelson("promote", GONE, ABANDON, west.at()).failsWith("is being promoted");
+      keelson("promote", east.at()).failsWith(GONE);
+      keelson("promote", GONE, west.at()).succeeds();
+      // As if the first run had only been paused.
+      assertThatThrownBy(() -> killed.promote(before.restoredAt(), true, marked))
+          .hasMessageContaining("taken over");
+    }
+  }
+
+  @Test
+  void noWordPassesOverANodeThatItsPeersHear() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    // It calls its peers, and nobody can call it.
+    old.nodes().getFirst().close();
+    old.folder().readdress(1, addresses(1).getFirst(), old.addresses().getFirst());
+    old.nodes().add(Node.start(old.folder().config(1), Tuning.forHeap(256 << 20)));
+    try (Admin admin = Admin.connect(old.options())) {
+      String peer = old.addresses().getLast();
+      assertThat(
+              Waiting.until(
+                  Clusters.PATIENCE, () -> admin.status(peer).standing().unheard().isEmpty()))
+          .isTrue();
+    }
+    keelson("promote", GONE, target.at()).failsWith("hear them: " + old.addresses().getFirst());
+    old.nodes().getLast().close();
+    keelson("promote", GONE, target.at()).succeeds();
+  }
+
+  @Test
+  void aRepeatedPromotionFailsIfTheOriginalHasComeBack() throws IOException {
+    Cluster old = cluster(1);
+    Cluster live = restored(old, backup(old));
+    restart(old);
+    keelson("promote", GONE, ABANDON, live.at()).failsWith("run at " + old.addresses().getFirst());
+  }
+
+  @Test
+  void aRefusalResumesNothingOnceANodeMayHaveRetired() throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    long identity = old.folder().database();
+    try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
+      Reply.Described rehearsal = admin.describe();
+      var notes = new PromotionNotes(7, List.of(identity));
+      admin.amendSource(rehearsal.source(), Original.withPromotionNotes(rehearsal.source(), notes));
+      old.addresses().forEach(node -> admin.suspend(node, identity, rehearsal.identity()));
+      admin.retire(old.addresses().getFirst(), identity, rehearsal.identity(), 0);
+      assertThat(old.nodes().getFirst().awaitStop()).isPresent();
+      keelson("promote", target.at()).failsWith(GONE);
+      assertThat(admin.status(old.addresses().getLast()).waiting())
+          .anyMatch(line -> line.contains("suspended"));
+    }
+  }
+
+  @Test
+  void credentialsFromARehearsalsFolderTrustTheOriginalAfterAnInterruptedPromotion()
+      throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster target = rehearsalOf(old, file);
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    try (AdminClient interrupted = AdminClient.connect(target.options()).ofEitherKind()) {
+      interrupted.revoke("node-1");
+    }
+    keelson("promote", target.at()).failsWith(ABANDON);
+    keelson("restore", file, target.at()).succeeds();
+    keelson("credentials", "revoke", "bob", "--rehearsal", target.at()).succeeds();
+    connect(old.options().withCredentials(issue(target, "ann", "ann")))
+        .write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void eachPromotedRestoreOfABackupTakesItsIdsPastTheEarlierOnes() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    List<Long> earlier = List.of();
+    for (int i = 0; i < 5; i++) {
+      Cluster live = restored(old, file);
+      try (AdminClient admin = AdminClient.connect(live.options())) {
+        List<Long> pages = admin.describe().nextPages();
+        for (int shard = 0; shard < earlier.size(); shard++) {
+          assertThat(pages.get(shard))
+              .isGreaterThanOrEqualTo(earlier.get(shard) + Limits.PAGES_SINCE_BACKUP);
+        }
+        earlier = pages;
+      }
+      live.stop();
+    }
+  }
+
+  @Test
+  void aRevocationSparesAnotherDatabaseAndNamesARehearsalThatIsDown() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster down = rehearsalOf(old, backup(old));
+    down.stop();
+    Cluster other = start(addresses(1), "--authority-from=" + old.folder().path(), "--empty");
+    Path file = scratch.resolve("other");
+    keelson("backup", file, other.at()).succeeds();
+    Cluster ofOther = rehearsalOf(other, file);
+    assertThat(keelson("credentials", "revoke", "ann", old.at()).succeeds())
+        .contains("No answer came from " + down.addresses().getFirst());
+    connect(other.options().withCredentials(ann));
+    connect(ofOther.options().withCredentials(ann).withRehearsal(true));
   }
 
   private static boolean isRehearsal(Cluster cluster) {

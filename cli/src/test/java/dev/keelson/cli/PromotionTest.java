@@ -422,6 +422,41 @@ class PromotionTest extends RestoreFixture {
 
   @Test
   void commitsThatRepeatTheBackupsNumbersAreNotGivenUpUnasked() throws IOException {
+    assertRepeatedNumbersAreNoticed(this::backup);
+  }
+
+  @Test
+  void commitsThatRepeatASalvagesNumbersAreNotGivenUpUnasked() throws IOException {
+    assertRepeatedNumbersAreNoticed(
+        old -> {
+          Path file = scratch.resolve("salvaged");
+          old.stop();
+          keelson("salvage", "--out", file, old.folder().config(1).data()).succeeds();
+          return file;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup of 0.4.0 names no epochs",
+      withExceptions = AssertionError.class)
+  void commitsThatRepeatAnOldBackupsNumbersAreNotGivenUpUnasked() throws IOException {
+    assertRepeatedNumbersAreNoticed(
+        old -> {
+          Path file = scratch.resolve("backup");
+          var header = new Section.Header(old.folder().database(), 5, 0, List.of(2L));
+          try (BackupWriter writer = new BackupWriter(file, header, List.of(), (_, _) -> {})) {
+            writer.finish(Map.of());
+          }
+          return file;
+        });
+  }
+
+  private interface BackupMaker {
+    Path make(Cluster of) throws IOException;
+  }
+
+  private void assertRepeatedNumbersAreNoticed(BackupMaker backup) throws IOException {
     Cluster old = cluster(1);
     Path data = old.folder().config(1).data();
     Path earlier = scratch.resolve("earlier");
@@ -435,13 +470,14 @@ class PromotionTest extends RestoreFixture {
     try (Database lost = Database.connect(old.options())) {
       IntStream.range(0, 5).forEach(_ -> lost.write(tx -> tx.create(VALUE)));
     }
-    Cluster target = rehearsalOf(old, backup(old));
+    Cluster target = rehearsalOf(old, backup.make(old));
     old.stop();
     Files.move(data, scratch.resolve("lost"));
     Files.move(earlier, data);
     restart(old);
     connect(old.options()).write(tx -> tx.create(VALUE));
-    keelson("promote", target.at()).failsWith("commits that the backup lacks");
+    keelson("promote", "--folder", old.folder().path(), target.at())
+        .failsWith("commits that the backup lacks");
   }
 
   @Test
@@ -497,9 +533,6 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rehearsal hears nothing from its original",
-      withExceptions = AssertionError.class)
   void aNameThatTheOriginalRevokesLosesTheRehearsalToo() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
@@ -507,6 +540,51 @@ class PromotionTest extends RestoreFixture {
     keelson("credentials", "revoke", "ann", old.at()).succeeds();
     assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
         .isInstanceOf(AccessDeniedException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rehearsal never asks its original",
+      withExceptions = AssertionError.class)
+  void aNameThatIsRevokedWhileARehearsalIsDownLosesThatToo() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster target = rehearsalOf(old, backup(old));
+    target.stop();
+    keelson("credentials", "revoke", "ann", old.at()).succeeds();
+    restart(target);
+    assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
+        .isInstanceOf(AccessDeniedException.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A cache file names no originals", withExceptions = AssertionError.class)
+  void aRestoreErasesARevokedCacheOfASiblingThatNoFolderNames() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path backup = backup(old);
+    Cluster first = restored(old, backup);
+    Path file = scratch.resolve("ann.cache");
+    try (Database db = Database.connect(first.options().withCredentials(ann).withCacheFile(file))) {
+      db.write(tx -> tx.create(VALUE));
+    }
+    long saved = Files.size(file);
+    first.stop();
+    Files.delete(old.folder().path().resolve("authority/promoted")); // 0.5.0 wrote none.
+    visitOnceRevoked(restored(old, backup), ann, file);
+    assertThat(Files.size(file)).isLessThan(saved);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only names are revoked", withExceptions = AssertionError.class)
+  void theKeyOfANodeWhoseNumberTheRestoreSharesOpensNothing() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    Files.delete(old.folder().path().resolve("authority/taken")); // As in a copy of the folder.
+    keelson("add-node", addresses(1), "--no-wait", "--folder", old.folder().path(), old.at())
+        .succeeds();
+    keelson("promote", GONE, target.at()).succeeds();
+    assertDenied(target, old.folder().config(2).credentials());
   }
 
   private static void visitOnceRevoked(Cluster cluster, Path ann, Path cacheFile) {

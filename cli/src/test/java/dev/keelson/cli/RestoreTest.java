@@ -6,10 +6,12 @@ import static dev.keelson.cli.Run.keelson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Section;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.AccessDeniedException;
@@ -50,6 +52,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -692,17 +695,34 @@ class RestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A revoked node hears of no later revocation",
-      withExceptions = AssertionError.class)
   void aRevokedNodeShowsNoStatusToANameThatIsRevokedLater() throws IOException {
     Cluster live = cluster(3);
     try (Admin admin = Admin.connect(live.options());
         Admin ann = Admin.connect(live.options().withCredentials(issue(live, "ann", "ann")))) {
       admin.revoke("node-3");
       admin.revoke("ann");
+      String revoked = live.addresses().getLast();
+      assertThat(
+              Waiting.poll(
+                  Duration.ofMinutes(1),
+                  () -> Optional.ofNullable(catchThrowable(() -> ann.status(revoked))),
+                  Optional::isPresent))
+          .hasValueSatisfying(e -> assertThat(e).hasMessageContaining("revoked"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "It never gets its own revocation", withExceptions = AssertionError.class)
+  void aNodeThatWasRevokedWhileDownShowsNoStatusToARevokedName() throws IOException {
+    Cluster live = cluster(3);
+    try (Admin admin = Admin.connect(live.options());
+        Admin ann = Admin.connect(live.options().withCredentials(issue(live, "ann", "ann")))) {
+      live.nodes().getLast().close();
+      admin.revoke("node-3");
+      admin.revoke("ann");
+      live.nodes().add(Node.start(live.folder().config(3), Tuning.forHeap(256 << 20)));
       assertThatThrownBy(() -> ann.status(live.addresses().getLast()))
-          .isInstanceOf(AccessDeniedException.class);
+          .hasMessageContaining("revoked");
     }
   }
 
@@ -730,7 +750,7 @@ class RestoreTest extends RestoreFixture {
     keelson("credentials", "revoke", "ann", elsewhere, live.at()).succeeds();
     keelson("credentials", "revoke", "bob", elsewhere, "--rehearsal", rehearsal.at()).succeeds();
     assertThat(live.folder().revoked()).containsExactly("ann");
-    assertThat(rehearsal.folder().revoked()).containsExactly("bob");
+    assertThat(rehearsal.folder().revoked()).containsExactly("ann", "bob");
   }
 
   @Test

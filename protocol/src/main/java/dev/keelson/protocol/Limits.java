@@ -42,6 +42,9 @@ public final class Limits {
   /** How far a restore may move the commit numbers on. */
   public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
 
+  /** More pages than a shard can plausibly have handed out since a backup or a restore. */
+  public static final long PAGES_SINCE_BACKUP = 1L << 26;
+
   /** The most commits in one answer about the log. */
   public static final int LOG_COMMITS = 4096;
 

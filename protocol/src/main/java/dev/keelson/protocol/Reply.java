@@ -152,6 +152,7 @@ public sealed interface Reply {
    * @param restoredAt the last commit of its restore, or 0
    * @param nextPages by shard, the first page that was never handed out
    * @param baselinesChanged whether it is a rehearsal that has named or dropped a baseline
+   * @param droppedBaselines those that it has dropped as a rehearsal, until it is promoted
    */
   @Tag(28)
   record Described(
@@ -165,7 +166,8 @@ public sealed interface Reply {
       List<Long> nextPages,
       List<String> revoked,
       List<Epoch> epochs,
-      @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged)
+      @Since(value = FormatVersion.V0_6, droppable = true) boolean baselinesChanged,
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Baselines.Entry> droppedBaselines)
       implements Reply {
     /** A leader's term, and the commit number that it started from. */
     public record Epoch(long epoch, long startNumber) {}
@@ -193,7 +195,10 @@ public sealed interface Reply {
 
     /** What the commit number does not show. */
     public record Details(
-        List<Described.Epoch> epochs, List<Baselines.Entry> baselines, List<String> revoked) {}
+        List<Described.Epoch> epochs,
+        List<Baselines.Entry> baselines,
+        List<String> revoked,
+        List<Long> nextPages) {}
   }
 
   /**
@@ -323,8 +328,8 @@ public sealed interface Reply {
   /**
    * Sent unasked, before the refusal that ends the session: the client's name is revoked.
    *
-   * @param databases the one that says so, and those that it was restored from. A node of 0.5.0
-   *     names none.
+   * @param databases the one that says so, and those that it was restored from or has replaced. A
+   *     node of 0.5.0 names none.
    */
   @Tag(73)
   record Revoked(@Since(value = FormatVersion.V0_6, droppable = true) List<Long> databases)

@@ -400,7 +400,10 @@ public sealed interface Request {
    */
   @Tag(123)
   record Pin(long commit, long[] pins, long holder, long turn) implements Sequenced {
-    /** The holder for backups in parts. Their pins go in the order of their commits. */
+    /**
+     * The holder for backups in parts, for admins only. Their pins go in the order of their
+     * commits.
+     */
     public static final long BACKUPS = 1;
   }
 
@@ -693,11 +696,18 @@ public sealed interface Request {
      *
      * @param commitNumber it is refused if anything has been committed after this
      * @param sameBaselines whether it is refused if the rehearsal has named or dropped a baseline
+     * @param source unless this is empty, it is refused if the rehearsal's source is another
      */
     @Tag(76)
     record Promote(
         long commitNumber,
-        @Since(value = FormatVersion.V0_6, droppable = true) boolean sameBaselines)
+        @Since(value = FormatVersion.V0_6, droppable = true) boolean sameBaselines,
+        @Since(value = FormatVersion.V0_6, droppable = true) String source)
         implements Change {}
+
+    /** Replaces a restored rehearsal's source, provided that it is still the one expected. */
+    @Tag(175)
+    @Since(FormatVersion.V0_6)
+    record AmendSource(String expected, String source) implements Change {}
   }
 }

@@ -9,11 +9,21 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a restored cluster from revoking its own nodes or admin along with the original's. */
 public final class NameClashes {
   private NameClashes() {}
+
+  /**
+   * A database's revoked names that a folder may note, and so put into new credentials. The nodes
+   * that a rehearsal has revoked may serve on, since its promotion may have been given up.
+   */
+  public static Stream<String> toNoteOf(Reply.Described database) {
+    return database.revoked().stream()
+        .filter(name -> !database.rehearsal() || !ClusterFolder.isNodeName(name));
+  }
 
   /**
    * The names that a folder with the target's authority has revoked, and the target has not yet.

@@ -81,7 +81,31 @@ public record Original(
 
   /** A source as the operator is shown it. */
   public static String inWords(String source) {
-    return EPOCH.matcher(NODE.matcher(source).replaceAll("")).replaceAll("");
+    for (Pattern note : List.of(NODE, EPOCH, PromotionNotes.NOTE)) {
+      source = note.matcher(source).replaceAll("");
+    }
+    return source;
+  }
+
+  /** Those on the database itself. Its backup may have brought along its originals' too. */
+  public static PromotionNotes promotionNotesIn(String source) {
+    return PromotionNotes.in(headOf(source));
+  }
+
+  public static String withPromotionNotes(String source, PromotionNotes notes) {
+    String head = headOf(source);
+    return PromotionNotes.NOTE.matcher(head).replaceAll("")
+        + notes.text()
+        + source.substring(head.length());
+  }
+
+  /** What a source says of the latest backup, up to the end of its notes. */
+  private static String headOf(String source) {
+    return source.split(RAN_AT + "|" + EARLIER, 2)[0];
+  }
+
+  public static List<Long> databasesIn(String source) {
+    return in(source).stream().map(Original::database).toList();
   }
 
   /**

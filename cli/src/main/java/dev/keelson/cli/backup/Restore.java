@@ -85,6 +85,11 @@ public final class Restore {
     return contents().preamble().members().nodes().stream().reduce(0, Math::max);
   }
 
+  /** The names that the original had revoked at its last backup. */
+  public List<String> revoked() {
+    return contents().preamble().revoked();
+  }
+
   private Contents contents() {
     return chain.getLast().contents();
   }

@@ -96,7 +96,7 @@ public final class SalvageWriter {
             "",
             salvage.source()),
         Section.Part.WHOLE,
-        new Section.Past(List.of(), baselines));
+        new Section.Past(salvage.epochs(), baselines));
   }
 
   private Map<String, Long> currentRoots() {

@@ -13,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder from which a cluster is set up.
@@ -26,7 +29,8 @@ import java.util.stream.Stream;
  * <pre>
  * authority/   the certificate authority, the database's identity, the names that were issued and
  *              revoked, the node numbers and addresses that other clusters with this authority
- *              have taken, and the paths of the folders that the authority came through
+ *              have taken, their promotions, and the paths of the folders that the authority came
+ *              through
  * admin/       the first operator's credentials
  * node-N/      all that node N needs: keelson.toml, credentials/, and for node 1 the ticket
  * </pre>
@@ -66,6 +70,8 @@ public record ClusterFolder(Path path) {
     earlier.authority().writeTo(authorityFolder());
     noteRevoked(earlier.revoked());
     PrivateFiles.append(kinFile(), earlier.kinsAddresses());
+    PrivateFiles.append(
+        promotedFile(), earlier.promotions().stream().map(PromotedRestore::toLine).toList());
     PrivateFiles.append(
         forerunnersFile(),
         earlier.withForerunners().stream()
@@ -121,11 +127,42 @@ public record ClusterFolder(Path path) {
 
   /** Where other clusters with this authority run, as far as it and its forerunners know. */
   public List<String> kinsAddresses() throws IOException {
-    Set<String> addresses = new LinkedHashSet<>();
+    return sharedLines(ClusterFolder::kinFile);
+  }
+
+  /** Notes, here and in the forerunners, a restore that is about to be promoted. */
+  public void notePromotion(PromotedRestore restore) throws IOException {
     for (ClusterFolder one : withForerunners()) {
-      addresses.addAll(lines(one.kinFile()));
+      if (one.isWritable() && !lines(one.promotedFile()).contains(restore.toLine())) {
+        PrivateFiles.append(one.promotedFile(), List.of(restore.toLine()));
+      }
     }
-    return List.copyOf(addresses);
+  }
+
+  /** The promoted restores with this authority, as far as it and its forerunners know. */
+  public List<PromotedRestore> promotions() throws IOException {
+    return sharedLines(ClusterFolder::promotedFile).stream().flatMap(PromotedRestore::in).toList();
+  }
+
+  private List<String> sharedLines(Function<ClusterFolder, Path> file) throws IOException {
+    Set<String> all = new LinkedHashSet<>();
+    for (ClusterFolder one : withForerunners()) {
+      all.addAll(lines(file.apply(one)));
+    }
+    return List.copyOf(all);
+  }
+
+  /** This folder and the one around the credentials, if their authority issued them. */
+  public List<ClusterFolder> issuersOf(@Nullable Path credentials) throws IOException {
+    List<ClusterFolder> issuers = new ArrayList<>();
+    if (credentials != null) {
+      for (ClusterFolder one : List.of(this, around(credentials))) {
+        if (one.hasIssued(credentials)) {
+          issuers.add(one);
+        }
+      }
+    }
+    return issuers;
   }
 
   private void issueAdmin(String name) throws IOException {
@@ -235,10 +272,14 @@ public record ClusterFolder(Path path) {
     return Stream.concat(nodes().stream(), nodeNumbers(names)).reduce(0, Math::max);
   }
 
+  public static boolean isNodeName(String name) {
+    return name.matches("node-\\d{1,9}");
+  }
+
   /** The numbers in those names that belong to nodes. */
   public static Stream<Integer> nodeNumbers(Stream<String> names) {
     return names
-        .filter(name -> name.matches("node-\\d{1,9}"))
+        .filter(ClusterFolder::isNodeName)
         .map(name -> Integer.valueOf(name.substring("node-".length())));
   }
 
@@ -420,6 +461,10 @@ public record ClusterFolder(Path path) {
 
   private Path forerunnersFile() {
     return authorityFolder().resolve("forerunners");
+  }
+
+  private Path promotedFile() {
+    return authorityFolder().resolve("promoted");
   }
 
   private Path kinFile() {

@@ -43,6 +43,7 @@ class PreambleTest {
         List.of(),
         List.of(),
         List.of(epochs),
-        false);
+        false,
+        List.of());
   }
 }

@@ -13,6 +13,7 @@ import dev.keelson.client.internal.platform.SocketPlatform;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Scan;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.NodeStatus;
@@ -369,8 +370,20 @@ public final class AdminClient implements Admin {
   }
 
   /** Makes a rehearsal live, on the terms of {@link Request.Admin.Promote}. */
-  public void promote(long commitNumber, boolean sameBaselines) {
-    change(new Request.Admin.Promote(commitNumber, sameBaselines));
+  public void promote(long commitNumber, boolean sameBaselines, String source) {
+    change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
+  }
+
+  /** Whether the cluster's version has {@link #amendSource}. */
+  public boolean canAmendSource() {
+    NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();
+    return !ReleaseNumber.parse(gateway.releases().clusterVersion())
+        .isBefore(ReleaseNumber.parse(FormatVersion.V0_6.release()));
+  }
+
+  /** See {@link Request.Admin.AmendSource}. */
+  public void amendSource(String expected, String source) {
+    change(new Request.Admin.AmendSource(expected, source));
   }
 
   @Override

@@ -249,8 +249,10 @@ final class Gateways implements LedgerView.Listener {
                     mailbox.send(
                         new ToGateway.Present(
                             ticket, feed.ledger().commitNumber(), quorumRead.lagMicros())));
-        case ToCore.AskStatus(long call) -> answer(call, new Reply.Status(status.get()));
-        case ToCore.AskSessions(long call) -> answer(call, listSessions());
+        case ToCore.AskStatus(long call) ->
+            answer(call, localAdmin.unlessRevoked(() -> new Reply.Status(status.get())));
+        case ToCore.AskSessions(long call) ->
+            answer(call, localAdmin.unlessRevoked(() -> listSessions()));
         case ToCore.Identify(long call) -> answer(call, localAdmin.identify());
         case ToCore.Introduce(long call, String admin, Request.Admin.Introduce request) ->
             answer(call, localAdmin.introduce(admin, request));

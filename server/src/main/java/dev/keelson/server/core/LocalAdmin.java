@@ -1,5 +1,6 @@
 package dev.keelson.server.core;
 
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.ledger.Feed;
@@ -7,8 +8,10 @@ import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
+import dev.keelson.server.wire.Command;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +54,24 @@ final class LocalAdmin {
     return successor.isPresent();
   }
 
+  /**
+   * A revoked node hears of no later revocation, so it shows nothing to anybody. It has no leader,
+   * and may never learn that the entry which revokes it counts.
+   */
+  Reply unlessRevoked(Supplier<Reply> answer) {
+    var revocation = new Command.Revoke(Credentials.Subject.ofNode(context.node()).name());
+    boolean isRevoked =
+        feed.ledger().isRevoked(context.node())
+            || (raft.leader() == 0
+                && raft.unapplied()
+                    .map(Batch.CODEC::decode)
+                    .anyMatch(batch -> batch.commands().contains(revocation)));
+    // Not DENIED, which a client takes to be about its own name.
+    return isRevoked
+        ? new Reply.Refused(Reply.Reason.UNAVAILABLE, "Node " + context.node() + " is revoked")
+        : answer.get();
+  }
+
   Reply describe() {
     Ledger whole = ledgerOfWholeLog();
     return new Reply.OwnLog(
@@ -68,7 +89,8 @@ final class LocalAdmin {
         new Reply.OwnLog.Details(
             whole.describeEpochs(),
             List.copyOf(whole.history().baselines()),
-            List.copyOf(whole.revoked())));
+            List.copyOf(whole.revoked()),
+            whole.nextPages()));
   }
 
   Reply suspend(String admin, Request.Admin.Suspend request) {

@@ -167,6 +167,11 @@ public final class Salvage {
     return history.source();
   }
 
+  /** The leaders' terms in the history that it follows. */
+  public List<Reply.Described.Epoch> epochs() {
+    return history.describeEpochs();
+  }
+
   public List<String> revoked() {
     return List.copyOf(history.revoked());
   }

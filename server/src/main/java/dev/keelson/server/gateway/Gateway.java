@@ -363,7 +363,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     return switch (request) {
       case Admin.Status _, Admin.RevokedNodes _, Request.Inspect _, Request.Now _ -> Role.READER;
       case Request.Claims(ClaimCall.Query _), Request.Ticket _ -> Role.READER;
-      case Request.Pin _ -> Role.READER;
+      case Request.Pin pin -> pin.holder() == Request.Pin.BACKUPS ? Role.ADMIN : Role.READER;
       case Request.Pins _ -> Role.ADMIN;
       case Admin.Sessions _, Admin.Sites _ -> Role.READER;
       case Request.Ticketed ticketed -> roleFor(ticketed.change());

@@ -77,7 +77,7 @@ final class Heartbeats {
   }
 
   private void notePins(Session session, Request.Heartbeat heartbeat) {
-    if (heartbeat.holder() == 0) {
+    if (heartbeat.holder() == 0 || heartbeat.holder() == Request.Pin.BACKUPS) {
       return;
     }
     PinHold hold = PinHold.of(session.name, heartbeat.holder(), heartbeat.turn(), heartbeat.pins());

@@ -75,7 +75,8 @@ final class Openings implements LedgerView.Listener {
         ledger.nextPages(),
         List.copyOf(ledger.revoked()),
         ledger.describeEpochs(),
-        ledger.rehearsalChangedBaselines());
+        ledger.rehearsalChangedBaselines(),
+        ledger.droppedByRehearsal());
   }
 
   @Override

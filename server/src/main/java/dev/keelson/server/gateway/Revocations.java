@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  /** How a restored database's source names each that it came from. */
+  /** How a restored database's source names each that it came from or has replaced. */
   private static final Pattern ORIGINAL = Pattern.compile("database (\\p{XDigit}{16})");
 
   private final LedgerView feed;

@@ -84,7 +84,8 @@ public final class Ledger {
       @Since(FormatVersion.V0_5) Releases releases,
       @Since(FormatVersion.V0_5) KeptHistory.Image history,
       @Since(FormatVersion.V0_5) List<SiteAddress> sites,
-      @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines) {
+      @Since(FormatVersion.V0_6) boolean rehearsalChangedBaselines,
+      @Since(FormatVersion.V0_6) List<Reply.Baselines.Entry> droppedByRehearsal) {
 
     public FormatVersion version() {
       return releases.version();
@@ -111,7 +112,8 @@ public final class Ledger {
           identity == 0 ? Releases.NONE : Releases.FOUNDING,
           identity == 0 ? KeptHistory.Image.NONE : KeptHistory.Image.NEW,
           List.of(),
-          false);
+          false,
+          List.of());
     }
   }
 
@@ -138,6 +140,7 @@ public final class Ledger {
   private String source = "";
   private boolean unpromoted;
   private boolean rehearsalChangedBaselines;
+  private final List<Reply.Baselines.Entry> droppedByRehearsal = new ArrayList<>();
   private Topology topology;
   private long timeMillis;
   private long commitNumber;
@@ -158,6 +161,7 @@ public final class Ledger {
     restoring = revoked.remove(EVERYONE);
     restoredAt = image.restoredAt;
     rehearsalChangedBaselines = image.rehearsalChangedBaselines;
+    droppedByRehearsal.addAll(image.droppedByRehearsal);
     releases = image.releases;
     sites = List.copyOf(image.sites);
     history = new KeptHistory(image.history);
@@ -238,7 +242,8 @@ public final class Ledger {
         releases,
         history.image(),
         sites,
-        rehearsalChangedBaselines);
+        rehearsalChangedBaselines,
+        droppedByRehearsal());
   }
 
   private List<String> revokedAndMarks() {
@@ -444,6 +449,11 @@ public final class Ledger {
     return rehearsalChangedBaselines;
   }
 
+  /** The baselines of its backup that it has dropped as a rehearsal. None once it is promoted. */
+  public List<Reply.Baselines.Entry> droppedByRehearsal() {
+    return List.copyOf(droppedByRehearsal);
+  }
+
   /** Names the backup that the database came from. Empty if there is none, or before 0.3.0. */
   public String source() {
     return source;
@@ -519,6 +529,12 @@ public final class Ledger {
       case Command.OfHistory change -> {
         if (unpromoted && !restoring && version().includes(FormatVersion.V0_6)) {
           rehearsalChangedBaselines |= namesOrDropsBaseline(change);
+          if (change instanceof Command.DropBaseline(String name)) {
+            history.baselines().stream()
+                .filter(baseline -> baseline.name().equals(name) && baseline.commit() <= restoredAt)
+                .limit(Limits.BASELINES - droppedByRehearsal.size())
+                .forEach(droppedByRehearsal::add);
+          }
         }
         history.apply(change, timeMillis);
       }
@@ -597,6 +613,7 @@ public final class Ledger {
       case Command.Promote _ -> {
         unpromoted = false;
         rehearsalChangedBaselines = false;
+        droppedByRehearsal.clear();
         forgetClients();
       }
       case Command.SkipTo skip -> {

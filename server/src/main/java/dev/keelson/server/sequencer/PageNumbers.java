@@ -18,9 +18,7 @@ final class PageNumbers {
 
   private static final long HIGHEST_START = 1L << 33;
 
-  /** More pages than the original can plausibly have handed out since its backup. */
-  private static final long MIN_RESTORE_LEAP = 1L << 26;
-
+  private static final long MIN_RESTORE_LEAP = Limits.PAGES_SINCE_BACKUP;
   private static final long MAX_RESTORE_LEAP = 1L << 29;
   private static final long MIN_TERM_LEAP = 1L << 16;
   private static final long MAX_TERM_LEAP = 1L << 20;

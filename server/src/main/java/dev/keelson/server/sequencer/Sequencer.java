@@ -398,6 +398,7 @@ final class Sequencer {
       case Admin.Provision provision -> placer.provision(provision);
       case Admin.BeginRestore begin -> beginRestore(begin);
       case Admin.Promote promote -> promote(promote);
+      case Admin.AmendSource amend -> amendSource(amend);
       case Admin.SkipTo skip -> skipTo(skip.commitNumber());
       case Admin.EndRestore _ -> {
         speculative.log(new Command.Restoring(false));
@@ -460,12 +461,31 @@ final class Sequencer {
     return Reply.DONE;
   }
 
+  private Reply amendSource(Admin.AmendSource amend) {
+    Ledger ledger = speculative.ledger();
+    if (amend.source().isEmpty() || amend.source().length() > SequencerLimits.MAX_SOURCE_CHARS) {
+      return new Refused(Reason.INVALID, "A source must name a backup, and briefly");
+    } else if (ledger.isRestoring() || !ledger.isRehearsal()) {
+      return new Refused(Reason.INVALID, "This database is live, or its restore is unfinished");
+    } else if (!List.of(amend.expected(), amend.source()).contains(ledger.source())) {
+      return otherPromotion();
+    }
+    speculative.log(new Command.RestoreFrom(amend.source()));
+    return Reply.DONE;
+  }
+
+  private static Refused otherPromotion() {
+    return new Refused(Reason.INVALID, "Another `keelson promote` has taken over this rehearsal");
+  }
+
   private Reply promote(Admin.Promote request) {
     Ledger ledger = speculative.ledger();
     if (ledger.isRestoring()) {
       return new Refused(Reason.INVALID, "The restore is unfinished. Run `keelson restore` first");
     } else if (ledger.isRehearsal()) {
-      if (ledger.commitNumber() != request.commitNumber()
+      if (!request.source().isEmpty() && !request.source().equals(ledger.source())) {
+        return otherPromotion();
+      } else if (ledger.commitNumber() != request.commitNumber()
           || (request.sameBaselines() && ledger.rehearsalChangedBaselines())) {
         return new Refused(
             Reason.INVALID,

@@ -59,6 +59,15 @@ class LedgerTest {
     assertIsTrustedAfterEpochs(1_000_000, 120_000);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRehearsalNotesADroppedBaselineBeforeItsUpgradeIsFinished() {
+    ledger.apply(new Command.Upgrade(FormatVersion.V0_5.folderFormat()));
+    ledger.apply(new Command.RestoreFrom("a backup"));
+    ledger.apply(new Command.DropBaseline("approved"));
+    assertThat(ledger.rehearsalChangedBaselines()).isTrue();
+  }
+
   private void assertIsTrustedAfterEpochs(long apart, int count) {
     long first = 5L << 20;
     ledger.apply(new Command.Upgrade(FormatVersion.V0_6.folderFormat()));

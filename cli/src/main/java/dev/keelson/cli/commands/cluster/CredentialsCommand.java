@@ -1,5 +1,6 @@
 package dev.keelson.cli.commands.cluster;
 
+import dev.keelson.cli.backup.NameClashes;
 import dev.keelson.cli.commands.ConnectionOptions;
 import dev.keelson.cli.commands.FolderOption;
 import dev.keelson.cli.commands.Subcommand;
@@ -42,12 +43,16 @@ public final class CredentialsCommand {
 
   private CredentialsCommand() {}
 
-  /** Revokes a name, and notes that in the given folder and in the admin's, if they take notes. */
-  static void revoke(String name, ClientOptions cluster, ClusterFolder folder) throws IOException {
+  /**
+   * Revokes a name, and notes that in the given folder and in the admin's, if they take notes.
+   * Returns the database as it was before.
+   */
+  static Reply.Described revoke(String name, ClientOptions cluster, ClusterFolder folder)
+      throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster)) {
       Reply.Described database = admin.describe();
       admin.revoke(name);
-      List<String> names = Stream.concat(database.revoked().stream(), Stream.of(name)).toList();
+      List<String> names = Stream.concat(NameClashes.toNoteOf(database), Stream.of(name)).toList();
       if (takesNotes(folder, cluster, database)) {
         folder.noteRevoked(names);
       }
@@ -58,6 +63,7 @@ public final class CredentialsCommand {
           home.noteRevoked(names);
         }
       }
+      return database;
     }
   }
 
@@ -180,6 +186,9 @@ public final class CredentialsCommand {
 
           A client's sessions end at once, and its locks within 10 seconds.
 
+          The name is also revoked in the database's rehearsals, at the addresses that the folder
+          has from `init --authority-from`. The command names those that do not answer.
+
           A revoked node loses its vote, and its replicas are rebuilt elsewhere. This is refused
           if a shard or the sequencer would be left without a quorum: start the other nodes, or
           replace this one. It is also refused while only this node has some history, if the
@@ -216,10 +225,13 @@ public final class CredentialsCommand {
             "%s has issued no credentials to %s, so nothing was revoked. Check the spelling. If another copy of the folder issued them, give --unlisted."
                 .formatted(issuer.path(), name));
       }
-      revoke(name, options, issuer);
+      Reply.Described database = revoke(name, options, issuer);
       out().println("Revoked " + name + ".");
       if (!checked) {
         out().println("No list of the issued names was at hand, so check the spelling.");
+      }
+      if (!database.rehearsal()) {
+        Rehearsals.revoke(name, database, options, issuer, out());
       }
       return 0;
     }

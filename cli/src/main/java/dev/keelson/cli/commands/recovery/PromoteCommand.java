@@ -10,6 +10,7 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -40,7 +41,12 @@ import picocli.CommandLine.Option;
         --unreached-are-gone also covers a promoted restore that runs anywhere else.
 
         A node cannot identify itself if it runs 0.4.0 or earlier, has revoked your name, or
-        hangs. Stop it for good, and it counts as out of reach.
+        hangs. Stop it for good, and it counts as out of reach. No option passes over a node
+        that the others still hear.
+
+        It refuses while another restore is being promoted. If that promotion was interrupted,
+        finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
+        it finds the original running.
 
         It takes over the names that the nodes reached have revoked, and revokes the original's
         nodes.
@@ -89,10 +95,7 @@ public final class PromoteCommand extends Subcommand {
     return !live.source().isEmpty()
         && (meant == 0
             || meant == live.identity()
-            || Original.in(live.source()).stream()
-                .map(Original::database)
-                .toList()
-                .contains(meant));
+            || Original.databasesIn(live.source()).contains(meant));
   }
 
   /** Promotes a restored database. It may be repeated. */
@@ -105,7 +108,7 @@ public final class PromoteCommand extends Subcommand {
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       // All that can refuse the promotion comes before the original is retired.
-      RestoredNames.share(cluster, folder, 0);
+      RestoredNames.share(cluster, folder, 0, List.of());
       Reply.Described target = admin.describe();
       if (target.restoring()) {
         throw new CommandException("The restore is unfinished. Run `keelson restore` first.");
@@ -117,18 +120,41 @@ public final class PromoteCommand extends Subcommand {
               "The rehearsal has changed since its restore. Restore into a new cluster, or run"
                   + " `keelson promote --keep-changes` while nothing writes.");
         }
-        new Retirement(cluster, admin, declared, out)
-            .carryOut(addressesIn(folder, cluster), folder);
+        try (PromotionMark mark = new PromotionMark(admin)) {
+          new Retirement(cluster, admin, mark, declared, out)
+              .carryOut(addressesIn(folder, cluster), folder);
+          mark.promote(
+              keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt(),
+              !keepChanges);
+        }
+      } else {
+        checkAlone(target, cluster, folder);
       }
-      admin.promote(
-          keepChanges ? admin.database().read(View::commitNumber) : target.restoredAt(),
-          !keepChanges);
       out.printf(
           "Database %016x %s serves workstations, in place of %s.%n",
           target.identity(),
           target.rehearsal() ? "now" : "was promoted earlier and",
           Original.inWords(target.source()));
-      RestoredNames.share(cluster, folder, 0);
+      RestoredNames.share(cluster, folder, 0, List.of());
+    }
+  }
+
+  /** Fails if a related database is live too. Either may be the newer, so it retires nothing. */
+  private static void checkAlone(Reply.Described live, ClientOptions cluster, ClusterFolder folder)
+      throws IOException {
+    try (AdminClient brief = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE))) {
+      Rivals rivals = new Rivals(brief, cluster, live, addressesIn(folder, cluster));
+      // The original's nodes are revoked by now, so they show only that they run.
+      List<String> others = new ArrayList<>(rivals.runningUnanswered());
+      rivals.reached().stream()
+          .filter(node -> !node.log().rehearsal())
+          .map(Rivals.Reached::address)
+          .forEach(others::add);
+      if (!others.isEmpty()) {
+        throw new CommandException(
+            "Database %016x was promoted earlier, but nodes that may belong to its original or to another promoted restore run at %s. Both databases may take commits, so stop one for good."
+                .formatted(live.identity(), String.join(", ", others)));
+      }
     }
   }
 

@@ -76,7 +76,7 @@ public final class RestoreCommand extends Subcommand {
     } else if (someParts.scope() == BackupFiles.Scope.SOME_PARTS) {
       out().println("All parts are restored.");
     }
-    RestoredNames.share(cluster, folder.get(), restore.highestNode());
+    RestoredNames.share(cluster, folder.get(), restore.highestNode(), restore.revoked());
     if (promote) {
       PromoteCommand.promote(cluster, folder.get(), declared, false, out());
     } else if (result.rehearsal()) {

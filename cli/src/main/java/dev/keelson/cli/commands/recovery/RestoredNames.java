@@ -7,7 +7,9 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Brings together what a restored database and the operator's folders know of names. */
 final class RestoredNames {
@@ -19,8 +21,10 @@ final class RestoredNames {
    * is ruled out.
    *
    * @param highestNode the highest number among the original's nodes, or 0
+   * @param inBackup the names that the original had revoked at the backup, if that is at hand
    */
-  static void share(ClientOptions cluster, ClusterFolder given, int highestNode)
+  static void share(
+      ClientOptions cluster, ClusterFolder given, int highestNode, List<String> inBackup)
       throws IOException {
     Path own = cluster.credentials();
     if (own == null) {
@@ -28,13 +32,16 @@ final class RestoredNames {
     }
     try (AdminClient admin = AdminClient.connect(cluster).ofEitherKind().inOneDatabase()) {
       NameClashes.toRevokeFrom(given, admin.describe(), own).forEach(admin::revoke);
+      Set<String> revoked = new HashSet<>(inBackup);
       if (given.hasIssued(own)) {
+        revoked.addAll(given.revoked());
         highestNode = Math.max(highestNode, given.highestNode());
       }
       Reply.Described database = admin.describe();
-      for (ClusterFolder one : List.of(given, ClusterFolder.around(own))) {
-        if (one.hasIssued(own) && one.isFor(database.identity())) {
-          one.noteRevoked(database.revoked());
+      NameClashes.toNoteOf(database).forEach(revoked::add);
+      for (ClusterFolder one : given.issuersOf(own)) {
+        if (one.isFor(database.identity())) {
+          one.noteRevoked(database.revoked().stream().filter(revoked::contains).toList());
           one.noteNodesTaken(highestNode);
         }
       }

@@ -15,6 +15,7 @@ import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -37,20 +38,32 @@ final class Retirement {
   private static final Comparator<Reached> ORDER =
       Comparator.comparing(Retirement::canBeSuspended).thenComparing(node -> !node.log().leads());
 
+  /** Longer than a node counts as heard after it has stopped. */
+  private static final Duration FALLING_SILENT = Duration.ofSeconds(10);
+
   private final ClientOptions cluster;
+  private final PromotionMark mark;
   private final AdminClient rehearsal;
   private final Reply.Described successor;
   private final PromotionOptions declared;
   private final PrintWriter out;
 
+  /** The addresses at which this run has suspended a node. */
+  private final Set<String> suspended = new LinkedHashSet<>();
+
   /** The addresses at which a failure resumes a node. None, once any node may have retired. */
   private final Set<String> toResume = new LinkedHashSet<>();
 
   Retirement(
-      ClientOptions cluster, AdminClient rehearsal, PromotionOptions declared, PrintWriter out) {
+      ClientOptions cluster,
+      AdminClient rehearsal,
+      PromotionMark mark,
+      PromotionOptions declared,
+      PrintWriter out) {
     // A rehearsal's client would refuse the original's nodes once the rehearsal has revoked them.
     this.cluster = cluster.withRehearsal(false);
     this.rehearsal = rehearsal;
+    this.mark = mark;
     this.declared = declared;
     this.out = out;
     successor = rehearsal.describe();
@@ -73,10 +86,21 @@ final class Retirement {
                   brief,
                   cluster,
                   successor,
-                  Stream.concat(hints.stream(), toResume.stream()).toList());
+                  Stream.concat(hints.stream(), suspended.stream()).toList());
+          // An interrupted run may have suspended them. Any that it has retired are missing.
+          if (rivals.missing().isEmpty() || !mark.mayHaveRetired()) {
+            rivals.reached().stream()
+                .filter(Retirement::canBeSuspended)
+                .forEach(node -> toResume.add(node.address()));
+          }
           check(rivals);
+          checkWord(rivals);
         } while (suspendAny(rivals, patient));
         shutOut(rivals, folder);
+        Siblings siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
+        siblings.followWith(rehearsal);
+        Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
+        mark.noteReplaced(Stream.concat(running, siblings.databases()).toList());
         retireAll(rivals, patient);
       } finally {
         toResume.forEach(address -> resume(address, brief));
@@ -88,12 +112,21 @@ final class Retirement {
 
   private void check(Rivals rivals) {
     List<String> ahead = rivals.ahead();
-    List<String> baselines = rivals.baselinesBeyond(rehearsal.baselines());
+    // What the rehearsal has dropped is among the changes that the operator keeps.
+    List<String> baselines =
+        rivals.baselinesBeyond(
+            Stream.concat(rehearsal.baselines().stream(), successor.droppedBaselines().stream())
+                .toList());
     Set<String> missing = rivals.missing();
     List<String> running = rivals.runningUnanswered();
-    Set<String> vanished = new LinkedHashSet<>(toResume);
+    Set<String> vanished = new LinkedHashSet<>(suspended);
     rivals.reached().forEach(node -> vanished.remove(node.address()));
     List<String> objections = new ArrayList<>();
+    if (!rivals.beingPromoted().isEmpty()) {
+      objections.add(
+          "Another restore is being promoted at %s. If that promotion was interrupted, finish it or stop those nodes."
+              .formatted(String.join(", ", rivals.beingPromoted())));
+    }
     if (!running.isEmpty()) {
       objections.add(
           "These nodes run, may belong to the original, and cannot be retired: %s. Stop them for good, and then give --unreached-are-gone."
@@ -124,6 +157,25 @@ final class Retirement {
     }
   }
 
+  /** Refuses the operator's word for a node that its peers still hear. */
+  private static void checkWord(Rivals rivals) {
+    if (rivals.missing().isEmpty()) {
+      return;
+    }
+    List<String> heard;
+    try {
+      heard = Waiting.poll(FALLING_SILENT, rivals::askWhoIsHeard, List::isEmpty);
+    } catch (KeelsonException e) {
+      throw new CommandException(REFUSED + e.getMessage() + ". Run the command again.");
+    }
+    if (!heard.isEmpty()) {
+      throw new CommandException(
+          REFUSED
+              + "These nodes run, since other nodes hear them: %s. Run the command from a machine that reaches them, or stop them for good."
+                  .formatted(String.join(", ", heard)));
+    }
+  }
+
   private static boolean canBeSuspended(Reached node) {
     return node.log().details() != null;
   }
@@ -132,7 +184,8 @@ final class Retirement {
   private boolean suspendAny(Rivals rivals, AdminClient admin) {
     boolean any = false;
     for (Reached node : rivals.reached()) {
-      if (canBeSuspended(node) && toResume.add(node.address())) {
+      if (canBeSuspended(node) && suspended.add(node.address())) {
+        toResume.add(node.address());
         any = true;
         try {
           admin.suspend(node.address(), node.log().identity(), successor.identity());

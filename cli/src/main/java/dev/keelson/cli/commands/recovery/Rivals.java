@@ -1,9 +1,12 @@
 package dev.keelson.cli.commands.recovery;
 
 import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.deploy.PromotedRestore;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
@@ -139,7 +142,9 @@ final class Rivals {
     try (AdminClient session = AdminClient.connect(options).ofEitherKind()) {
       List<Reply.Baselines.Entry> baselines = session.baselines();
       Reply.Described ledger = session.describe();
-      return Optional.of(new Reply.OwnLog.Details(ledger.epochs(), baselines, ledger.revoked()));
+      return Optional.of(
+          new Reply.OwnLog.Details(
+              ledger.epochs(), baselines, ledger.revoked(), ledger.nextPages()));
     } catch (KeelsonException noQuorum) {
       return Optional.empty();
     }
@@ -188,10 +193,64 @@ final class Rivals {
   }
 
   private boolean isRival(Reply.OwnLog database) {
-    return isOriginal(database.identity())
-        || (database.identity() != successor
-            && !database.rehearsal()
-            && Original.in(database.source()).stream().anyMatch(one -> isOriginal(one.database())));
+    return isOriginal(database.identity()) || (!database.rehearsal() && isSibling(database));
+  }
+
+  private boolean isSibling(Reply.OwnLog database) {
+    return isSibling(database.identity(), Original.databasesIn(database.source()));
+  }
+
+  /** Whether a database with these originals shares one with the rehearsal, and is not one. */
+  boolean isSibling(long database, List<Long> itsOriginals) {
+    return database != successor
+        && !isOriginal(database)
+        && itsOriginals.stream().anyMatch(this::isOriginal);
+  }
+
+  /** The addresses of related rehearsals that bear a {@link PromotionMark}. */
+  List<String> beingPromoted() {
+    return findings.values().stream()
+        .filter(
+            finding ->
+                finding instanceof Reached(_, Reply.OwnLog log)
+                    && log.rehearsal()
+                    && (isOriginal(log.identity()) || isSibling(log))
+                    && Original.promotionNotesIn(log.source()).run() != 0)
+        .map(Finding::address)
+        .toList();
+  }
+
+  /** Each node's account of its database. */
+  List<PromotedRestore> asRestores() {
+    return rivals.stream()
+        .map(
+            node ->
+                new PromotedRestore(
+                    node.log().identity(),
+                    Original.databasesIn(node.log().source()),
+                    detailsOf(node).map(Reply.OwnLog.Details::nextPages).orElse(List.of())))
+        .toList();
+  }
+
+  /**
+   * The addresses of the members that were not reached, but that a reached node has heard in the
+   * last seconds. It asks anew at each call, and throws if a node does not say.
+   */
+  List<String> askWhoIsHeard() {
+    Set<String> heard = new LinkedHashSet<>();
+    for (Reached node : rivals) {
+      String name = Credentials.Subject.ofNode(node.log().node()).name();
+      Reply.OwnLog.Details own = node.log().details();
+      if (own != null && own.revoked().contains(name)) {
+        continue; // It hears nobody, and shows no status.
+      }
+      NodeStatus status = admin.status(node.address());
+      status.members().stream()
+          .filter(member -> !status.standing().unheard().contains(member.node()))
+          .filter(member -> !hasRival(node.log().identity(), member.node()))
+          .forEach(member -> heard.add(member.address()));
+    }
+    return List.copyOf(heard);
   }
 
   boolean isOriginal(long database) {

@@ -39,6 +39,8 @@ final class IdentityProbe implements Platform.Listener {
   public void onAnswer(Answer answer) {
     if (answer.reply() instanceof Reply.Status reply) {
       end(reply.status().identity());
+    } else if (answer.reply() instanceof Reply.Refused) {
+      end(0);
     }
   }
 

@@ -1,0 +1,49 @@
+package dev.keelson.cli.backup;
+
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What {@code promote} notes in a rehearsal's source.
+ *
+ * @param run a random number of the run that is under way or was killed, or 0
+ * @param replaced the databases that it takes the place of. Its nodes have a revoked client erase a
+ *     cache of any database that the source names, and so of these
+ */
+public record PromotionNotes(long run, List<Long> replaced) {
+  static final Pattern NOTE =
+      Pattern.compile(" \\[(promotion|replaces database) (\\p{XDigit}{16})]");
+
+  static PromotionNotes in(String text) {
+    return new PromotionNotes(
+        numbers("promotion", text).findFirst().orElse(0L),
+        numbers("replaces database", text).toList());
+  }
+
+  private static Stream<Long> numbers(String kind, String text) {
+    return NOTE.matcher(text)
+        .results()
+        .filter(note -> note.group(1).equals(kind))
+        .map(note -> HexFormat.fromHexDigitsToLong(note.group(2)));
+  }
+
+  public PromotionNotes withRun(long other) {
+    return new PromotionNotes(other, replaced);
+  }
+
+  public PromotionNotes replacing(Collection<Long> more) {
+    return new PromotionNotes(
+        run, Stream.concat(replaced.stream(), more.stream()).distinct().toList());
+  }
+
+  String text() {
+    return (run == 0 ? "" : " [promotion %016x]".formatted(run))
+        + replaced.stream()
+            .map(" [replaces database %016x]"::formatted)
+            .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keelson.cli.commands.cluster;
+
+import static dev.keelson.cli.console.Printable.printable;
+
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
+import dev.keelson.server.node.health.StatusPoll;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a live database's revocation on to its rehearsals, which hear nothing from it. */
+final class Rehearsals {
+  private record Probe(String address, Reply.@Nullable OwnLog log) {}
+
+  private Rehearsals() {}
+
+  /** Asks where the folders know of related clusters. It fails if a rehearsal keeps the name. */
+  static void revoke(
+      String name,
+      Reply.Described live,
+      ClientOptions cluster,
+      ClusterFolder given,
+      PrintWriter out)
+      throws IOException {
+    Set<String> addresses = new LinkedHashSet<>();
+    for (ClusterFolder folder : given.issuersOf(cluster.credentials())) {
+      addresses.addAll(folder.kinsAddresses());
+    }
+    live.gateways().forEach(addresses::remove);
+    List<Long> lineage = new ArrayList<>(Original.databasesIn(live.source()));
+    lineage.add(live.identity());
+    // A rehearsal's client does not go by the live cluster's list of revoked nodes.
+    ClientOptions options = cluster.withRehearsal(true);
+    List<String> silent = new ArrayList<>();
+    Map<Long, List<String>> rehearsals = new LinkedHashMap<>();
+    try (AdminClient admin = AdminClient.connect(options.withTimeout(StatusPoll.PATIENCE))) {
+      for (Probe probe : StatusPoll.askAll(addresses.stream(), one -> probe(one, admin))) {
+        Reply.OwnLog log = probe.log();
+        if (log == null) {
+          silent.add(probe.address());
+        } else if (log.rehearsal()
+            && !Collections.disjoint(lineage, Original.databasesIn(log.source()))) {
+          rehearsals.computeIfAbsent(log.identity(), _ -> new ArrayList<>()).add(probe.address());
+        }
+      }
+    }
+    if (!silent.isEmpty()) {
+      out.printf(
+          "No answer came from %s. If a rehearsal is kept there, revoke the name in it too.%n",
+          printable(String.join(", ", silent)));
+    }
+    List<String> failures = new ArrayList<>();
+    for (List<String> nodes : rehearsals.values()) {
+      String where = String.join(", ", nodes);
+      try (AdminClient rehearsal = AdminClient.connect(at(nodes, options))) {
+        if (ClusterFolder.nodeNumbers(Stream.of(name))
+            .anyMatch(rehearsal.describe().nodes()::contains)) {
+          failures.add(where + " (one of its own nodes has that name)");
+          continue;
+        }
+        rehearsal.revoke(name);
+        out.printf("Revoked it in the rehearsal at %s too.%n", printable(where));
+      } catch (KeelsonException | IllegalArgumentException e) {
+        failures.add("%s (%s)".formatted(where, e.getMessage()));
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new CommandException(
+          "The name may still use the rehearsal at %s. Revoke it there with --rehearsal."
+              .formatted(String.join("; ", failures)));
+    }
+  }
+
+  private static Probe probe(String address, AdminClient admin) {
+    try {
+      return new Probe(address, admin.describe(address, () -> {}));
+    } catch (KeelsonException e) {
+      return new Probe(address, null);
+    }
+  }
+
+  private static ClientOptions at(List<String> nodes, ClientOptions like) {
+    return ClientOptions.of(nodes.toArray(String[]::new))
+        .withCredentials(like.credentials())
+        .withTimeout(like.timeout())
+        .withRehearsal(true);
+  }
+}

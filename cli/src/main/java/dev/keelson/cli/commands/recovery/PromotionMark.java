@@ -1,0 +1,71 @@
+package dev.keelson.cli.commands.recovery;
+
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.backup.PromotionNotes;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.KeelsonException;
+import dev.keelson.client.internal.AdminClient;
+import java.util.Collection;
+
+/**
+ * Shows in a rehearsal's ledger that one run of {@code promote} is at work on it. A run places its
+ * mark before it searches, stops at any related rehearsal's mark, and promotes only if its own is
+ * still there. So of two runs that reach each other's rehearsals, at least one sees the other.
+ *
+ * <p>A rehearsal whose cluster version is before 0.6 takes no mark.
+ */
+final class PromotionMark implements AutoCloseable {
+  private final AdminClient rehearsal;
+  private final boolean takesNotes;
+
+  /** The rehearsal's source, as this run has left it. */
+  private String source;
+
+  private boolean promoted;
+
+  /** Places it, in place of that of any earlier run. */
+  PromotionMark(AdminClient rehearsal) {
+    this.rehearsal = rehearsal;
+    takesNotes = rehearsal.canAmendSource();
+    source = rehearsal.describe().source();
+    write(notes().withRun(ClusterFolder.newIdentity()));
+  }
+
+  /** Whether this run or an earlier one may have begun to retire nodes. */
+  boolean mayHaveRetired() {
+    return !takesNotes || !notes().replaced().isEmpty();
+  }
+
+  /** Call it before the first node is retired. */
+  void noteReplaced(Collection<Long> databases) {
+    write(notes().replacing(databases));
+  }
+
+  void promote(long commitNumber, boolean sameBaselines) {
+    rehearsal.promote(commitNumber, sameBaselines, source);
+    promoted = true;
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (!promoted) {
+        write(notes().withRun(0));
+      }
+    } catch (KeelsonException | IllegalArgumentException e) {
+      // Another run has taken over, or the mark stays as that of a killed run does.
+    }
+  }
+
+  private PromotionNotes notes() {
+    return Original.promotionNotesIn(source);
+  }
+
+  private void write(PromotionNotes notes) {
+    if (takesNotes) {
+      String amended = Original.withPromotionNotes(source, notes);
+      rehearsal.amendSource(source, amended);
+      source = amended;
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keelson.cli.deploy;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a later restore of the same original must know of a promoted one.
+ *
+ * @param originals the databases that it came from
+ * @param nextPages by shard, the first page that it had not handed out
+ */
+public record PromotedRestore(long database, List<Long> originals, List<Long> nextPages) {
+  /** It ends in a full stop, so that a torn one is passed over. */
+  private static final Pattern LINE =
+      Pattern.compile(
+          "database (\\p{XDigit}{16}) from ([\\p{XDigit},]*) pages ([\\p{XDigit},]*)\\.");
+
+  private static final Pattern NUMBER = Pattern.compile("\\p{XDigit}{1,16}");
+
+  static Stream<PromotedRestore> in(String line) {
+    return LINE.matcher(line)
+        .results()
+        .map(
+            found ->
+                new PromotedRestore(
+                    HexFormat.fromHexDigitsToLong(found.group(1)),
+                    split(found.group(2)),
+                    split(found.group(3))));
+  }
+
+  String toLine() {
+    return "database %016x from %s pages %s.".formatted(database, join(originals), join(nextPages));
+  }
+
+  private static List<Long> split(String numbers) {
+    return NUMBER
+        .matcher(numbers)
+        .results()
+        .map(found -> HexFormat.fromHexDigitsToLong(found.group()))
+        .toList();
+  }
+
+  private static String join(List<Long> numbers) {
+    return numbers.stream().map(Long::toHexString).collect(Collectors.joining(","));
+  }
+}

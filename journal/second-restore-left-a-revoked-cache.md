@@ -1,0 +1,13 @@
+# A second restore left a revoked cache
+
+**Found by** an independent model tester. It came from [an earlier fix](another-database-erased-a-cache-file.md).
+
+**How it showed.** A promoted restore was replaced by another of the same original. A revoked laptop that had last worked with the first was told so, and kept its cache file.
+
+**Cause.** A database named only itself and its originals as those whose caches must go.
+
+**Fix.** `promote` notes each promotion in the cluster's folder and those that its authority came through. It also notes in the rehearsal's source the siblings that it finds there or running (`Siblings`). Nodes name every database in the source, and backups pass it on. Erasing whenever two databases share an original was not built: a cache file does not know its database's originals.
+
+**Cost and limits.** One more file, `authority/promoted`. A sibling that is stopped, and that 0.5.0 or an unrelated copy of the folder promoted, is not named. Nor is any by a rehearsal whose cluster version is 0.5.
+
+**Test.** `PromotionGapsTest.aRestoreErasesARevokedCacheOfTheRestoreThatItReplaced`.
