@@ -11,3 +11,5 @@ The model demands each clash that it can derive by value, and allows others only
 Further runs, and the threads, also add to sums and read them, half of which are spread. It has no restore, and creates no objects. `RestoredAlternativesTest` and `RedoModelTest` cover those.
 
 **What else it found.** One of the fixes left a merge without a base, when the edit had replaced the present version. Its other failures were the model's: removing an absent key is no change, and a save that writes nothing shows nothing.
+
+**More seeds.** Of 420 runs one failed (an alternative, seed 63), by the model's fault: it did not count what an earlier edit had read as a source of a merge's base. With that added, seeds 63 to 102 pass in each home.

@@ -461,10 +461,19 @@ class SessionModelTest {
     if (!first.wasContested) {
       assertThat(base).isEqualTo(read);
     }
+    List<Part> seen = new ArrayList<>();
+    for (Made made : edits.subList(0, edits.indexOf(first) + 1)) {
+      if (item.equals(made.resolves)) {
+        seen.clear();
+      }
+      if (made.reads.get(item) instanceof Part part) {
+        seen.add(part);
+      }
+    }
     for (var field : List.<Function<Part, Object>>of(Part::mark, Part::span)) {
       Object value = field.apply(Objects.requireNonNull(base));
       List<Object> sources =
-          Stream.concat(first.outdated.stream(), Stream.of(read)).map(field).distinct().toList();
+          Stream.concat(first.outdated.stream(), seen.stream()).map(field).distinct().toList();
       if (sources.contains(field.apply(mine))) {
         assertThat(value).isEqualTo(field.apply(mine));
       } else if (!sources.equals(List.of(field.apply(theirs)))) {
