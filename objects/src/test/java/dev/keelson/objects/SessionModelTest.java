@@ -23,12 +23,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -38,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Runs a session beside a colleague, against a plain map. Every display must show the map with the
  * edits laid over it. A save must change just what the edits wrote, and pass only if they rest on
- * nothing stale or unseen that the user has not resolved.
+ * nothing stale or unseen that the user has not resolved. {@link RedoModelTest} has the edits that
+ * create objects.
  */
 class SessionModelTest {
   enum Home {
@@ -51,9 +54,13 @@ class SessionModelTest {
   private static final class Made {
     final Map<Item, Object> reads = new HashMap<>();
     final Map<Item, Object> writes = new HashMap<>();
+    final Map<Item, Long> added = new HashMap<>();
 
     /** The items whose committed values it replaced, although the display had shown others. */
     final Set<Item> unseen = new HashSet<>();
+
+    /** The parts that the display had shown in their place. */
+    final List<Part> outdated = new ArrayList<>();
 
     @Nullable Item resolves;
     boolean hasBody;
@@ -82,6 +89,7 @@ class SessionModelTest {
   private final List<Made> edits = new ArrayList<>();
   private ObjectEditingSession session = ann.edit();
   private boolean hasForgotten;
+  private boolean usesSums;
 
   // The last commit that changed an item, and the values before it.
   private long lastCommit;
@@ -90,6 +98,20 @@ class SessionModelTest {
   static Stream<Arguments> runs() {
     return Stream.of(Home.values())
         .flatMap(home -> IntStream.range(0, SEEDS).mapToObj(seed -> Arguments.of(home, seed)));
+  }
+
+  @BeforeAll
+  static void spreadHalfOfTheSums() {
+    try (Keelson other = Keelson.of(DATABASE.connect())) {
+      YARD.sums.subList(0, 2).forEach(sum -> ShipModel.spread(sum, BOB, other));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("runs")
+  void aSessionWithSumsKeepsToTheModel(Home home, int seed, @TempDir Path folder) {
+    usesSums = true;
+    aSessionKeepsToTheModel(home, -1 - seed, folder);
   }
 
   @ParameterizedTest
@@ -107,6 +129,10 @@ class SessionModelTest {
             };
     reopen(home, open);
     for (int step = 0; step < STEPS; step++) {
+      if (usesSums && random.nextInt(4) == 0) {
+        useSum();
+        continue;
+      }
       switch (random.nextInt(20)) {
         case 0, 1, 2, 3, 4 -> edit();
         case 5, 6, 7 -> display();
@@ -137,7 +163,7 @@ class SessionModelTest {
   @ValueSource(booleans = {false, true})
   void eachDisplayShowsOneStateWhileOtherThreadsEditAndSave(boolean hasFile, @TempDir Path folder) {
     session = hasFile ? ann.edit(folder.resolve("ann.work")) : session;
-    // Each edit gives a root and a key one value, and moves a part.
+    // Each edit gives a root, a key and a sum one value, and moves a part.
     BiConsumer<Integer, Random> edit =
         (n, own) -> {
           Object target = YARD.newValue(new Item(Kind.ROOT, n), own);
@@ -150,9 +176,16 @@ class SessionModelTest {
                   target,
                   part,
                   YARD.newValue(part, own));
-          session.write("move", tx -> writes.forEach((item, value) -> YARD.write(tx, item, value)));
+          Sum sum = YARD.sums.get(n);
+          session.write(
+              "move",
+              tx -> {
+                writes.forEach((item, value) -> YARD.write(tx, item, value));
+                sum.add(tx, (long) target - sum.get(tx));
+              });
           synchronized (committed) {
             committed.putAll(writes);
+            committed.put(new Item(Kind.SUM, n), target);
           }
         };
     IntStream.range(0, SessionYard.ITEMS_A_KIND).forEach(n -> edit.accept(n, random));
@@ -178,7 +211,10 @@ class SessionModelTest {
       assertAgrees(seen, seen);
       SessionYard.itemsOf(Kind.ROOT)
           .forEach(
-              root -> assertThat(seen.get(root)).isEqualTo(seen.get(new Item(Kind.KEY, root.n()))));
+              root ->
+                  assertThat(seen.get(root))
+                      .isEqualTo(seen.get(new Item(Kind.KEY, root.n())))
+                      .isEqualTo(seen.get(new Item(Kind.SUM, root.n()))));
     } while (!editing.isDone());
     editing.join();
     session.save();
@@ -210,6 +246,7 @@ class SessionModelTest {
         tx -> {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
+          made.outdated.clear();
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -222,8 +259,43 @@ class SessionModelTest {
         && shown.containsKey(written)
         && !shown.get(written).equals(committed.get(written))) {
       made.unseen.add(written);
+      if (shown.get(written) instanceof Part part) {
+        made.outdated.add(part);
+      }
     }
     edits.add(made);
+  }
+
+  private void useSum() {
+    Item item = new Item(Kind.SUM, random.nextInt(SessionYard.ITEMS_A_KIND));
+    Sum sum = YARD.sums.get(item.n());
+    long amount = random.nextInt(1, 1000);
+    Made made = new Made();
+    made.hasBody = true;
+    switch (random.nextInt(3)) {
+      case 0 -> {
+        long total = (long) SessionYard.valueIn(committed, item) + amount;
+        onCommit(BOB.write(tx -> sum.add(tx, amount)), Map.of(item, total));
+        contest(item);
+      }
+      case 1 -> {
+        session.write("add", tx -> sum.add(tx, amount));
+        made.added.put(item, amount);
+        edits.add(made);
+      }
+      default -> {
+        session.write("read", tx -> made.reads.put(item, sum.get(tx)));
+        assertAgrees(made.reads, after(edits.size()));
+        edits.add(made);
+      }
+    }
+    if (random.nextBoolean()) {
+      assertAgrees(Map.of(item, session.read(sum::get)), after(edits.size()));
+    }
+  }
+
+  private static void add(Map<Item, Object> model, Item sum, long amount) {
+    model.put(sum, (long) SessionYard.valueIn(model, sum) + amount);
   }
 
   private void display() {
@@ -283,7 +355,7 @@ class SessionModelTest {
     Object mine = SessionYard.valueIn(after(edits.size()), item);
     Object theirs = SessionYard.valueIn(committed, item);
     Object merged =
-        item.kind() == Kind.FOUND
+        !WRITABLE.contains(item.kind())
             ? theirs
             : List.of(mine, theirs, YARD.newValue(item, random)).get(random.nextInt(3));
     if (merged instanceof Part part) {
@@ -292,10 +364,10 @@ class SessionModelTest {
           Part.class,
           (base, own, other) -> {
             assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
-            checkBase(item, base, (Part) mine);
+            checkBase(item, base, (Part) mine, (Part) theirs);
             return part;
           });
-    } else if (item.kind() == Kind.FOUND || merged.equals(mine)) {
+    } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {
       session.keepMine(clash);
     } else {
       session
@@ -372,26 +444,42 @@ class SessionModelTest {
     return items;
   }
 
-  /** Every body reads what it writes, so the base is what the first of them read. */
-  private void checkBase(Item item, @Nullable Part base, Part mine) {
-    edits.stream()
-        .filter(made -> made.writes.containsKey(item))
-        .reduce((first, later) -> later.resolves == null ? first : later)
-        .ifPresent(
-            first -> {
-              Part read = (Part) SessionYard.valueIn(first.reads, item);
-              // Moving a part back to where it was displayed looks like a write from the display.
-              boolean mayBeUnknown = first.wasContested && !mine.span().equals(read.span());
-              if (base != null || !mayBeUnknown) {
-                assertThat(base).isEqualTo(read);
-              }
-            });
+  /**
+   * Every body reads what it writes, so the base is what the first of them read, unless the session
+   * has also seen an earlier value.
+   */
+  private void checkBase(Item item, @Nullable Part base, Part mine, Part theirs) {
+    Made first =
+        edits.stream()
+            .filter(made -> made.writes.containsKey(item))
+            .reduce((earlier, later) -> later.resolves == null ? earlier : later)
+            .orElse(null);
+    if (first == null) {
+      return;
+    }
+    Part read = (Part) SessionYard.valueIn(first.reads, item);
+    if (!first.wasContested) {
+      assertThat(base).isEqualTo(read);
+    }
+    for (var field : List.<Function<Part, Object>>of(Part::mark, Part::span)) {
+      Object value = field.apply(Objects.requireNonNull(base));
+      List<Object> sources =
+          Stream.concat(first.outdated.stream(), Stream.of(read)).map(field).distinct().toList();
+      if (sources.contains(field.apply(mine))) {
+        assertThat(value).isEqualTo(field.apply(mine));
+      } else if (!sources.equals(List.of(field.apply(theirs)))) {
+        assertThat(value).isNotEqualTo(field.apply(theirs));
+      }
+    }
   }
 
   /** The database with the first so many edits laid over it. */
   private Map<Item, Object> after(int count) {
     Map<Item, Object> model = new HashMap<>(committed);
-    edits.subList(0, count).forEach(made -> model.putAll(made.writes));
+    for (Made made : edits.subList(0, count)) {
+      model.putAll(made.writes);
+      made.added.forEach((sum, amount) -> add(model, sum, amount));
+    }
     return model;
   }
 

@@ -20,7 +20,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +50,6 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   private static final int MAX_CONFLICTS = 4096;
 
-  /** How soon after the answer that failed a read its rerun must end, to commit on that one. */
-  private static final long RECENT_INDEX_NANOS = 100_000_000;
-
   final PageMasks reads = cache.takeReadSet();
 
   /** Its call's place among those that run, if it has one of its own. */
@@ -60,6 +57,9 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   /** Is given the id of each commit before that is sent. */
   @Nullable Consumer<String> beforeCommit;
+
+  /** Frees a commit's lane once the caller has the outcome, which the lane's next commit erases. */
+  Executor onceAnswered = Runnable::run;
 
   /** The newer versions that are known to have replaced what was read. */
   final List<Version> conflicts = new ArrayList<>();
@@ -81,8 +81,8 @@ public class Attempt extends OnlineView implements Job.InHistory {
   /** A number that covers every commit acknowledged before the caller's call began (I3). */
   private long present;
 
-  /** When a read index came that was asked for once this run's body, or the last's, had ended. */
-  private OptionalLong commitAnsweredNanos = OptionalLong.empty();
+  /** Whether a read index came that was asked for once this run's body had ended. */
+  private boolean isCommitAnswered;
 
   /** A read index that was asked for after this call will do. */
   private long afterCall = Request.Sync.NOW;
@@ -204,7 +204,6 @@ public class Attempt extends OnlineView implements Job.InHistory {
    */
   final void beLastAfter(Attempt earlier) {
     mayRunAgain = false;
-    commitAnsweredNanos = earlier.commitAnsweredNanos;
     if (earlier.interrupted) {
       pinned = true;
       announcePin();
@@ -269,6 +268,10 @@ public class Attempt extends OnlineView implements Job.InHistory {
     return cache;
   }
 
+  public final boolean isInHistoryOf(Attempt other) {
+    return cache.equals(other.cache);
+  }
+
   /** The first of the hot objects read, or 0. */
   final long firstHotRead() {
     return firstHotRead;
@@ -310,8 +313,9 @@ public class Attempt extends OnlineView implements Job.InHistory {
   }
 
   /** For a body in another process, which may outlive this one and then needs the id. */
-  public final void tellBeforeCommit(Consumer<String> listener) {
+  public final void tellBeforeCommit(Consumer<String> listener, Executor onceAnswered) {
     beforeCommit = listener;
+    this.onceAnswered = onceAnswered;
   }
 
   /** For a body that is known to be waiting, and so need not keep other calls from starting. */
@@ -335,16 +339,11 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   /**
    * Tells whether a {@code read} whose body has ended stands. Either way a server has answered a
-   * request made after the body ended, or for a short rerun after its first run did (promise 4).
+   * request made after the body ended (promise 4).
    */
   final boolean commitReadOnly() {
     if (isConfirmed()) {
-      boolean isAnswered =
-          commitAnsweredNanos.isPresent()
-              && endedNanos() - commitAnsweredNanos.getAsLong() <= RECENT_INDEX_NANOS
-              && session.isOpen()
-              && !cache.isVoid();
-      if (!isAnswered) {
+      if (!isCommitAnswered || cache.isVoid()) {
         fetcher.refresh(cache, 0, deadline()); // It has its place in the order already.
       }
     } else if (!confirm()) {
@@ -639,9 +638,7 @@ public class Attempt extends OnlineView implements Job.InHistory {
 
   private void onReadIndex(long number) {
     present = Math.min(present, number);
-    if (hasEnded()) {
-      commitAnsweredNanos = OptionalLong.of(session.platform.nanoTime());
-    }
+    isCommitAnswered |= hasEnded();
   }
 
   /** Takes the lock, since the reading may have ended. Returns the slots that it could judge. */

@@ -4,7 +4,10 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Since;
 import dev.keelson.protocol.Write;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * steps. A change to any of these records needs a new format in {@link StepCodec}.
  *
  * @param basis the commits that the database's history must contain for the edits to fit it
+ * @param origin the identity of the earliest database that restores have led from to that one, or 0
+ *     if it is not known
  * @param clears whether all earlier edits are gone
  * @param dropped the serial numbers of edits that are gone
  * @param edits each replaces the one with its serial number, or else comes last
@@ -24,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
 public record Step(
     List<Position> basis,
+    @Since(FormatVersion.V0_6) long origin,
     boolean clears,
     long[] dropped,
     List<Edit> edits,
@@ -120,13 +126,15 @@ public record Step(
   /**
    * What only a stored edit needs.
    *
-   * @param seal an unused id that a save of this edit uses up, from whichever copy of the file; or
-   *     0
+   * @param seal the object in which a save records this edit, from whichever copy of the file; or 0
+   * @param run a random number that a session chooses anew after its opening and after each save; 0
+   *     in release 0.5.0
    * @param bases the committed values that it is the first to replace, in order of id
-   * @param digests in an alternative, one for the value of each object that was read
+   * @param digests one for the value of each object that was read. A file of 0.5.0 has none.
    */
-  public record Evidence(long seal, List<Write> bases, long[] digests) {
-    public static final Evidence NONE = new Evidence(0, List.of(), new long[0]);
+  public record Evidence(
+      long seal, @Since(FormatVersion.V0_6) long run, List<Write> bases, long[] digests) {
+    public static final Evidence NONE = new Evidence(0, 0, List.of(), new long[0]);
   }
 
   /** What an edit read and changed of one index. */
@@ -165,9 +173,26 @@ public record Step(
       boolean isForgotten,
       @Since(FormatVersion.V0_6) @Nullable Range occupied) {}
 
+  /** Changes a session's edits, which are in order and by serial number, as this step does. */
+  public <T> void applyTo(Map<Long, T> session, Function<Edit, T> convert) {
+    if (clears) {
+      session.clear();
+    }
+    Arrays.stream(dropped).forEach(session::remove);
+    edits.forEach(edit -> session.put(edit.serial, convert.apply(edit)));
+  }
+
+  /** One that holds just these edits, with version numbers that count for nothing. */
+  static Step of(List<Edit> edits) {
+    return new Step(
+            List.of(), 0, true, new long[0], edits, ObjectSet.EMPTY, 0, 0, null, Shown.NOTHING)
+        .ofNoDatabase();
+  }
+
   /** The same, with version numbers that count for nothing in any database. */
   Step ofNoDatabase() {
     List<Position> nowhere = List.of(new Position(0, 0, 0));
-    return new Step(nowhere, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
+    return new Step(
+        nowhere, origin, clears, dropped, edits, abandoned, sparePage, spareEnd, saving, shown);
   }
 }

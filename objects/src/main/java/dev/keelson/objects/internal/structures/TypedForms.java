@@ -14,12 +14,14 @@ import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Tells the client library how indexes and sums are stored. */
 public final class TypedForms implements TableForms {
@@ -60,8 +62,19 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
-  public void forEachPlace(byte[] value, LongPredicate isTarget, BiConsumer<Long, Object> told) {
-    DocumentPaths.forEachPlace(value, isTarget, told);
+  public void forEachPlace(byte[] value, LongPredicate isNew, BiConsumer<Long, Object> told) {
+    DocumentPaths.forEachPlace(value, isNew, told);
+  }
+
+  @Override
+  public void forEachList(
+      byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told) {
+    DocumentPaths.forEachList(value, isNew, told);
+  }
+
+  @Override
+  public Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs) {
+    return DocumentBase.of(sources, mine, theirs);
   }
 
   @Override
@@ -108,7 +121,8 @@ public final class TypedForms implements TableForms {
 
   @Override
   public byte[] relink(byte[] value, LongUnaryOperator ids) {
-    if (LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
+    if (!Membership.isInternal(value)
+        && LongStream.of(references(value)).allMatch(id -> ids.applyAsLong(id) == id)) {
       return value;
     } else if (ForeignCbor.firstLoss(value) instanceof Loss loss) {
       throw new WrongTypeException("Cannot copy a " + storedType(value) + ": " + loss.explain());
