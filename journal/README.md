@@ -578,18 +578,27 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
 - [An object that every commit changed ceased to count as hot](a-hot-object-on-a-busy-page-cooled.md)
+- [A hung disk under the cache file froze its client](a-hung-cache-disk-froze-its-client.md)
 - [A lapsed lock on a sum came back after a colleague's change](a-lapsed-lock-on-a-sum-came-back.md)
 - [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
+- [A lost or unwritable note hid an own commit](a-lost-note-hid-an-own-commit.md)
 - [A node miscounted its own files](a-node-miscounted-its-own-files.md)
 - [A passing read error erased history](a-passing-read-error-erased-history.md)
 - [A past view fetched a page of meshes](a-past-view-fetched-a-page-of-meshes.md)
 - [A distant update held a reservation for four times its limit](a-quick-holder-had-four-times-its-limit.md)
+- [A reader unpinned a backup in parts](a-reader-unpinned-a-backup.md)
 - [A node under rebuild was said to slow writers](a-rebuilt-node-was-said-to-slow-writers.md)
 - [A refilling node ran out of heap](a-refill-ran-out-of-heap.md)
 - [A refused request ended everybody's lapsed locks](a-refused-request-ended-lapsed-locks.md)
+- [Credentials from a rehearsal's folder refused the live nodes](a-rehearsals-credentials-refused-live-nodes.md)
 - [A repair left a baseline damaged](a-repair-left-a-baseline-damaged.md)
 - [A restart forgot who filled the disk](a-restart-forgot-who-filled-the-disk.md)
+- [A restarted node never caught up](a-restarted-node-never-caught-up.md)
+- [A crash after the first commit to a restored database hid that commit](a-restore-and-a-crash-hid-an-own-commit.md)
 - [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
+- [A revoked name read a rehearsal](a-revoked-name-read-a-rehearsal.md)
+- [A revoked node showed its status to a revoked name](a-revoked-node-showed-its-status.md)
+- [A short run left a large cache file unreadable offline](a-short-run-spoilt-a-large-cache-file.md)
 - [A sleeping laptop lost its snapshot](a-sleeping-laptop-lost-its-snapshot.md)
 - [A snapshot returned before its pin was logged](a-snapshot-returned-before-its-pin.md)
 - [A stopping leader waited for peers that had stopped](a-stopping-leader-waited-for-stopped-peers.md)
@@ -604,25 +613,32 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Fault tests that had come to ask less](fault-tests-that-had-come-to-ask-less.md)
 - [`find` chose between twins](find-chose-between-twins.md)
 - [Full disks dropped history without notice](full-disks-dropped-history-without-notice.md)
+- [`--keep-changes` did not cover a dropped baseline](keep-changes-refused-a-dropped-baseline.md)
 - [Leftovers kept a full node from starting](leftovers-kept-a-full-node-from-starting.md)
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
 - [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
+- [A second restore left a revoked cache](second-restore-left-a-revoked-cache.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
+- [The simulation's check of clocks counted a node that had left](the-clock-check-counted-a-node-that-had-left.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
 - [Thinly spread waste used up a full node's budget](thin-waste-used-up-the-budget.md)
 - [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
+- [Two restores of one backup could share ids](two-restores-shared-ids.md)
+- [Verdicts on the failure model](verdicts-on-the-failure-model.md)
 
 ### Caches, sites and contention
 
 - [A crash hid an own commit from the offline view](a-crash-hid-an-own-commit-offline.md)
+- [A crash just after a commit left nothing readable offline](a-crash-left-nothing-readable-offline.md)
 - [A site node's hung disk held its office](a-hung-disk-held-an-office.md)
 - [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
 - [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
 - [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
+- [Two ways in which what was read stays unreadable offline](what-stays-unreadable-offline.md)
 
 ### Typed objects
 
@@ -673,7 +689,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A clash lacked its author](a-clash-lacked-its-author.md)
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
+- [A redo went by a serial number](a-redo-went-by-a-serial-number.md)
+- [A reopened session read nothing offline](a-reopened-session-read-nothing-offline.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
 - [A session's file could not be saved after a restore](a-session-file-died-in-a-restore.md)
 - [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
@@ -681,7 +700,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A large box query in an edit missed a colleague's change](box-query-in-an-edit-missed-a-newcomer.md)
 - [Copying a lock file ended the lock](copying-a-lock-file-ended-the-lock.md)
 - [A display found members of later edits](display-found-members-of-later-edits.md)
-- [A display might have gone back to an older state](display-might-go-back.md)
+- [A display went back to an older state](display-might-go-back.md)
 - [A display showed an edit that then failed](display-showed-an-edit-that-failed.md)
 - [Edits that drained an index filled their heap](draining-an-index-filled-the-heap.md)
 - [A dropped table or index was missing from the clashes](dropped-table-was-no-clash.md)
@@ -769,12 +788,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A promotion let a revoked name back in](promotion-let-a-revoked-name-back-in.md)
 - [A promotion lost baselines](promotion-lost-baselines.md)
 - [A promotion missed commits after a vouch](promotion-missed-commits-after-a-vouch.md)
+- [A promotion passed over nodes that a peer heard](promotion-passed-over-nodes-that-a-peer-heard.md)
 - [A promotion passed over running nodes that an earlier run had revoked](promotion-passed-over-nodes-that-it-had-revoked.md)
 - [A promotion passed over paused nodes](promotion-passed-over-paused-nodes.md)
 - [A promotion retired part of a live cluster](promotion-retired-part-of-a-live-cluster.md)
+- [A refused promotion left the original suspended](refused-promotion-left-the-original-suspended.md)
 - [A retired node's key was an admin of the new database](retired-nodes-key-was-an-admin.md)
 - [A salvage lost all baselines](salvage-lost-all-baselines.md)
 - [`status` said that a suspended cluster serves](status-called-a-suspended-cluster-serving.md)
+- [Two promotions both succeeded](two-promotions-both-succeeded.md)
 
 ### Python and the bridge
 
