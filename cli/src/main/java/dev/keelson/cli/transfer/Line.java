@@ -4,7 +4,7 @@ import dev.keelson.objects.Document;
 
 /** One line of a file. Objects are named by ids that mean something only within that file. */
 sealed interface Line {
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   /** A line nests as its document does, but each set, and then a reference, adds a level. */
   int MAX_DEPTH = 2 * Document.MAX_DEPTH;

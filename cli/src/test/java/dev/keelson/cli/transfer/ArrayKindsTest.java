@@ -89,7 +89,7 @@ class ArrayKindsTest {
     before.write(tx -> tx.setRoot(plate, tx.create(new Plate(List.of("zinc", "iron"), tags))));
     String file = export(before.raw());
     assertThat(file)
-        .startsWith("{\"keelson\":3,")
+        .startsWith("{\"keelson\":4,")
         .contains("\"arrays\":\"lists\"", "\"metals\":[\"zinc\",\"iron\"]", "\"tags\":{\"$set\":[");
 
     for (Keelson db : List.of(before, Keelson.of(load(file)))) {
@@ -121,7 +121,8 @@ class ArrayKindsTest {
   void aLineSaysWhatItsArraysAreWhateverTheHeader(String keys, String outer, String inner)
       throws IOException {
     String line = "{\"id\":1,\"type\":\"T\"," + keys + "}\n{\"root\":\"r\",\"id\":1}";
-    for (String header : List.of("", "{\"keelson\":2}\n", "{\"keelson\":3}\n")) {
+    for (String header :
+        List.of("", "{\"keelson\":2}\n", "{\"keelson\":3}\n", "{\"keelson\":4}\n")) {
       byte[] bytes = load(header + line).read(view -> view.get(view.root("r").orElseThrow()));
       JsonNode array = Document.decode(bytes).fields().get("a");
       assertThat(List.of(kindOf(array), kindOf(array.get(0)))).containsExactly(outer, inner);

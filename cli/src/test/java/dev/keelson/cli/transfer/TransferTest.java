@@ -323,7 +323,7 @@ class TransferTest {
     cases.put("{\"id\":1,\"type\":\"T\",\"value\":{},\"extra\":1}", "expected the keys");
     cases.put("{\"id\":1.5,\"bytes\":\"\"}", "an id must be");
     cases.put("{\"id\":1,\"bytes\":\"*\"}", "\"bytes\" is not Base64");
-    cases.put("{\"keelson\":4}", "the file is in format version 4");
+    cases.put("{\"keelson\":5}", "the file is in format version 5");
     cases.put(typed.formatted("{},\"arrays\":\"sets\""), "\"arrays\" must be \"lists\"");
     cases.put(typed.formatted("{\"a\":{\"$set\":1}}"), "\"$set\" must be a plain JSON array");
     cases.put(typed.formatted("{\"a\":{\"$set\":{\"$list\":[]}}}"), "\"$set\" must be a plain");
