@@ -1,6 +1,6 @@
 # Updates that queued for one object timed out as if the cluster were silent
 
-**Found by** an earlier model review, and shown by a script of the simulation, which offers 67 updates a second to an object that takes 25.
+**Found** during the work on [the commit window](commit-window.md). A script of the simulation shows it, which offers 67 updates a second to an object that takes 25.
 
 **Cause.** A request for a reservation has no answer until its grant. So a queue that was longer than the timeout looked like silence, and updates threw `UnavailableException` beside a healthy cluster.
 One that was granted at the last moment took its turn, and then had no time left to commit.
