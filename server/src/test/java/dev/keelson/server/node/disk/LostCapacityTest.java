@@ -10,6 +10,7 @@ import dev.keelson.server.node.disk.store.ObjectStore;
 import dev.keelson.server.node.disk.store.StoreLimits;
 import dev.keelson.server.node.disk.wal.LogPosition;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostCapacityTest {
   private static final long MARGIN = 50;
@@ -52,6 +54,23 @@ class LostCapacityTest {
         Thread.sleep(10);
       }
     }
+    try (var other = new RandomAccessFile(folder.resolve("other").toFile(), "rw")) {
+      other.setLength(limit);
+    }
+    try (Disk disk = Disk.open(settings, _ -> {}, _ -> {})) {
+      assertThat(disk.space().state()).isEqualTo(DiskSpace.State.OVERFULL);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A folder of 0.5.0 has no record of its earlier capacity",
+      withExceptions = AssertionError.class)
+  void soIsOneThatFilledItBeforeTheFirstStart(@TempDir Path folder) throws Exception {
+    long limit = 64 << 20;
+    var settings = new Disk.Settings(folder, 1, 0, limit, HistoryLimits.DEFAULT);
+    Disk.open(settings, _ -> {}, _ -> {}).close();
+    Files.deleteIfExists(folder.resolve("capacity"));
     try (var other = new RandomAccessFile(folder.resolve("other").toFile(), "rw")) {
       other.setLength(limit);
     }
