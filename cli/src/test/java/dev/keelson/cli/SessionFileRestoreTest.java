@@ -123,6 +123,43 @@ class SessionFileRestoreTest extends RestoreFixture {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aVersionThatAnEarlierEditReadStaysASourceOfTheBase() throws IOException {
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("match", tx -> tx.put(zone.spare, tx.get(zone.main)));
+      db.write(tx -> tx.put(zone.main, new Pipe(3)));
+      session.write("match back", tx -> tx.modify(zone.main, _ -> tx.get(zone.spare)));
+    }
+    db.write(tx -> tx.put(zone.main, new Pipe(4)));
+
+    ObjectEditingSession session = restore(backup(original)).edit(file);
+    session.resolve(
+        session.clashes().getFirst(),
+        Pipe.class,
+        (base, mine, theirs) -> {
+          assertThat(base).isIn(null, mine);
+          return theirs;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aTotalClashesIfTheAdditionThatACopySavedWasTakenBack() throws IOException {
+    Path early;
+    try (ObjectEditingSession session = db.edit(file)) {
+      session.write("weigh", tx -> zone.weight.add(tx, 100));
+      early = copy("early");
+      session.write("size", tx -> tx.put(zone.main, new Pipe((int) zone.weight.get(tx))));
+    }
+    db.edit(early).save();
+    db.write(tx -> zone.weight.add(tx, -100));
+
+    ObjectEditingSession session = restore(backup(original)).edit(file);
+    session.discard(session.clashes().getFirst().edit());
+    assertThat(session.clashes()).hasSize(1);
+  }
+
+  @Test
   void whatWasShownStillProtectsColleagues() throws IOException {
     try (ObjectEditingSession session = db.edit(file)) {
       session.read(view -> view.get(zone.main));

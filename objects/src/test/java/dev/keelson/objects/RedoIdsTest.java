@@ -263,6 +263,28 @@ class RedoIdsTest {
         .isInstanceOf(NoSuchObjectException.class);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHangerIsKnownByItsFrameThoughTheKindsDiffer() {
+    record Kind(String name) {}
+    record Support(int frame, Ref<Kind> kind) {}
+    Ref<Kind> fixed = bob.update(tx -> tx.create(new Kind("fixed")));
+    Ref<Kind> sliding = bob.update(tx -> tx.create(new Kind("sliding")));
+    Ref<Hanger> start = bob.update(tx -> tx.create(new Hanger(0, 10)));
+    Ref<Support> at20 =
+        session.update(
+            "hang",
+            tx -> {
+              tx.create(new Support(tx.get(start).frame, fixed));
+              return tx.create(new Support(tx.get(start).frame + 10, sliding));
+            });
+    bob.write(tx -> tx.put(start, new Hanger(0, 20)));
+    session.redo(session.clashes());
+
+    assertThat(session.<Integer>read(view -> view.find(at20).map(Support::frame).orElse(20)))
+        .isEqualTo(20);
+  }
+
   private List<Integer> frames(ObjectTransaction tx, Way way) {
     return switch (way) {
       case BY_TAG -> tx.get(routes.find(tx, BY_TAG, "R").orElseThrow()).frames;

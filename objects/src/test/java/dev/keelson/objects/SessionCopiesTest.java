@@ -1,0 +1,115 @@
+package dev.keelson.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.testkit.TestDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What is left of a session's file once a copy of it has been saved. */
+class SessionCopiesTest {
+  record Part(String name) {}
+
+  record Deck(String name, List<Ref<Part>> parts) {}
+
+  @TempDir Path folder;
+  @AutoClose final TestDatabase yard = TestDatabase.start();
+  final Keelson bob = Keelson.of(yard.connect());
+  final Ref<Deck> deck = bob.update(tx -> tx.create(new Deck("upper", List.of())));
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void keepingATakenIdLeavesCommittedReferencesAlone() throws IOException {
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    late.write("rename", this::rename);
+    ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), new Part("large pump")));
+
+    if (catchThrowable(() -> late.keepMine(late.clashes().getFirst())) == null) {
+      late.save();
+    }
+    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
+        .containsExactly(new Part("large pump"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = NoSuchObjectException.class)
+  void discardingATakenIdLeavesTheCopysObjectUsable() throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    late.discard(late.clashes().getFirst().edit());
+
+    late.write("rename", this::rename);
+    assertThat(late.save()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSaveThatChangesNothingCountsForItsCopies() throws IOException {
+    RefSet<Deck> approved = bob.update(tx -> tx.createSet(Deck.class));
+    Path file = folder.resolve("file");
+    ObjectEditingSession session = bob.edit(file);
+    session.write("approve", tx -> approved.add(tx, deck));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    bob.write(tx -> approved.add(tx, deck));
+    session.save();
+    bob.write(tx -> approved.remove(tx, deck));
+
+    assertThat(bob.edit(copy).clashes()).singleElement().matches(Clash::isSavedCopy);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void savedEditsCanBeDiscardedNewestFirst() throws IOException {
+    Index<String, Deck> decks = bob.update(tx -> tx.createIndex(String.class, Deck.class));
+    bob.write(tx -> decks.put(tx, "A", tx.create(new Deck("old", List.of()))));
+    Path file = folder.resolve("file");
+    ObjectEditingSession session = bob.edit(file);
+    session.write("free", tx -> decks.remove(tx, "A"));
+    session.write("assign", tx -> decks.put(tx, "A", deck));
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    session.write("duplicate", tx -> tx.create(tx.get(decks.get(tx, "A").orElseThrow())));
+    bob.edit(copy).save();
+    bob.write(tx -> decks.remove(tx, "A"));
+
+    session.clashes().reversed().stream()
+        .filter(Clash::isSavedCopy)
+        .forEach(clash -> session.discard(clash.edit()));
+    assertThat(session.clashes()).hasSize(1);
+  }
+
+  private void rename(ObjectTransaction tx) {
+    tx.modify(deck, old -> new Deck("main", old.parts));
+  }
+
+  private Keelson saveOneOfTwoCopiesThatShareAnId() throws IOException {
+    Path file = folder.resolve("file");
+    ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+    try (Keelson db = Keelson.connect(laptop)) {
+      db.read(view -> view.get(deck));
+      db.edit(file).close();
+    }
+    Path copy = Files.copy(file, folder.resolve("copy"));
+    yard.stopNode(1);
+    try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
+      db.edit(file)
+          .write(
+              "pump", tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
+      db.edit(copy).write("valve", tx -> tx.create(new Part("valve")));
+    }
+    yard.startNode(1);
+    Keelson ann = Keelson.of(yard.connect());
+    ann.edit(file).save();
+    return ann;
+  }
+}
