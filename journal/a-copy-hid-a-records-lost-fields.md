@@ -8,10 +8,10 @@
 
 **Fix.** They are also counted in each field that holds records. A record that only moved is not missed there, and an exact copy stands for nobody.
 
-**What failed.** The first version skipped the check where no field's count had fallen. A copy within one list keeps the count, which a new case of the shared table showed.
+**What failed.** The first version skipped the check where no field's count had fallen. A copy within one list keeps the count, which a new case of the shared table showed. A second tester then lost a field under a map's key, which now counts as a place of its own.
 
 **What no rule can tell.** Within one list, rebuilding an element and adding a changed copy of it gives the same value as changing it and adding a new one. That write passes.
 
 **Cost.** A write compares the contents of nested records whenever one lacks unknown fields that another of its type had. Changing a record as it moves, and putting a new one in its place, takes two `put`s.
 
-**Test.** Four cases of `typed-rules.txt`, from "nor while another record with those fields is copied" on, run against both languages.
+**Test.** Five cases of `typed-rules.txt`, from "nor while another record with those fields is copied" on, run against both languages.

@@ -8,6 +8,8 @@
 
 **Fix.** The cached copy of an object remembers what factories gave for each class, and every decoding of it gets those values. This is about the stored object, so the rule that a written value's origin does not count still holds.
 
-**Cost.** A second read of the same version gives the same time, as it did for frozen classes. An element that a program keeps until its copy has left the cache counts as changed.
+**Cost.** A second read of the same version gives the same time, as it did for frozen classes.
+
+**What failed.** A second tester broke the first version in three ways. A second `put`, or a transaction larger than the cache of copies, got a new copy with new values, so the transaction now passes them on. And a `MappingProxyType` cannot be copied, so its factory is called again.
 
 **Test.** `test_an_untouched_element_stores_nothing_that_a_factory_gave`.

@@ -27,7 +27,10 @@ class Reading:
         self._calls += 1
         if self._calls not in self._made:
             self._made.setdefault(self._calls, factory())
-        return copy.deepcopy(self._made[self._calls])
+        try:
+            return copy.deepcopy(self._made[self._calls])
+        except TypeError:
+            return factory()
 
     def note_record(self, record: object, stored: Json) -> None:
         """Is told of each dataclass instance, and of the fields that it was made from."""

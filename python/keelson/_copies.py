@@ -17,6 +17,9 @@ from ._values import Document
 _STORED_BYTES = 16 << 20
 _ENTRY_BYTES = 64
 
+Held = dict[tuple[int, object], dict[int, object]]
+"""By id and class, what factories gave a transaction. It passes to the object's next copy."""
+
 
 class Copy:
     __slots__ = ("_decoded", "_made", "stamp", "stored", "weight")
@@ -28,17 +31,19 @@ class Copy:
         self._decoded: tuple[Any, Any] = (None, None)
         self._made: dict[object, dict[int, object]] = {}
 
-    def made_for(self, ref: Ref[Any]) -> dict[int, object]:
+    def made_for(self, ref: Ref[Any], held: Held) -> dict[int, object]:
         """What factories gave for its absent fields, so that a write can tell what is unchanged."""
-        return self._made.setdefault(ref.target, {})
+        return self._made.setdefault(ref.target, held.get((ref.id, ref.target), {}))
 
-    def read(self, ref: Ref[Any]) -> Any:
+    def read(self, ref: Ref[Any], held: Held) -> Any:
         """A value that could be changed is never shared."""
         target, value = self._decoded
         if target is not ref.target:
-            value = read_object(ref, self.stored, self.made_for(ref))
+            value = read_object(ref, self.stored, self.made_for(ref, held))
             if ref.target is Document or is_immutable(value):
                 self._decoded = (ref.target, value)
+        if made := self._made[ref.target]:
+            held[ref.id, ref.target] = made
         return value
 
 

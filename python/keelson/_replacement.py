@@ -145,7 +145,7 @@ def _keep_pairs(new: list[Json], old: list[Json]) -> None:
 
 
 class _Placed(NamedTuple):
-    """A record, and the field of another that holds it, alone or in a collection."""
+    """A record, and the field of another that holds it, with its keys in any maps."""
 
     place: Hashable
     record: Fields
@@ -272,7 +272,7 @@ def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
             yield value.codec, _Placed(place, value)
             pending += _parts([value])
         else:
-            pending += ((place, part) for _, part in _parts([value]))
+            pending += (((place, key), part) for key, part in _parts([value]))
 
 
 def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:

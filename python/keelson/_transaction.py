@@ -7,7 +7,7 @@ from typing import Any, NoReturn, TypeVar, cast
 
 from ._binding import codec_of, objects_of
 from ._codec import Json, Reading
-from ._copies import Copies, Copy
+from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
 from ._replacement import Original
@@ -27,6 +27,7 @@ class View:
 
     def __init__(self, run: Run, copies: Copies) -> None:
         self._copies = copies
+        self._made: Held = {}
         self._call = run.call
         self._index_changes: Counter[int] = Counter()
         self._new_cursors = itertools.count()
@@ -42,11 +43,11 @@ class View:
 
     def get_all(self, refs: Iterable[Ref[T]]) -> list[T]:
         """Like `get` for each, in one call. What is not cached is fetched in batches."""
-        return [(copy or _missing(ref)).read(ref) for ref, copy in self._fetch(refs)]
+        return [(copy or _missing(ref)).read(ref, self._made) for ref, copy in self._fetch(refs)]
 
     def find_all(self, refs: Iterable[Ref[T]]) -> list[T | None]:
         """Like `find` for each, in one call."""
-        return [copy.read(ref) if copy else None for ref, copy in self._fetch(refs)]
+        return [copy.read(ref, self._made) if copy else None for ref, copy in self._fetch(refs)]
 
     def query(self, query: Query[T]) -> Iterator[Ref[T]]:
         """The members that it finds now. Later writes do not change them.
@@ -190,7 +191,10 @@ class Transaction(View):
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
             original = Original(
-                objects_of(ref.target), stored["type"], stored["value"], copy.made_for(ref)
+                objects_of(ref.target),
+                stored["type"],
+                stored["value"],
+                copy.made_for(ref, self._made),
             )
             if successor is not None:
                 original.fit(successor)

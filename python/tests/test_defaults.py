@@ -2,7 +2,9 @@
 
 import copy
 import unittest
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from types import MappingProxyType
 from uuid import UUID, uuid4
 
 from keelson import Document, KeyIndex, Ref
@@ -83,8 +85,22 @@ class DefaultsTest(unittest.TestCase):
             inspections: list[Inspection]
 
         weld = self.store(Weld, tag="W-1", inspections=[{"result": "failed"}])
-        self.db.write(lambda tx: tx.modify(weld, lambda old: replace(old, tag="W-2")))
+
+        def put_twice(tx):
+            old = tx.get(weld)
+            tx.put(weld, replace(old, tag="W-3"))
+            tx.put(weld, replace(old, tag="W-2"))
+
+        self.db.write(put_twice)
         self.assertEqual(self.stored(weld), {"tag": "W-2", "inspections": ({"result": "failed"},)})
+
+    def test_a_factory_may_give_what_cannot_be_copied(self):
+        @dataclass
+        class Deck:
+            loads: Mapping[str, int] = field(default_factory=lambda: MappingProxyType({"a": 1}))
+
+        deck = self.store(Deck)
+        self.assertEqual(self.db.read(lambda view: view.get(deck)).loads, {"a": 1})
 
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records in one value that end with {@code UnknownFields}, by type.
@@ -20,14 +21,14 @@ import java.util.stream.Collectors;
  */
 final class Carriers {
   /**
-   * @param place the field of another record that holds it, alone or in a collection
+   * @param place the field of another record that holds it, with its keys in any maps
    * @param isAncestor whether a record inside it has unknown fields
    */
   private record Carrier(
       RecordBinding binding,
       Object record,
       CarriedFields unknown,
-      String place,
+      Object place,
       boolean isAncestor) {
     Object content() {
       return Content.ofValue(binding, record);
@@ -57,6 +58,9 @@ final class Carriers {
 
   private int withUnknown;
 
+  /** The keys of the maps that lie between the innermost record and what is being read. */
+  private List<Object> keys = List.of();
+
   /** Those of the record that comes next, itself included. */
   static Carriers of(RecordBinding record, Decoding in) {
     Carriers carriers = new Carriers();
@@ -69,13 +73,20 @@ final class Carriers {
   Object read(RecordBinding binding, Decoding in) {
     int earlier = withUnknown;
     path.add(in.holder == null ? "" : in.holder.place());
+    List<Object> outerKeys = keys;
+    keys = List.of();
     Object record = binding.construct(in);
+    keys = outerKeys;
     if (binding.carries()) {
       byType
           .computeIfAbsent(binding.declared(), type -> new ArrayList<>())
           .add(
               new Carrier(
-                  binding, record, in.lastUnknownFields, path.getLast(), withUnknown > earlier));
+                  binding,
+                  record,
+                  in.lastUnknownFields,
+                  List.of(path.getLast(), keys),
+                  withUnknown > earlier));
       if (!in.lastUnknownFields.isEmpty()) {
         withUnknown++;
         leadToUnknown.addAll(path);
@@ -83,6 +94,15 @@ final class Carriers {
     }
     path.removeLast();
     return record;
+  }
+
+  /** Reads the value of a map's key. */
+  @Nullable Object readUnder(Object key, Binding binding, Decoding in) {
+    List<Object> outerKeys = keys;
+    keys = List.of(outerKeys, key);
+    Object value = Items.read(binding, in);
+    keys = outerKeys;
+    return value;
   }
 
   /** Refuses a next value that may have lost the unknown fields of one of these records. */

@@ -71,7 +71,7 @@ public record MapBinding(
       if (mayBeList) {
         storedKeys.add(k);
       }
-      map.put(k, Items.read(value, in));
+      map.put(k, in.carriers == null ? Items.read(value, in) : in.carriers.readUnder(k, value, in));
       if (pairs && map.size() <= i) {
         throw twoKeys(k);
       }
