@@ -159,6 +159,42 @@ class HistoryInAMoveTest implements Tap {
   }
 
   @Test
+  void aLeaverWhoseDiskWasFullHandsOverItsBaselineOnceItHasRoom() {
+    Scene scene = new Scene(cluster -> cluster.found(6, 2, 1), 1000);
+    long counter = scene.connect(scene.leader()).create(1)[0];
+    Machine holder = replicas(scene, counter).getFirst();
+    Machine gateway = stranger(scene, counter);
+    User user = scene.connect(gateway);
+    user.call(db -> db.history().keep("approved"));
+    overwrite(user, counter, 9);
+    scene.world.run(5 * SECONDS);
+    boolean[] fetchesStall = {true};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            return !(fetchesStall[0]
+                && message instanceof PeerMessage.Read read
+                && read.query() instanceof PeerMessage.Past);
+          }
+        });
+    scene.order(gateway, new Request.Admin.DrainNode(holder.id()));
+    scene.await("copy", () -> !replicas(scene, counter).contains(holder));
+    holder.setDiskFull(true);
+    overwrite(user, counter, 9);
+    scene.world.run(5 * SECONDS);
+    assertThat(holder.status().waiting().toString()).contains("lacks writes");
+    fetchesStall[0] = false;
+    scene.world.run(10 * SECONDS);
+
+    holder.setDiskFull(false);
+
+    scene.await("drain", () -> gateway.status().members().size() == 5);
+    assertThat(user.<byte[]>call(db -> db.history().asOf("approved").get(counter)))
+        .containsExactly(0);
+  }
+
+  @Test
   void theOnlyHolderOfTheHistoryIsWaitedForThoughItPausesWhileItIsDrained() {
     Scene scene = new Scene(cluster -> cluster.found(List.of(""), 1, 1), 1000);
     Machine holder = scene.leader();

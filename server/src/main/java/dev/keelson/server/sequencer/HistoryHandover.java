@@ -77,8 +77,11 @@ final class HistoryHandover {
     if (ledger.history().baselines().isEmpty()) {
       return false;
     } else if (isSound(former, shard)) {
+      boolean hasAll = reports.of(former, shard).noneMatch(ReplicaReport::lacksBaseline);
       return ofReplicas(shard)
-          .anyMatch(one -> one.lacksBaseline() && one.unasked().contains(former));
+          .anyMatch(
+              one ->
+                  one.ready() && one.lacksBaseline() && (hasAll || one.unasked().contains(former)));
     }
     return !isSound(placement(shard).replicas().getLast(), shard)
         || ofReplicas(shard).anyMatch(ReplicaReport::lacksBaseline);
