@@ -167,7 +167,8 @@ class HistoryInAMoveTest implements Tap {
     User user = scene.connect(gateway);
     user.call(db -> db.history().keep("approved"));
     overwrite(user, counter, 9);
-    scene.world.run(5 * SECONDS);
+    scene.cluster.limitHistory(1000, Long.MAX_VALUE);
+    scene.world.run(15 * SECONDS);
     boolean[] fetchesStall = {true};
     scene.cluster.addTap(
         new Tap() {
