@@ -6,7 +6,7 @@
 
 **Cause.** The leaver had failed for lack of room, and told its successor that it did not have the baseline, since it could not serve it. The leader rightly kept it for as long as it was not sound. Then it got room, and was let go before the successor asked again.
 
-**Fix.** A failed former replica answers "not ready" for a baseline. And a sound one that says it has them all is kept while a replica lacks one.
+**Fix.** A failed replica answers "not ready" for a baseline that it may hold. And a sound former replica that says it has them all is kept while a replica lacks one.
 
 **Cost.** The successor keeps asking while the leaver is full.
 
