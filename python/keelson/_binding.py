@@ -7,7 +7,7 @@ from functools import cache, partial
 from types import NoneType, UnionType
 from typing import Annotated, Any, Union, get_args, get_origin
 
-from ._codec import Codec, Json, Reading
+from ._codec import Codec, Json, Made, Reading
 from ._containers import ANY, ListCodec, OptionalCodec, PairsCodec, SetCodec, TextMapCodec
 from ._errors import WrongTypeError
 from ._handles import Index, Ref, RefSet, Sum, Table
@@ -94,7 +94,7 @@ def objects_of(target: Any) -> Family | Documents:
     return known
 
 
-def read_object(ref: Ref[Any], stored: Json, made: dict[int, object] | None = None) -> Any:
+def read_object(ref: Ref[Any], stored: Json, made: Made | None = None) -> Any:
     try:
         if "value" not in stored:
             raise WrongTypeError(stored["why"])

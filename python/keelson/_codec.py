@@ -10,25 +10,28 @@ from ._errors import WrongTypeError
 
 Json = Any
 
+Made = dict[tuple[int, int], object]
+"""What default factories have given, by the id of each and the number of its call."""
+
 
 class Reading:
     """One decoding of stored JSON."""
 
-    def __init__(self, made: dict[int, object] | None = None) -> None:
+    def __init__(self, made: Made | None = None) -> None:
         """Decodings of one value as one class that share `made` get equal values from factories."""
         self.losses: list[str] = []
         """What the decoded value does not hold of the stored one, in words."""
         self._made = made
-        self._calls = 0
+        self._calls: dict[int, int] = {}
 
     def make_default(self, factory: Callable[[], object]) -> object:
         if self._made is None or factory in (list, set, dict, tuple, frozenset):
             return factory()
-        self._calls += 1
-        if self._calls not in self._made:
-            self._made.setdefault(self._calls, factory())
+        self._calls[id(factory)] = count = self._calls.get(id(factory), 0) + 1
+        if (call := (id(factory), count)) not in self._made:
+            self._made[call] = factory()
         try:
-            return copy.deepcopy(self._made[self._calls])
+            return copy.deepcopy(self._made[call])
         except TypeError:
             return factory()
 

@@ -9,7 +9,7 @@ from collections import OrderedDict
 from typing import Any
 
 from ._binding import read_object
-from ._codec import Json
+from ._codec import Json, Made
 from ._handles import Ref
 from ._sharing import is_immutable
 from ._values import Document
@@ -17,33 +17,29 @@ from ._values import Document
 _STORED_BYTES = 16 << 20
 _ENTRY_BYTES = 64
 
-Held = dict[tuple[int, object], dict[int, object]]
-"""By id and class, what factories gave a transaction. It passes to the object's next copy."""
+Held = dict[tuple[int, object], Made]
+"""By id and class, what factories gave a transaction, so that it can tell what is unchanged."""
 
 
 class Copy:
-    __slots__ = ("_decoded", "_made", "stamp", "stored", "weight")
+    __slots__ = ("_decoded", "stamp", "stored", "weight")
 
     def __init__(self, stored: Json) -> None:
         self.stored = stored
         self.stamp: int = stored["stamp"]
         self.weight: int = stored["size"] + _ENTRY_BYTES
         self._decoded: tuple[Any, Any] = (None, None)
-        self._made: dict[object, dict[int, object]] = {}
-
-    def made_for(self, ref: Ref[Any], held: Held) -> dict[int, object]:
-        """What factories gave for its absent fields, so that a write can tell what is unchanged."""
-        return self._made.setdefault(ref.target, held.get((ref.id, ref.target), {}))
 
     def read(self, ref: Ref[Any], held: Held) -> Any:
-        """A value that could be changed is never shared."""
+        """A value that could be changed is never shared, nor one that a factory had a part in."""
         target, value = self._decoded
         if target is not ref.target:
-            value = read_object(ref, self.stored, self.made_for(ref, held))
-            if ref.target is Document or is_immutable(value):
+            made = held.get((ref.id, ref.target), {})
+            value = read_object(ref, self.stored, made)
+            if made:
+                held[ref.id, ref.target] = made
+            elif ref.target is Document or is_immutable(value):
                 self._decoded = (ref.target, value)
-        if made := self._made[ref.target]:
-            held[ref.id, ref.target] = made
         return value
 
 

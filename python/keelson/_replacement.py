@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import NamedTuple
 
-from ._codec import Json, Reading, marked, unescape
+from ._codec import Json, Made, Reading, marked, unescape
 from ._containers import TextMap, TextPairs, as_pairs
 from ._errors import WrongTypeError
 from ._records import Documents, Family, Fields, content
@@ -20,9 +20,7 @@ _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 class Original(Reading):
     """A stored object, and what the program's class makes of it."""
 
-    def __init__(
-        self, objects: Family | Documents, name: str, stored: Json, made: dict[int, object]
-    ) -> None:
+    def __init__(self, objects: Family | Documents, name: str, stored: Json, made: Made) -> None:
         super().__init__(made)
         self._stored = stored
         self._sources: dict[int, tuple[object, Json]] = {}
@@ -194,7 +192,11 @@ def _appeared(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
 
 
 def _keys_to_unknown(record: Fields) -> list[str]:
-    return [key for key in record.codec.keys if any(each.unknown for each in _records(record[key]))]
+    return [
+        key
+        for key in record.codec.keys
+        if any(each.unknown and each.codec is record.codec for each in _records(record[key]))
+    ]
 
 
 def _left_their_places(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:

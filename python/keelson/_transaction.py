@@ -185,8 +185,7 @@ class Transaction(View):
         It also fits the fields that are to replace the object, if there are any, to what is stored.
         """
         ((_, copy),) = self._fetch([ref])
-        copy = copy or _missing(ref)
-        stored = copy.stored
+        stored = (copy or _missing(ref)).stored
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
@@ -194,7 +193,7 @@ class Transaction(View):
                 objects_of(ref.target),
                 stored["type"],
                 stored["value"],
-                copy.made_for(ref, self._made),
+                self._made.get((ref.id, ref.target), {}),
             )
             if successor is not None:
                 original.fit(successor)

@@ -102,6 +102,20 @@ class DefaultsTest(unittest.TestCase):
         deck = self.store(Deck)
         self.assertEqual(self.db.read(lambda view: view.get(deck)).loads, {"a": 1})
 
+    def test_a_write_stores_nothing_that_a_factory_gave_an_earlier_transaction(self):
+        user = "ann"
+
+        @dataclass
+        class Survey:
+            result: str
+            by: str = field(default_factory=lambda: user)
+
+        survey = self.store(Survey, result="failed")
+        self.db.read(lambda view: view.get(survey))
+        user = "bob"
+        self.db.write(lambda tx: tx.modify(survey, lambda old: replace(old, result="passed")))
+        self.assertEqual(self.stored(survey)["by"], "bob")
+
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}
         pump = self.store(Pump, ports=[inlet, {"name": "outlet", "flange": {"bore": 80}}])

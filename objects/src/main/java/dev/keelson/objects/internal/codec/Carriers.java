@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Carriers {
   /**
    * @param place the field of another record that holds it, with its keys in any maps
-   * @param isAncestor whether a record inside it has unknown fields
+   * @param isAncestor whether a record of its own type inside it has unknown fields
    */
   private record Carrier(
       RecordBinding binding,
@@ -56,7 +56,8 @@ final class Carriers {
   /** The places that have a record with unknown fields in them, at any depth. */
   private final Set<String> leadToUnknown = new HashSet<>();
 
-  private int withUnknown;
+  /** By type, how many records with unknown fields have been read. */
+  private final Map<Declared, Integer> withUnknown = new HashMap<>();
 
   /** The keys of the maps that lie between the innermost record and what is being read. */
   private List<Object> keys = List.of();
@@ -71,7 +72,7 @@ final class Carriers {
 
   /** Constructs the record whose fields come next, and takes note of it. */
   Object read(RecordBinding binding, Decoding in) {
-    int earlier = withUnknown;
+    int earlier = withUnknown.getOrDefault(binding.declared(), 0);
     path.add(in.holder == null ? "" : in.holder.place());
     List<Object> outerKeys = keys;
     keys = List.of();
@@ -86,9 +87,9 @@ final class Carriers {
                   record,
                   in.lastUnknownFields,
                   List.of(path.getLast(), keys),
-                  withUnknown > earlier));
+                  withUnknown.getOrDefault(binding.declared(), 0) > earlier));
       if (!in.lastUnknownFields.isEmpty()) {
-        withUnknown++;
+        withUnknown.merge(binding.declared(), 1, Integer::sum);
         leadToUnknown.addAll(path);
       }
     }
