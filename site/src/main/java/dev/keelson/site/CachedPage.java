@@ -136,6 +136,16 @@ final class CachedPage {
     }
   }
 
+  /** Drops a value if it is large, and returns the bytes that this frees. */
+  int dropIfLarge(int slot) {
+    if (values[slot] instanceof byte[] value && value.length > Limits.SMALL_OBJECT_BYTES) {
+      values[slot] = null;
+      valueBytes -= value.length;
+      return value.length;
+    }
+    return 0;
+  }
+
   void dropValues() {
     Arrays.fill(values, null);
     valueBytes = 0;

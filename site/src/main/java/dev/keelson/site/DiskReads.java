@@ -4,30 +4,34 @@ import dev.keelson.site.PageStore.SavedPage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads from a site node's disk, and nothing twice at once. While the disk answers no read, its
- * pages count as lost, so the cluster is asked for them.
+ * Reads from a site node's disk, and nothing twice at once. Once a read is overdue, its pages count
+ * as lost, so the cluster is asked for them. That lasts until the disk has worked off its queue.
  */
 final class DiskReads {
   private static final Logger LOG = LoggerFactory.getLogger(DiskReads.class);
 
-  /** The disk is hung if reads wait through such a period, and none ends. */
-  private static final long CHECK_NANOS = 2_000_000_000L;
+  /** Half of what a workstation waits, which leaves the cluster the other half. */
+  private static final long TIMEOUT_NANOS = 2_000_000_000L;
 
-  private record Read(long key, Consumer<@Nullable SavedPage> restore, List<Runnable> waiters) {}
+  private record Read(
+      long key, long dueNanos, Consumer<@Nullable SavedPage> restore, List<Runnable> waiters) {}
 
   private final PageStore store;
   private final Timers timers;
-  private final Map<Long, Read> awaited = new LinkedHashMap<>();
-  private long answers;
+  private final SequencedMap<Long, Read> awaited = new LinkedHashMap<>();
+
+  /** The reads that the disk has yet to end, awaited or not. */
+  private int queued;
+
   private boolean isChecking;
-  private boolean isHung;
+  private boolean isBehind;
 
   DiskReads(PageStore store, Timers timers) {
     this.store = store;
@@ -42,19 +46,21 @@ final class DiskReads {
       underWay.waiters.add(then);
       return;
     }
-    Read read = new Read(key, restore, new ArrayList<>(List.of(then)));
+    Read read =
+        new Read(key, timers.now() + TIMEOUT_NANOS, restore, new ArrayList<>(List.of(then)));
     awaited.put(key, read);
-    if (isHung) {
+    if (isBehind) {
       timers.after(0, () -> end(read, null));
     } else {
+      queued++;
       store.read(key, saved -> timers.inOrder().execute(() -> onAnswer(read, saved)));
       checkLater();
     }
   }
 
   private void onAnswer(Read read, @Nullable SavedPage saved) {
-    answers++;
-    isHung = false;
+    queued--;
+    isBehind &= queued > 0;
     end(read, saved);
   }
 
@@ -68,18 +74,21 @@ final class DiskReads {
   private void checkLater() {
     if (!isChecking && !awaited.isEmpty()) {
       isChecking = true;
-      long before = answers;
-      timers.after(CHECK_NANOS, () -> check(before));
+      timers.after(Math.max(0, nanosLeft()), this::check);
     }
   }
 
-  private void check(long answersBefore) {
+  private long nanosLeft() {
+    return awaited.firstEntry().getValue().dueNanos - timers.now();
+  }
+
+  private void check() {
     isChecking = false;
-    if (answers > answersBefore) {
+    if (awaited.isEmpty() || nanosLeft() > 0) {
       checkLater();
     } else {
-      LOG.warn("The disk does not answer. Its pages come from the cluster until it does");
-      isHung = true;
+      LOG.warn("The disk is slow or hangs. Its pages come from the cluster until it has caught up");
+      isBehind = queued > 0;
       List.copyOf(awaited.values()).forEach(read -> end(read, null));
     }
   }

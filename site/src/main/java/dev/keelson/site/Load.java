@@ -1,5 +1,6 @@
 package dev.keelson.site;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
 import java.util.ArrayList;
@@ -25,5 +26,9 @@ final class Load {
     this.slots = slots;
     this.query =
         new PageQuery(page.id, pads ? slots | Long.rotateLeft(slots, 1) : slots, since, track);
+  }
+
+  int shard() {
+    return Ids.shardOfPage(page.id);
   }
 }

@@ -8,7 +8,9 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a site node's cache from its disk and from the cluster, and reads nothing twice at once.
@@ -59,7 +61,7 @@ final class Loads {
         loads.add(new Load(page, slots, 0, false, false));
       }
     }
-    send(loads, cache.through(), true, true);
+    send(null, loads, cache.through(), true, true);
   }
 
   void onAskedFor(long page) {
@@ -75,25 +77,59 @@ final class Loads {
         guesses.add(new Load(cache.pages.pin(id), Ids.ALL_SLOTS, 0, true, false));
       }
     }
-    send(guesses, cache.through(), true, true);
+    send(null, guesses, cache.through(), true, true);
     guesses.forEach(guess -> cache.pages.unpin(guess.page));
   }
 
-  /** Sends loads, with the meanings of a {@link Request.Fetch}. */
-  void send(List<Load> loads, long snapshot, boolean guess, boolean orLater) {
-    for (int from = 0, to = 0; from < loads.size(); from = to) {
-      for (int objects = 0;
-          to < loads.size() && to - from < Limits.FETCH_PAGES && objects < Uplink.CALL_OBJECTS;
-          to++) {
-        Load load = loads.get(to);
-        objects += load.query.likelyObjects();
-        cache.pages.pin(load.page.id).loads.add(load);
-      }
-      List<Load> call = loads.subList(from, to);
+  /**
+   * Sends loads, with the meanings of a {@link Request.Fetch}. Each call is for one shard, since
+   * others may come to wait for any part of it.
+   *
+   * @param owner null if no workstation has asked for them
+   */
+  void send(
+      @Nullable SiteSession owner,
+      List<Load> loads,
+      long snapshot,
+      boolean guess,
+      boolean orLater) {
+    int objects = 0;
+    for (Load load : loads) {
+      objects += load.query.likelyObjects();
+      cache.pages.pin(load.page.id).loads.add(load);
+    }
+    for (List<Load> call : intoCalls(loads)) {
       List<PageQuery> queries = call.stream().map(load -> load.query).toList();
       uplink.fetch(
-          new Request.Fetch(snapshot, queries, guess, orLater), reply -> onReply(call, reply));
+          owner,
+          new Request.Fetch(snapshot, queries, guess, orLater),
+          objects,
+          () ->
+              owner != null
+                  && owner.isClosed()
+                  && call.stream().allMatch(load -> load.waiters.size() == 1),
+          reply -> onReply(call, reply));
     }
+  }
+
+  private static List<List<Load>> intoCalls(List<Load> loads) {
+    if (loads.isEmpty()) {
+      return List.of();
+    }
+    List<List<Load>> calls = new ArrayList<>();
+    int objects = 0;
+    for (Load load : loads.stream().sorted(Comparator.comparingInt(Load::shard)).toList()) {
+      if (calls.isEmpty()
+          || calls.getLast().getFirst().shard() != load.shard()
+          || calls.getLast().size() == Limits.FETCH_PAGES
+          || objects >= Uplink.CALL_OBJECTS) {
+        calls.add(new ArrayList<>());
+        objects = 0;
+      }
+      calls.getLast().add(load);
+      objects += load.query.likelyObjects();
+    }
+    return calls;
   }
 
   private void onReply(List<Load> call, Reply reply) {

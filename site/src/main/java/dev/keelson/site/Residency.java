@@ -1,9 +1,11 @@
 package dev.keelson.site;
 
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
 import dev.keelson.site.PageStore.Place;
 import dev.keelson.site.PageStore.SavedPage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -34,6 +36,12 @@ final class Residency {
 
   /** The other unpinned pages that no workstation holds. */
   private final LinkedHashSet<CachedPage> idle = new LinkedHashSet<>();
+
+  /**
+   * The objects that may have large values in memory, oldest first. A pin does not keep those,
+   * since one page can have a gigabyte of them.
+   */
+  private final LongLinkedOpenHashSet largeValues = new LongLinkedOpenHashSet();
 
   private final LinkedHashSet<CachedPage> toSaveNow = new LinkedHashSet<>();
   private final LinkedHashSet<CachedPage> toSaveLater = new LinkedHashSet<>();
@@ -100,6 +108,10 @@ final class Residency {
     }
   }
 
+  void onLargeValue(long id) {
+    largeValues.addAndMoveToLast(id);
+  }
+
   /** The page has something that the disk lacks. What was fetched is saved sooner than a change. */
   void onUnsaved(CachedPage page, boolean wasFetched) {
     if (wasFetched) {
@@ -121,6 +133,8 @@ final class Residency {
         onDropped.accept(page);
       } else if (!resident.isEmpty()) {
         moveToDisk(resident.removeFirst());
+      } else if (bytes() > budgetBytes && !largeValues.isEmpty()) {
+        moveValueToDisk(largeValues.removeFirstLong());
       } else {
         return;
       }
@@ -151,8 +165,18 @@ final class Residency {
     return (long) pages.size() * CachedPage.OVERHEAD_BYTES;
   }
 
+  private void moveValueToDisk(long id) {
+    if (get(Ids.page(id)) instanceof CachedPage page) {
+      save(page);
+      valueBytes -= page.dropIfLarge(Ids.slot(id));
+    }
+  }
+
   private void moveToDisk(CachedPage page) {
     save(page);
+    for (int slot = 0; slot < Ids.SLOTS && !largeValues.isEmpty(); slot++) {
+      largeValues.remove(Ids.of(page.id, slot));
+    }
     valueBytes -= page.valueBytes;
     page.dropValues();
     page.isOnDisk = true;

@@ -224,6 +224,9 @@ final class SiteCache {
       long before = page.valueBytes;
       page.setHead(version);
       pages.onChanged(page, page.valueBytes - before);
+      if (CachedPage.isLarge(version)) {
+        pages.onLargeValue(version.id());
+      }
     }
     page.verify(slot, until);
   }

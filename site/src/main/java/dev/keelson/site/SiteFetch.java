@@ -10,6 +10,7 @@ import dev.keelson.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -22,10 +23,13 @@ final class SiteFetch {
   private static final Reply.Refused NO_ROOM_FOR_GUESS =
       new Reply.Refused(Reply.Reason.OVERLOADED, "The site's link has no room for reading ahead");
 
+  final SiteSession session;
+  final Set<Integer> shards;
+
   private final SiteCache cache;
   private final Loads loads;
   private final Uplink uplink;
-  private final SiteSession session;
+  private final BulkAnswers answers;
   private final Request.Fetch request;
   private final List<PageQuery> queries;
   private final BiConsumer<SiteFetch, Reply> onDone;
@@ -45,6 +49,7 @@ final class SiteFetch {
       SiteCache cache,
       Loads loads,
       Uplink uplink,
+      BulkAnswers answers,
       SiteSession session,
       Request.Fetch request,
       BiConsumer<SiteFetch, Reply> onDone) {
@@ -54,6 +59,8 @@ final class SiteFetch {
     this.session = session;
     this.request = request;
     this.queries = request.queries();
+    this.shards = Uplink.shardsOf(queries);
+    this.answers = answers;
     this.onDone = onDone;
     this.snapshot = request.snapshot();
   }
@@ -233,7 +240,7 @@ final class SiteFetch {
       }
     }
     if (unanswered.isEmpty()) {
-      answer(results);
+      answerInTurn(results);
       return;
     }
     hasWaitedForCluster = true;
@@ -243,13 +250,16 @@ final class SiteFetch {
             .map(query -> new PageQuery(query.page(), query.mask(), query.since(), false))
             .toList();
     uplink.fetch(
+        session,
         new Request.Fetch(snapshot, passed, request.guess(), false),
+        Uplink.objectsOf(passed),
+        session::isClosed,
         reply -> {
           if (reply instanceof Reply.Pages(long _, List<PageImage> images) && !session.isClosed()) {
             for (int i = 0; i < unanswered.size(); i++) {
               results.set(unanswered.get(i), images.get(i).versions());
             }
-            answer(results);
+            answerInTurn(results);
           } else {
             end(reply);
           }
@@ -268,6 +278,23 @@ final class SiteFetch {
     return versions;
   }
 
+  /** A fetch that must wait keeps no values, and looks for them again. */
+  private void answerInTurn(List<List<Version>> results) {
+    long bytes = 0;
+    for (int i = 0; i < pageCount(); i++) {
+      for (Version version : results.get(i)) {
+        bytes += fits(version, queries.get(i), bytes) ? version.bytes().length : 0;
+      }
+    }
+    answers.sendOrRetry(session, bytes, () -> answer(results), () -> proceed(this::passOn));
+  }
+
+  /** Whether a value goes into an answer that has this much already. */
+  private boolean fits(Version version, PageQuery query, long bytes) {
+    int length = version.bytes().length;
+    return length == 0 || (length <= longestValue(query) && bytes < Limits.FETCH_BYTES);
+  }
+
   /** As at a gateway, tracking starts as the answer leaves, with the changes since its snapshot. */
   private void answer(List<List<Version>> results) {
     List<PageImage> images = new ArrayList<>();
@@ -277,10 +304,9 @@ final class SiteFetch {
       CachedPage page = pages.get(i);
       List<Version> versions = new ArrayList<>();
       for (Version version : results.get(i)) {
-        int length = version.bytes().length;
-        boolean fits = length == 0 || (length <= longestValue(query) && bytes < Limits.FETCH_BYTES);
+        boolean fits = fits(version, query, bytes);
         versions.add(fits ? version : Version.withheld(version.id(), version.number()));
-        bytes += fits ? length : 0;
+        bytes += fits ? version.bytes().length : 0;
       }
       boolean tracked = query.track() && untracked(i) == 0 && session.hold(page, query.mask());
       List<Version> later = new ArrayList<>();
@@ -313,7 +339,7 @@ final class SiteFetch {
     fresh.forEach(load -> load.waiters.add(await(next)));
     own.addAll(fresh);
     hasWaitedForCluster |= !fresh.isEmpty();
-    loads.send(fresh, at, request.guess(), orLater);
+    loads.send(session, fresh, at, request.guess(), orLater);
     proceed(next);
   }
 

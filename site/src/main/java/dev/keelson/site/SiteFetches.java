@@ -5,7 +5,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
 import dev.keelson.protocol.Request;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Starts workstations' fetches, and bounds the pages that they pin while they wait. */
@@ -16,22 +17,66 @@ final class SiteFetches {
   private final SiteCache cache;
   private final Loads loads;
   private final Uplink uplink;
-  private final long budgetPages;
-  private final Line small = new Line();
-  private final Line batches = new Line();
+  private final BulkAnswers answers;
+  private final Line small;
+  private final Line batches;
   private long answered;
   private long answeredLocally;
 
   private static final class Line {
-    final ArrayDeque<SiteFetch> waiting = new ArrayDeque<>();
-    long pinnedPages;
+    final FairQueue<SiteFetch> waiting = new FairQueue<>();
+
+    /** By the shards that a fetch needs, since those of a dead one keep their pages for seconds. */
+    final SharedBudget<Set<Integer>> pinnedPages;
+
+    /** One that takes no answers keeps its pages too, so each may have only a share. */
+    final Object2LongOpenHashMap<SiteSession> pagesByWorkstation = new Object2LongOpenHashMap<>();
+
+    final long sharePages;
+
+    /** Whether a fetch has come or ended since the queue was last searched. */
+    boolean hasChanged;
+
+    Line(long budgetPages) {
+      pinnedPages = new SharedBudget<>(budgetPages);
+      sharePages = Math.ceilDiv(budgetPages, 4);
+    }
+
+    void add(SiteFetch fetch) {
+      waiting.add(fetch.session, fetch);
+      hasChanged = true;
+    }
+
+    void startDue() {
+      while (hasChanged && waiting.poll(this::admits) instanceof SiteFetch fetch) {
+        pinnedPages.take(fetch.shards, fetch.pageCount());
+        pagesByWorkstation.addTo(fetch.session, fetch.pageCount());
+        fetch.start();
+      }
+      hasChanged = false;
+    }
+
+    void onEnded(SiteFetch fetch) {
+      pinnedPages.release(fetch.shards, fetch.pageCount());
+      pagesByWorkstation.addTo(fetch.session, -fetch.pageCount());
+      pagesByWorkstation.remove(fetch.session, 0L);
+      hasChanged = true;
+    }
+
+    private boolean admits(SiteFetch fetch) {
+      return pinnedPages.admits(fetch.shards)
+          && pagesByWorkstation.getLong(fetch.session) < sharePages;
+    }
   }
 
-  SiteFetches(SiteCache cache, Loads loads, Uplink uplink, long memoryBytes) {
+  SiteFetches(SiteCache cache, Loads loads, Uplink uplink, Timers timers, long memoryBytes) {
     this.cache = cache;
     this.loads = loads;
     this.uplink = uplink;
-    this.budgetPages = Math.max(1, memoryBytes / 4 / Limits.PAGE_FILL_BYTES);
+    this.answers = new BulkAnswers(timers, memoryBytes);
+    long budgetPages = Math.max(1, memoryBytes / 4 / Limits.PAGE_FILL_BYTES);
+    this.small = new Line(budgetPages);
+    this.batches = new Line(budgetPages);
   }
 
   long answered() {
@@ -56,27 +101,24 @@ final class SiteFetches {
       Line line = request.queries().size() <= SMALL_PAGES ? small : batches;
       BiConsumer<SiteFetch, Reply> onDone =
           (fetch, reply) -> {
-            line.pinnedPages -= fetch.pageCount();
+            line.onEnded(fetch);
             if (reply instanceof Reply.Pages) {
               answered++;
               answeredLocally += fetch.hasWaitedForCluster() ? 0 : 1;
             }
             session.answer(call, reply);
           };
-      line.waiting.add(new SiteFetch(cache, loads, uplink, session, request, onDone));
+      line.add(new SiteFetch(cache, loads, uplink, answers, session, request, onDone));
     }
+  }
+
+  void onClosed(SiteSession session) {
+    answers.onClosed(session);
   }
 
   void step() {
-    start(small);
-    start(batches);
+    small.startDue();
+    batches.startDue();
     loads.complete();
-  }
-
-  private void start(Line line) {
-    while (line.pinnedPages < budgetPages && line.waiting.poll() instanceof SiteFetch fetch) {
-      line.pinnedPages += fetch.pageCount();
-      fetch.start();
-    }
   }
 }

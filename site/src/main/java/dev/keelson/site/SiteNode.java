@@ -179,7 +179,7 @@ public final class SiteNode implements Session.Participant {
       cache.advance(changes);
       sendForget();
     }
-    uplink.onAnswer();
+    uplink.onAnswer(answer.id());
     sessions.onAdvanced();
     step();
   }
@@ -231,7 +231,9 @@ public final class SiteNode implements Session.Participant {
 
   private void startCache(Place place) {
     cache = new SiteCache(store, memoryBytes, place);
-    fetches = new SiteFetches(cache, new Loads(cache, store, uplink, timers), uplink, memoryBytes);
+    fetches =
+        new SiteFetches(
+            cache, new Loads(cache, store, uplink, timers), uplink, timers, memoryBytes);
   }
 
   private void erase(Place place) {

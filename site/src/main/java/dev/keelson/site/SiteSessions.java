@@ -43,6 +43,7 @@ final class SiteSessions {
     all.remove(session);
     waiting.remove(session);
     session.close();
+    node.fetches().onClosed(session);
   }
 
   void closeAll(Predicate<SiteSession> which) {

@@ -18,6 +18,9 @@ public interface WorkstationLink {
   /** Queues an answer, without waiting. */
   void send(Answer answer);
 
+  /** Runs a task on any thread once the answers so far have left, unless the connection ends. */
+  void afterSent(Runnable task);
+
   /** Ends the connection, without waiting. */
   void close();
 }

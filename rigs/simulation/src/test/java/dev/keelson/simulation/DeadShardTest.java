@@ -4,7 +4,6 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
 import dev.keelson.protocol.Reply;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard without a quorum should delay only those who need it. */
 final class DeadShardTest {
@@ -35,16 +33,20 @@ final class DeadShardTest {
 
   @Test
   void anOfficeReadsOtherShardsPromptly() {
-    checkOfficeRead(false);
+    checkOfficeRead(0);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = {AssertionError.class, UnavailableException.class})
   void aColleaguesReadOfItDelaysNoOtherReadInTheOffice() {
-    checkOfficeRead(true);
+    checkOfficeRead(1);
   }
 
-  private void checkOfficeRead(boolean besideAColleague) {
+  @Test
+  void norDoTheReadsOfManyColleagues() {
+    checkOfficeRead(20);
+  }
+
+  private void checkOfficeRead(int colleagues) {
     long[] lost = createOn(doomed, 20_000);
     long[] healthy = createOn(scene.followers().getLast(), 2000);
     SiteMachine site = cluster.addSiteMachine("site-far", 1 << 30);
@@ -52,11 +54,11 @@ final class DeadShardTest {
     doomed.crash();
     cluster.moveAway(site.host(), ROUND_TRIP);
     site.start();
-    List<User> office = List.of(connect(), connect());
+    List<User> office = Stream.generate(this::connect).limit(Math.max(2, colleagues + 1)).toList();
     office.forEach(user -> cluster.moveAway(user.workstation, ROUND_TRIP));
-    scene.await("use of the site node", () -> site.report().workstations() == 2);
-    if (besideAColleague) {
-      var _ = office.getFirst().start(db -> db.read(view -> view.getMany(lost)));
+    scene.await("use of the site node", () -> site.report().workstations() == office.size());
+    for (User colleague : office.subList(0, colleagues)) {
+      var _ = colleague.start(db -> db.read(view -> view.getMany(lost)));
     }
     world.run(SECONDS);
     long start = world.nowMicros();
@@ -67,7 +69,6 @@ final class DeadShardTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void checksOfItsCachedPagesDelayNoOtherCheck() {
     long[] lost = createOn(doomed, 64 * Ids.SLOTS);
     long[] healthy = createOn(scene.followers().getLast(), 64 * Ids.SLOTS);

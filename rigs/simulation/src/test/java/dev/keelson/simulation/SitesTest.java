@@ -19,6 +19,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Cluster;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Disk;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
@@ -40,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An office that is 100 ms from the cluster, with a site node, on the simulation's clock. */
 final class SitesTest {
@@ -402,6 +402,24 @@ final class SitesTest {
   }
 
   @Test
+  void aSiteNodeWhoseDiskIsVerySlowAsksTheCluster() {
+    long[] parts = createParts();
+    User ann = engineer("ann");
+    readAll(ann, parts);
+    ann.workstation.crash();
+    world.run(SECONDS);
+    site.crash();
+    site.start();
+    User bob = engineer("bob");
+    site.slowDisk(SECONDS);
+    long start = world.nowMicros();
+
+    readAll(bob, parts);
+
+    assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
+  }
+
+  @Test
   void aSiteNodeWhoseDiskHangsAsksTheCluster() {
     long[] parts = createParts();
     User ann = engineer("ann");
@@ -420,7 +438,6 @@ final class SitesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aMissDoesWithoutASiteNodeThatLags() {
     long[] parts = createParts();
     User ann = engineer("ann");
@@ -433,6 +450,66 @@ final class SitesTest {
     ann.call(_ -> open.getMany(parts));
 
     assertThat(world.nowMicros() - start).isLessThan(6 * SECONDS);
+  }
+
+  @Test
+  void aLongReadStaysWithASiteNodeThatKeepsAnswering() {
+    long[] parts =
+        Stream.generate(this::createParts).limit(5).flatMapToLong(LongStream::of).toArray();
+    User ann = engineer(scene.leader(), options -> options.withCacheBytes(64 << 20));
+    cluster
+        .machines()
+        .forEach(node -> cluster.network().narrow(node.id(), site.host().site(), 600_000));
+    List<Reply> direct = scene.repliesTo(Request.Fetch.class, ann.workstation::equals);
+
+    readAll(ann, parts);
+
+    assertThat(direct).isEmpty();
+  }
+
+  @Test
+  void aSiteNodeThatLagsKeepsAReservationForAboutItsLease() {
+    User ann = engineer("ann");
+    long[] parts = createParts();
+    readAll(ann, parts);
+    List<Reply> grants = scene.repliesTo(Request.Reserve.class, ann.workstation::equals);
+    int[] runs = {0};
+    Supplier<Long> update =
+        ann.start(
+            db ->
+                db.write(
+                    tx -> {
+                      tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)});
+                      if (++runs[0] == 1) {
+                        ann.workstation.sleep(SECONDS); // It earns a long reservation.
+                      }
+                    }));
+    scene.await("first run", () -> runs[0] == 1);
+    headOffice.increment(counter);
+    boolean[] hasLost = {false};
+    cluster.addTap(
+        new Tap() {
+          @Override
+          public void onAnswer(Connection connection, Request request, Answer answer) {
+            if (!hasLost[0] && answer.reply() instanceof Reply.Conflict) {
+              hasLost[0] = true;
+              ann.workstation.program().freeze();
+            }
+          }
+        });
+    scene.await("conflict", () -> hasLost[0]);
+    makeSiteNodeLag(parts);
+    world.run(ROUND_TRIP);
+    headOffice.create(1);
+    ann.workstation.program().thaw();
+    scene.await("grant", () -> !grants.isEmpty());
+    long start = world.nowMicros();
+
+    headOffice.increment(counter);
+
+    assertThat(world.nowMicros() - start).isLessThan(2 * SECONDS);
+    assertThat(update.get()).isPositive();
+    assertThat(headOffice.read(counter)).isEqualTo(3);
   }
 
   private User engineer(String name) {
@@ -470,6 +547,10 @@ final class SitesTest {
   private void makeSiteNodeLag(User holder) {
     long[] parts = createParts();
     readAll(holder, parts);
+    makeSiteNodeLag(parts);
+  }
+
+  private void makeSiteNodeLag(long[] parts) {
     cluster
         .machines()
         .forEach(node -> cluster.network().narrow(node.id(), site.host().site(), 20_000));

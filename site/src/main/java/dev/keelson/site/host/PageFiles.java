@@ -47,7 +47,10 @@ final class PageFiles implements PageStore, AutoCloseable {
   private static final int LEAST_FILES = 16;
   private static final long MAX_FILE_BYTES = 1L << 30;
   private static final long BUSY_BYTES = 16 << 20;
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  /** While more than this waits for the disk, writes are dropped. */
+  private static final long MAX_QUEUED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, BUSY_BYTES, 128 << 20);
 
   /** In the index, a page that waits to be written. */
   private static final long QUEUED = -1;
@@ -114,7 +117,7 @@ final class PageFiles implements PageStore, AutoCloseable {
   @Override
   public void write(SavedPage page) {
     long size = page.versions().stream().mapToLong(version -> 64L + version.bytes().length).sum();
-    if (queuedBytes.get() + size <= MAX_QUEUED_BYTES) {
+    if (queuedBytes.get() <= MAX_QUEUED_BYTES) {
       queuedBytes.addAndGet(size);
       locate(page.page(), QUEUED);
       submit(
@@ -142,7 +145,7 @@ final class PageFiles implements PageStore, AutoCloseable {
 
   /** Waits for what has been asked. */
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     thread.close();
     for (RecordFile file : files.values()) {
       file.close();

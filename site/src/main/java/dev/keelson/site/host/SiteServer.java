@@ -24,11 +24,15 @@ public final class SiteServer implements AutoCloseable {
   /** Any more workstations are turned away, and use the cluster directly. */
   private static final int MAX_CONNECTIONS = 4096;
 
+  /** What is not saved by then is fetched again, as after a crash. */
+  private static final long SAVING_MILLIS = 10_000;
+
   private static final long PAUSE_NANOS = 10_000_000;
+
+  final PageFiles files;
 
   private final @Nullable Renewable<Credentials> credentials;
   private final ServerSocket port;
-  private final PageFiles files;
   private final SiteNode node;
   private final Set<WorkstationSocket> connections = ConcurrentHashMap.newKeySet();
   private final CountDownLatch removed = new CountDownLatch(1);
@@ -67,24 +71,34 @@ public final class SiteServer implements AutoCloseable {
     Thread.ofPlatform().name("site-acceptor").daemon().start(this::accept);
   }
 
-  /**
-   * Waits until an operator has removed the site node. Closing it then finishes erasing its cache.
-   */
-  public void awaitRemoval() throws InterruptedException {
+  /** Waits until an operator has removed the site node, and its cache is erased. */
+  public void awaitRemoval() throws InterruptedException, IOException {
     removed.await();
+    files.close();
   }
 
-  /** Sends its workstations away, and saves its cache. */
+  /** Sends its workstations away, and saves as much of its cache as the disk takes in time. */
   @Override
   public synchronized void close() throws IOException {
     if (!port.isClosed()) {
       port.close();
       node.stop();
       connections.forEach(WorkstationSocket::close);
+      try {
+        Thread.ofPlatform().name("site-saver").daemon().start(this::save).join(SAVING_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void save() {
+    try (files) {
       while (node.saveSome()) {
         LockSupport.parkNanos(PAUSE_NANOS);
       }
-      files.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot close the cache's files: {}", e.toString());
     }
   }
 

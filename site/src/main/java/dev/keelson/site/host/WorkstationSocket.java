@@ -51,8 +51,13 @@ final class WorkstationSocket implements WorkstationLink {
   private static final int WRITE_BYTES = 64 << 10;
   private static final Set<String> ROLES = Set.of("reader", "writer", "admin", "node");
 
-  /** With no answer, it ends the writer. */
-  private record Queued(@Nullable Answer answer, long bytes) {}
+  private sealed interface Queued {}
+
+  private record Frame(Answer answer, long bytes) implements Queued {}
+
+  private record Task(Runnable task) implements Queued {}
+
+  private record End() implements Queued {}
 
   private final Socket socket;
   private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
@@ -112,13 +117,18 @@ final class WorkstationSocket implements WorkstationLink {
     if (queuedBytes.addAndGet(bytes) > MAX_QUEUED_BYTES) {
       close();
     } else {
-      queue.add(new Queued(answer, bytes));
+      queue.add(new Frame(answer, bytes));
     }
   }
 
   @Override
+  public void afterSent(Runnable task) {
+    queue.add(new Task(task));
+  }
+
+  @Override
   public void close() {
-    queue.add(new Queued(null, 0));
+    queue.add(new End());
     try {
       socket.close(); // The plain socket, since closing the TLS one can wait for the writer.
     } catch (IOException e) {
@@ -184,15 +194,20 @@ final class WorkstationSocket implements WorkstationLink {
     Output frames = new Output();
     try {
       for (Queued next = queue.take();
-          next.answer instanceof Answer answer && System.currentTimeMillis() < expiryMillis;
+          !(next instanceof End) && System.currentTimeMillis() < expiryMillis;
           next = queue.take()) {
-        answers.writeFrame(answer, frames);
-        if (queue.isEmpty() || frames.size() >= WRITE_BYTES) {
+        if (next instanceof Frame(Answer answer, long bytes)) {
+          answers.writeFrame(answer, frames);
+          queuedBytes.addAndGet(-bytes);
+        }
+        if (next instanceof Task || queue.isEmpty() || frames.size() >= WRITE_BYTES) {
           out.write(frames.array(), 0, frames.size());
           frames = frames.size() > 2 * WRITE_BYTES ? new Output() : frames;
           frames.clear();
         }
-        queuedBytes.addAndGet(-next.bytes);
+        if (next instanceof Task(Runnable task)) {
+          task.run();
+        }
       }
     } catch (IOException | InterruptedException | NotInVersionException e) {
       LOG.debug("Cannot write to {}: {}", name, e.toString());

@@ -20,6 +20,8 @@ final class SiteDisk implements PageStore {
 
   private long bytesWritten;
   private boolean isHung;
+  private long microsARead;
+  private long busyUntil;
 
   SiteDisk(World world, Supplier<Program> reader) {
     this.world = world;
@@ -32,6 +34,10 @@ final class SiteDisk implements PageStore {
 
   void hang() {
     isHung = true;
+  }
+
+  void slowTo(long micros) {
+    microsARead = micros;
   }
 
   void loseSome() {
@@ -75,7 +81,9 @@ final class SiteDisk implements PageStore {
     }
     SavedPage found = pages.get(page);
     world.trace().count("pages from site nodes' disks", 1);
-    reader.get().after(world.spread(50, 5 * World.MILLIS), () -> then.accept(found));
+    busyUntil = Math.max(busyUntil, world.nowMicros()) + microsARead;
+    long queued = busyUntil - world.nowMicros();
+    reader.get().after(queued + world.spread(50, 5 * World.MILLIS), () -> then.accept(found));
   }
 
   @Override

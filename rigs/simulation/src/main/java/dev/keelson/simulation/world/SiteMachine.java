@@ -64,6 +64,11 @@ public final class SiteMachine {
     disk.hang();
   }
 
+  /** From now on its disk serves one read at a time, each in this long. */
+  public void slowDisk(long micros) {
+    disk.slowTo(micros);
+  }
+
   /** Starts the site node, unless it is running. */
   public void start() {
     if (node == null) {
@@ -188,6 +193,11 @@ public final class SiteMachine {
               world.trace().data(workstation, "hears", host.site(), answer, encoded);
               listener.onAnswer(Wire.ANSWER.decode(encoded));
             });
+      }
+
+      @Override
+      public void afterSent(Runnable task) {
+        tellWorkstation(() -> site.run(task));
       }
 
       @Override

@@ -24,12 +24,15 @@ import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,8 +216,8 @@ public final class Fetches {
     /** By query, what was last read from a shard for it. */
     private final SharedPages.Read[] reads;
 
+    private final IntSet awaited = new IntArraySet();
     private Reply.@Nullable Refused failure;
-    private int awaited;
     private long sentBytes;
 
     /** The size of the shards' answers that were too large for the credit. */
@@ -239,6 +242,16 @@ public final class Fetches {
     @Override
     public boolean hasEnded() {
       return session.closed || credit.isAnswered();
+    }
+
+    @Override
+    public IntStream shards() {
+      return queries.stream().mapToInt(query -> Ids.shardOfPage(query.page()));
+    }
+
+    @Override
+    public IntStream awaitedShards() {
+      return awaited.intStream();
     }
 
     @Override
@@ -358,8 +371,8 @@ public final class Fetches {
           byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(place);
         }
       }
-      awaited = byShard.size();
-      if (awaited == 0) {
+      awaited.addAll(byShard.keySet());
+      if (awaited.isEmpty()) {
         finish();
       } else {
         readFromShards(byShard);
@@ -371,7 +384,7 @@ public final class Fetches {
      * until the answer is full. The rest withhold their values, which would not be sent anyway.
      */
     private void readFromShards(Map<Integer, List<Integer>> byShard) {
-      boolean measured = !shardBytes.isEmpty() && awaited > 1;
+      boolean measured = !shardBytes.isEmpty() && awaited.size() > 1;
       int pages = byShard.values().stream().mapToInt(List::size).sum();
       roomBytes = measured ? Long.MAX_VALUE : credit.limitBytes();
       long plannedBytes = 0;
@@ -438,12 +451,13 @@ public final class Fetches {
             } else {
               failure = refusal(shard, result);
             }
-            onShardDone();
+            onShardDone(shard);
           });
     }
 
-    private void onShardDone() {
-      if (--awaited == 0) {
+    private void onShardDone(int shard) {
+      awaited.remove(shard);
+      if (awaited.isEmpty()) {
         finish();
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.support.ManualHost;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,16 @@ class CacheChecksTest {
     @Override
     public boolean hasEnded() {
       return hasEnded;
+    }
+
+    @Override
+    public IntStream shards() {
+      return IntStream.of(0);
+    }
+
+    @Override
+    public IntStream awaitedShards() {
+      return shards();
     }
   }
 
