@@ -231,11 +231,13 @@ final class SiteFetch {
   /** What the cluster answers here goes straight to the workstation, so every fetch ends. */
   private void passOn() {
     List<List<Version>> results = new ArrayList<>();
+    for (int i = 0; i < pageCount(); i++) {
+      results.add(lacking(i, false) == 0 ? read(queries.get(i), pages.get(i)) : List.of());
+    }
+    boolean takesMoreValues = answerBytes(results) < Limits.FETCH_BYTES;
     List<Integer> unanswered = new ArrayList<>();
     for (int i = 0; i < pageCount(); i++) {
-      boolean isKnown = lacking(i, insistsOnValues(queries.get(i))) == 0;
-      results.add(isKnown ? read(queries.get(i), pages.get(i)) : List.of());
-      if (!isKnown) {
+      if (lacking(i, takesMoreValues && insistsOnValues(queries.get(i))) != 0) {
         unanswered.add(i);
       }
     }
@@ -280,13 +282,18 @@ final class SiteFetch {
 
   /** A fetch that must wait keeps no values, and looks for them again. */
   private void answerInTurn(List<List<Version>> results) {
+    answers.sendOrRetry(
+        session, answerBytes(results), () -> answer(results), () -> proceed(this::passOn));
+  }
+
+  private long answerBytes(List<List<Version>> results) {
     long bytes = 0;
     for (int i = 0; i < pageCount(); i++) {
       for (Version version : results.get(i)) {
         bytes += fits(version, queries.get(i), bytes) ? version.bytes().length : 0;
       }
     }
-    answers.sendOrRetry(session, bytes, () -> answer(results), () -> proceed(this::passOn));
+    return bytes;
   }
 
   /** Whether a value goes into an answer that has this much already. */

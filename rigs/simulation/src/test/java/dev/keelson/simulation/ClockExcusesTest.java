@@ -1,10 +1,10 @@
 package dev.keelson.simulation;
 
-import dev.keelson.protocol.Request;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import org.junit.jupiter.api.Test;
@@ -76,7 +76,8 @@ class ClockExcusesTest {
     long number = user.increment(counter);
 
     assertThat(clocks.mayBeUndated(_ -> true)).isNotEqualTo(mostAgree);
-    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated())).isEqualTo(mostAgree);
+    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated()))
+        .isEqualTo(mostAgree);
   }
 
   @ParameterizedTest

@@ -468,6 +468,26 @@ final class SitesTest {
   }
 
   @Test
+  void valuesThatDoNotFitOneAnswerCrossTheLinkOnce() {
+    byte[] mesh = new byte[4 << 20];
+    world.random().nextBytes(mesh);
+    long[] meshes =
+        LongStream.range(0, 12)
+            .map(_ -> headOffice.<Long>call(db -> db.update(tx -> tx.create(mesh))))
+            .toArray();
+    User ann = engineer(scene.leader(), options -> options.withCacheBytes(256 << 20));
+    cluster
+        .machines()
+        .forEach(node -> cluster.network().narrow(node.id(), site.host().site(), 5 << 20));
+    List<Reply> direct = scene.repliesTo(Request.Fetch.class, ann.workstation::equals);
+
+    assertThat(readAll(ann, meshes)).containsOnly(mesh);
+
+    assertThat(direct).isEmpty();
+    assertThat(site.report().linkBytes()).isLessThan((meshes.length + 1L) * mesh.length);
+  }
+
+  @Test
   void aSiteNodeThatLagsKeepsAReservationForAboutItsLease() {
     User ann = engineer("ann");
     long[] parts = createParts();
