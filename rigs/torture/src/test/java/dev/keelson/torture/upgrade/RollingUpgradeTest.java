@@ -1,30 +1,25 @@
 package dev.keelson.torture.upgrade;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.keelson.torture.upgrade.MixedCluster.PATIENCE;
+import static dev.keelson.torture.upgrade.MixedCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.keelson.cli.Main;
 import dev.keelson.cli.local.LocalCluster;
 import dev.keelson.client.AccessDeniedException;
-import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
-import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,23 +27,20 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two real builds, with TLS. This JVM's clients are the workstations that stay behind. */
 @Timeout(400)
 class RollingUpgradeTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String OLD = System.getProperty("java.class.path");
   private static final String THIS = ReleaseNumber.CURRENT.toString();
   private static final String NEXT = NextRelease.NUMBER.toString();
-  private static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1");
 
   @TempDir Path folder;
   private LocalCluster cluster;
+  private MixedCluster releases;
   private NextRelease next;
 
   @Test
   void nodesRollForwardAndBackUnderLoadAndOldClientsGoOn() throws Exception {
-    var spec =
-        LocalCluster.Spec.of(3).withTls(true).withHeapMegabytes(512).withJvmOptions(QUICK_START);
-    try (LocalCluster nodes = LocalCluster.create(folder.resolve("cluster"), spec);
-        Admin admin = Admin.connect(nodes.clientOptions())) {
-      cluster = nodes;
+    cluster = LocalCluster.create(folder.resolve("cluster"), MixedCluster.SPEC);
+    releases = new MixedCluster(cluster);
+    try (MixedCluster _ = releases) {
       cluster.start();
       next = NextRelease.build(folder.resolve("next"));
       cluster.awaitReady(PATIENCE);
@@ -65,29 +57,29 @@ class RollingUpgradeTest {
         restart(3, next.classPath(), load);
 
         restart(2, OLD, load);
-        assertThatThrownBy(admin::finishUpgrade).hasMessageContaining("Node 2 still runs " + THIS);
-        awaitLedgerCheck(admin, 2);
-        assertThat(measure(admin, 1, NextRelease.BEATS)).isZero();
+        assertThatThrownBy(releases.admin()::finishUpgrade)
+            .hasMessageContaining("Node 2 still runs " + THIS);
+        releases.awaitLedgerCheck(2);
+        assertThat(releases.measure(1, NextRelease.BEATS)).isZero();
 
         restart(2, next.classPath(), load);
         assertThat(
-                run(EagerTool.class, List.of(cluster.address(1), cluster.credentials().toString())))
+                MixedCluster.run(
+                    next.classPath(),
+                    EagerTool.class,
+                    List.of(cluster.address(1), cluster.credentials().toString())))
             .contains("graceDays needs Keelson " + NEXT, "keelson upgrade finish", "after: done");
         assertThat(runNext("upgrade", "finish")).contains("is finished");
         for (int node : cluster.nodes()) {
-          await(() -> measure(admin, node, NextRelease.BEATS) > 0);
+          await(() -> releases.measure(node, NextRelease.BEATS) > 0);
         }
-        assertThat(status(admin, 3).releases().clusterVersion()).isEqualTo(NEXT);
+        assertThat(releases.status(3).releases().clusterVersion()).isEqualTo(NEXT);
         load.goOn();
 
-        cluster.stop(3);
-        cluster.useClassPath(3, OLD);
-        cluster.start(3);
-        await(() -> !cluster.isRunning(3));
-        assertThat(Files.readAllLines(cluster.logFile(3)).getLast())
+        assertThat(releases.refusalOf(3, OLD))
             .contains("cannot go back once the upgrade is finished");
         restart(3, next.classPath(), load);
-        awaitLedgerCheck(admin, 3);
+        releases.awaitLedgerCheck(3);
       }
       bothReleasesReadTheWholeLog();
       shutOutThisRelease();
@@ -123,58 +115,12 @@ class RollingUpgradeTest {
 
   private void restart(int node, String classPath, Load load) throws InterruptedException {
     cluster.stop(node);
-    cluster.useClassPath(node, classPath);
-    cluster.start(node);
-    cluster.awaitReady(PATIENCE);
+    releases.rejoin(node, classPath);
     load.goOn();
   }
 
-  /** Waits until the node has found its ledger to be that of a majority. */
-  private void awaitLedgerCheck(Admin admin, int node) throws InterruptedException {
-    await(() -> measure(admin, node, "ledger_checks") > 0);
-  }
-
-  private NodeStatus status(Admin admin, int node) {
-    return admin.status(cluster.address(node));
-  }
-
-  private long measure(Admin admin, int node, String name) {
-    NodeStatus status = status(admin, node);
-    return Stream.concat(status.gauges().stream(), status.counters().stream())
-        .filter(measure -> measure.name().equals(name))
-        .findFirst()
-        .orElseThrow()
-        .value();
-  }
-
-  /** Runs the next release's command, and returns all that it printed. */
   private String runNext(String... arguments) throws IOException, InterruptedException {
-    List<String> all = new ArrayList<>(List.of(arguments));
-    all.add("--cluster=" + String.join(",", cluster.addresses()));
-    all.add("--credentials=" + cluster.credentials());
-    return run(Main.class, all);
-  }
-
-  private String run(Class<?> program, List<String> arguments)
-      throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(QUICK_START);
-    command.add(program.getName());
-    command.addAll(arguments);
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().put("CLASSPATH", next.classPath());
-    builder.environment().remove("JAVA_TOOL_OPTIONS");
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    process.waitFor();
-    return output;
-  }
-
-  private static void await(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(50);
-    }
+    return releases.command(next.classPath(), arguments);
   }
 
   /** Workstations that count up one total and read it back. Any failed call fails the test. */
