@@ -40,7 +40,7 @@ final class RecordCommand implements Callable<Integer> {
       description = "A new folder for the record and the logs.")
   Path folder = Path.of("");
 
-  @Option(names = "--port", description = "The first of 13 ports.")
+  @Option(names = "--port", description = "The first of 13 ports, or 0 for any free ones.")
   int port = 7800;
 
   @Option(names = "--rounds", description = "How often each fault strikes.")
@@ -55,6 +55,12 @@ final class RecordCommand implements Callable<Integer> {
 
   @Option(names = "--calm", description = "Multiplies the workstations' thinking times.")
   double calm = 1;
+
+  @Option(
+      names = "--hasty",
+      paramLabel = "SECONDS",
+      description = "The timeout of the hasty workstations. The others have 30 s.")
+  int hastySeconds = 3;
 
   @Option(
       names = "--seed",
@@ -83,7 +89,7 @@ final class RecordCommand implements Callable<Integer> {
     Releases releases = scene == Scene.RELEASES ? new Releases(cluster) : null;
     Counters counters = new Counters(cluster);
     Auditor auditor = new Auditor(cluster::adminOptions, root, tape);
-    Office office = new Office(cluster, scene.hasSite(), calm);
+    Office office = new Office(cluster, scene.hasSite(), calm, hastySeconds);
     office.open();
     Thread.sleep(10_000);
 

@@ -19,6 +19,7 @@ public final class Checker {
     Replay replay = new Replay(recording, verdict);
     new Reads(recording, replay, verdict).check();
     new Outcomes(recording, replay, verdict).check();
+    new LibraryCommits(recording, replay, verdict).check();
     new Holds(recording, replay, verdict).check();
     new Watches(recording, replay, verdict).check();
     new Past(recording, replay, verdict).check();

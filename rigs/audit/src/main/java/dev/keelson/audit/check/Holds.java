@@ -1,7 +1,6 @@
 package dev.keelson.audit.check;
 
 import dev.keelson.audit.record.Event.Attempt;
-import dev.keelson.audit.record.Event.CutOff;
 import dev.keelson.audit.record.Event.Held;
 import dev.keelson.audit.record.Event.LockAfterLease;
 import dev.keelson.audit.record.Event.LockLapsed;
@@ -23,16 +22,8 @@ record Holds(Recording recording, Replay replay, Verdict verdict) {
     }
     for (LockLapsed lapse : recording.all(LockLapsed.class)) {
       Span lately = Span.at(lapse.time()).widened(NOTICE, 0);
-      // A cut of everybody is an outage, in which no lease runs.
-      boolean wasCutOff =
-          recording.all(CutOff.class).stream()
-              .anyMatch(
-                  cut ->
-                      !cut.prefix().isEmpty()
-                          && lapse.holder().startsWith(cut.prefix())
-                          && cut.time().meets(lately));
       verdict.require(
-          wasCutOff || recording.wasFrozen(lapse.holder(), lately),
+          recording.wasOutOfContact(lapse.holder(), lately),
           Rule.LOCK_LASTS,
           lapse,
           recording.faultsDuring(lately));

@@ -4,6 +4,7 @@ import dev.keelson.audit.record.Event.Attempt;
 import dev.keelson.audit.record.Event.CutOff;
 import dev.keelson.audit.record.Event.Ended;
 import dev.keelson.audit.record.Event.Faulted;
+import dev.keelson.audit.record.Event.FetchOverdue;
 import dev.keelson.audit.record.Event.Kind;
 import dev.keelson.audit.record.Event.Resolved;
 import dev.keelson.audit.record.Rule;
@@ -17,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Checks how each call ended. */
@@ -35,8 +37,17 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
 
   void check() {
     List<CutOff> cuts = recording.all(CutOff.class);
+    Map<String, Long> overdueFetches =
+        recording.all(FetchOverdue.class).stream()
+            .collect(
+                Collectors.toMap(
+                    FetchOverdue::call,
+                    fetch ->
+                        fetch.time().length() - recording.pausedNanos(fetch.call(), fetch.time()),
+                    Long::sum));
     for (Ended end : recording.all(Ended.class)) {
       verdict.count("calls", 1);
+      checkTime(end, overdueFetches.getOrDefault(end.call(), 0L));
       verdict.count(end.kind().name().toLowerCase(Locale.ROOT) + "_" + end.outcome(), 1);
       checkNumber(end);
       checkError(end);
@@ -44,7 +55,7 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
       if (end.ok() && needsCluster(end)) {
         for (CutOff cut : cuts) {
           verdict.require(
-              !end.call().startsWith(cut.prefix()) || !cut.time().encloses(end.time()),
+              !end.call().startsWith(cut.prefix()) || !cut.time().encloses(timeOfAnswer(end)),
               Rule.NO_COMMIT_WHILE_CUT_OFF,
               end);
         }
@@ -65,6 +76,12 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
       case READ, UPDATE, BEGIN, UNDO, OPEN_SNAPSHOT, DISPLAY, SAVE -> true;
       case SNAPSHOT, AS_OF, BASELINE, OFFLINE, EDIT -> false;
     };
+  }
+
+  /** A commit, even that of a read's rerun, needs an answer after its body has ended. */
+  private static Span timeOfAnswer(Ended end) {
+    boolean followsBody = (end.kind() == Kind.READ || commits(end)) && !end.bodies().isEmpty();
+    return followsBody ? new Span(end.bodies().getLast().to(), end.time().to()) : end.time();
   }
 
   private void checkNumber(Ended end) {
@@ -99,7 +116,6 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
 
   private void checkError(Ended end) {
     List<Faulted> faults = recording.faultsDuring(end.time());
-    checkTime(end, faults);
     if (end.kind() == Kind.SNAPSHOT || end.kind() == Kind.AS_OF || end.kind() == Kind.BASELINE) {
       verdict.require(
           end.ok() || NO_ANSWER.contains(end.outcome()),
@@ -110,7 +126,7 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
       verdict.require(isDocumented(end), Rule.DOCUMENTED_ERROR, end, faults);
     }
     if ((end.kind() == Kind.READ || end.kind() == Kind.UPDATE)
-        && end.allowedNanos() >= DEFAULT_TIMEOUT
+        && !ranOutOfContact(end)
         && faults.stream().allMatch(Faulted::masked)) {
       verdict.require(
           !NO_ANSWER.contains(end.outcome())
@@ -123,28 +139,38 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
     int mostRuns =
         switch (end.kind()) {
           case READ, DISPLAY -> 2;
-          case UPDATE, SAVE -> faults.isEmpty() ? A_FEW : Integer.MAX_VALUE;
+          case UPDATE, SAVE -> A_FEW;
           default -> 1;
         };
     verdict.require(end.runs() <= mostRuns, Rule.FEW_ATTEMPTS, end, faults);
   }
 
-  private void checkTime(Ended end, List<Faulted> faults) {
+  /** No client is frozen or cut off for as long as the default timeout. */
+  private boolean ranOutOfContact(Ended end) {
+    return end.allowedNanos() < DEFAULT_TIMEOUT
+        && recording.wasOutOfContact(end.call(), end.time());
+  }
+
+  /** What a read waits beyond its fetch's timeout, as for a reservation, is the call's own wait. */
+  private void checkTime(Ended end, long overdueFetches) {
+    List<Faulted> faults = recording.faultsDuring(end.time());
     long resolving = commits(end) && end.runs() > 0 ? RESOLVING : 0;
     long work = end.kind() == Kind.EDIT || end.kind() == Kind.SAVE ? SESSION_WORK : RETURNING;
-    long excess = end.time().length() - end.allowedNanos() - resolving - work;
-    verdict.require(excess <= 0 || excess <= delayByStalls(end), Rule.TIMEOUT_HOLDS, end, faults);
+    long excess = end.time().length() + overdueFetches - end.allowedNanos() - resolving - work;
+    verdict.require(excess <= 0 || excess <= delayByPauses(end), Rule.TIMEOUT_HOLDS, end, faults);
     verdict.count("calls_overdue", excess > 0 ? 1 : 0);
   }
 
   /**
-   * A stall delays a call only while its timeout is not running: before the library has set the
+   * A pause delays a call only while its timeout is not running: before the library has set the
    * deadline, and after that has passed. A call of several steps may be between two at any time.
+   * The time in bodies is allowed for already.
    */
-  private long delayByStalls(Ended end) {
+  private long delayByPauses(Ended end) {
     Span time = end.time();
     if (end.kind() != Kind.READ && end.kind() != Kind.UPDATE) {
-      return recording.stalledNanos(end.call(), time);
+      return recording.pausedNanos(end.call(), time)
+          - end.bodies().stream().mapToLong(body -> recording.pausedNanos(end.call(), body)).sum();
     }
     long running = recording.runningFrom(end.call(), time.from());
     long deadline =
@@ -154,10 +180,10 @@ record Outcomes(Recording recording, Replay replay, Verdict verdict) {
       if (body.from() < deadline) {
         deadline += body.length();
       } else {
-        inLateBodies += recording.stalledNanos(end.call(), body);
+        inLateBodies += recording.pausedNanos(end.call(), body);
       }
     }
-    long overdue = recording.stalledNanos(end.call(), new Span(deadline, time.to()));
+    long overdue = recording.pausedNanos(end.call(), new Span(deadline, time.to()));
     return running - time.from() + overdue - inLateBodies;
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.audit.check;
 
 import dev.keelson.audit.record.Event;
 import dev.keelson.audit.record.Event.Attempt;
+import dev.keelson.audit.record.Event.CutOff;
 import dev.keelson.audit.record.Event.Ended;
 import dev.keelson.audit.record.Event.Faulted;
 import dev.keelson.audit.record.Event.Frozen;
@@ -66,26 +67,45 @@ final class Recording {
     return all(Faulted.class).stream().filter(fault -> fault.time().meets(time)).toList();
   }
 
-  long stalledNanos(String caller, Span time) {
+  /**
+   * For how much of this time the caller's process was paused: stalled, and using no CPU itself.
+   */
+  long pausedNanos(String caller, Span time) {
     return stallsOf(caller)
         .mapToLong(
-            stall ->
-                Math.max(0, Math.min(stall.to(), time.to()) - Math.max(stall.from(), time.from())))
+            stall -> Math.min(stall.time().overlap(time), stall.time().length() - stall.cpuNanos()))
+        .filter(paused -> paused > 0)
         .sum();
   }
 
-  /** This time, or the end of the stall that it lies in. */
+  /** This time, or the end of the pause that it lies in. */
   long runningFrom(String caller, long time) {
-    return stallsOf(caller).filter(Span.at(time)::meets).mapToLong(Span::to).max().orElse(time);
+    long end =
+        stallsOf(caller)
+            .map(Stalled::time)
+            .filter(Span.at(time)::meets)
+            .mapToLong(Span::to)
+            .max()
+            .orElse(time);
+    return time + pausedNanos(caller, new Span(time, end));
   }
 
-  private Stream<Span> stallsOf(String caller) {
-    return all(Stalled.class).stream()
-        .filter(stall -> caller.startsWith(stall.process()))
-        .map(Stalled::time);
+  private Stream<Stalled> stallsOf(String caller) {
+    return all(Stalled.class).stream().filter(stall -> caller.startsWith(stall.process()));
   }
 
-  boolean wasFrozen(String caller, Span time) {
+  /** Whether the caller itself was frozen or cut off. A cut of everybody is an outage instead. */
+  boolean wasOutOfContact(String caller, Span time) {
+    return wasFrozen(caller, time)
+        || all(CutOff.class).stream()
+            .anyMatch(
+                cut ->
+                    !cut.prefix().isEmpty()
+                        && caller.startsWith(cut.prefix())
+                        && cut.time().meets(time));
+  }
+
+  private boolean wasFrozen(String caller, Span time) {
     return all(Frozen.class).stream()
         .anyMatch(frozen -> caller.startsWith(frozen.prefix()) && frozen.time().meets(time));
   }

@@ -34,6 +34,9 @@ final class Replay {
 
   final Map<Long, Attempt> makers = new HashMap<>();
 
+  /** Those that no recorded body made. They must change nothing in the model. */
+  final List<Logged> libraryCommits = new ArrayList<>();
+
   /** By time, the highest commit that may have been sent. */
   private final NavigableMap<Long, Long> sent = new TreeMap<>();
 
@@ -62,13 +65,7 @@ final class Replay {
       if (maker != null) {
         apply(commit, maker);
       } else if (!commit.message().equals(CANCEL)) {
-        // The library's own commits, such as those for the admin's index, change nothing in the
-        // model.
-        verdict.require(
-            commit.author().equals("admin") || commit.message().matches(".* the alternative .*"),
-            Rule.FAILURE_HAS_NO_EFFECT,
-            "nobody made",
-            commit);
+        libraryCommits.add(commit);
         checkListedIds(commit, Map.of());
       }
     }

@@ -7,6 +7,7 @@ import dev.keelson.audit.record.Tape;
 import dev.keelson.cli.Main;
 import dev.keelson.client.Admin;
 import dev.keelson.client.ClientOptions;
+import dev.keelson.server.node.net.LoopbackPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,20 +44,23 @@ public final class Cluster {
   private int nodesMade;
 
   /**
-   * Uses the ports from {@code port} to {@code port + 12}, and adds these lines to each node's
-   * settings.
+   * Uses the ports from {@code port} to {@code port + 12}, or free ones if it is 0, and adds these
+   * lines to each node's settings.
    */
   public Cluster(Path folder, int port, String commonSettings, Tape tape) throws IOException {
     this.folder = folder;
     this.tape = tape;
     this.commonSettings = commonSettings;
     home = folder.resolve("cluster");
-    Map<String, Integer> ports = new HashMap<>(Map.of(SITE, port));
-    IntStream.rangeClosed(1, MOST_NODES).forEach(node -> ports.put(nodeName(node), port + node));
+    // The JVM reads this once, at its first use of any address.
+    System.setProperty("jdk.net.hosts.file", Network.hostsFile(folder, ADMIN).toString());
+    Map<String, Integer> ports = new HashMap<>();
+    for (int i = 0; i <= MOST_NODES; i++) {
+      ports.put(i == 0 ? SITE : nodeName(i), port == 0 ? freePort() : port + i);
+    }
     Set<String> office = new HashSet<>(Set.of(SITE));
     Stream.of(Desk.values()).filter(Desk::isFar).map(Desk::label).forEach(office::add);
     network = new Network(folder, ports, office::contains);
-    System.setProperty("jdk.net.hosts.file", network.hostsFile(ADMIN).toString());
     network.connectDirectly(ADMIN);
     network.setLongLink(LONG_LINK);
     for (String server : ports.keySet()) {
@@ -66,7 +69,12 @@ public final class Cluster {
     for (Desk desk : Desk.values()) {
       network.connect(desk.label());
     }
-    processes = new Processes(folder, network);
+    processes = new Processes(folder);
+  }
+
+  private static int freePort() {
+    String address = LoopbackPorts.reserve();
+    return Integer.parseInt(address.substring(address.indexOf(':') + 1));
   }
 
   static String nodeName(int number) {

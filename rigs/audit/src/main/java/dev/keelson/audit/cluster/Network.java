@@ -45,7 +45,7 @@ final class Network {
     return server + ".test:" + ports.get(server);
   }
 
-  Path hostsFile(String party) {
+  static Path hostsFile(Path folder, String party) {
     return folder.resolve(party + ".hosts");
   }
 
@@ -87,7 +87,7 @@ final class Network {
   private void writeHosts(String party, String address) throws IOException {
     String names =
         ports.keySet().stream().map(server -> " " + server + ".test").collect(Collectors.joining());
-    Files.writeString(hostsFile(party), "127.0.0.1 localhost\n" + address + names + "\n");
+    Files.writeString(hostsFile(folder, party), "127.0.0.1 localhost\n" + address + names + "\n");
   }
 
   private void serve(ServerSocket door, String party, String server) {

@@ -18,12 +18,14 @@ import java.util.stream.Stream;
 public final class Office {
   private final Cluster cluster;
   private final double calm;
+  private final int hastySeconds;
   private final Map<Desk, Integer> lives = new ConcurrentHashMap<>();
   final List<Desk> desks;
 
-  public Office(Cluster cluster, boolean hasSite, double calm) {
+  public Office(Cluster cluster, boolean hasSite, double calm, int hastySeconds) {
     this.cluster = cluster;
     this.calm = calm;
+    this.hastySeconds = hastySeconds;
     desks =
         Stream.of(Desk.values())
             .filter(desk -> desk != Desk.CROWD && (hasSite || !desk.isFar()))
@@ -49,7 +51,8 @@ public final class Office {
               desk.name(),
               lives.merge(desk, 1, Integer::sum).toString(),
               String.join(",", cluster.addresses()),
-              Double.toString(calm));
+              Double.toString(calm),
+              Integer.toString(hastySeconds));
       var _ =
           process
               .onExit()

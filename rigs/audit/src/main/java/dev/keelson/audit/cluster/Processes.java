@@ -17,13 +17,11 @@ final class Processes {
   private static final List<String> THREADINGS = List.of("adaptive", "dedicated", "restless");
 
   private final Path folder;
-  private final Network network;
   private final Map<String, Process> running = new ConcurrentHashMap<>();
   private final Map<String, String> classPaths = new ConcurrentHashMap<>();
 
-  Processes(Path folder, Network network) {
+  Processes(Path folder) {
     this.folder = folder;
-    this.network = network;
   }
 
   /** The release that a party runs from its next start on. */
@@ -36,7 +34,8 @@ final class Processes {
   }
 
   ProcessBuilder java(String party, int heapMegabytes, Class<?> main, List<String> arguments) {
-    return Jvm.builder(classPathOf(party), heapMegabytes, network.hostsFile(party), main, arguments)
+    return Jvm.builder(
+            classPathOf(party), heapMegabytes, Network.hostsFile(folder, party), main, arguments)
         .directory(folder.toFile())
         .redirectOutput(ProcessBuilder.Redirect.appendTo(log(party).toFile()));
   }

@@ -2,6 +2,7 @@ package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Event.Attempt;
 import dev.keelson.audit.record.Event.Ended;
+import dev.keelson.audit.record.Event.FetchOverdue;
 import dev.keelson.audit.record.Event.Kind;
 import dev.keelson.audit.record.Span;
 import dev.keelson.client.ClientStats;
@@ -36,8 +37,10 @@ final class Call {
   private int runs;
   private final List<Span> bodies = new ArrayList<>();
 
-  /** The client's count of fetches when the library could first fetch for this call, or -1. */
+  /** The client's count of fetches since when the library may fetch for this call, or -1. */
   private long fetchesBefore = -1;
+
+  private long fetchesOutsideBodies;
 
   private List<Long> created = List.of();
   private @Nullable RuntimeException failure;
@@ -77,6 +80,7 @@ final class Call {
   /** Runs a body, and returns -1, which stands for no commit. */
   long run(ObjectView view, Consumer<Run> body) {
     runs++;
+    boolean mayFetch = countFetches();
     Run run = new Run(view, connection.data(), seed);
     long began = System.nanoTime();
     try {
@@ -85,15 +89,18 @@ final class Call {
       }
       body.accept(run);
       created = run.created;
-      if (fetchesBefore < 0
-          && run.steps.stream().anyMatch(step -> step.writes() && !step.key().startsWith("b"))) {
-        fetchesBefore = fetches();
-      }
+      mayFetch |= run.steps.stream().anyMatch(step -> step.writes() && !step.key().startsWith("b"));
       return -1;
     } finally {
+      fetchesBefore = mayFetch ? fetches() : -1;
       connection
           .tape()
           .add(new Attempt(id, runs, kind, Span.since(start), at, edits.get(), run.steps));
+      long timeout = connection.timeout().toNanos();
+      run.reads.stream()
+          .filter(read -> read.length() > timeout)
+          .map(read -> new FetchOverdue(id, new Span(read.from() + timeout, read.to())))
+          .forEach(connection.tape()::add);
       bodies.add(Span.since(began));
     }
   }
@@ -121,6 +128,7 @@ final class Call {
               : String.valueOf(e.getMessage());
     }
     Span time = Span.since(start);
+    countFetches();
     long bodyNanos = bodies.stream().mapToLong(Span::length).sum();
     long allowed = bodyNanos + timeouts() * connection.timeout().toNanos();
     connection
@@ -131,7 +139,8 @@ final class Call {
 
   /**
    * A begin and its commit are two calls, and an undo first asks for a commit and its changes. Each
-   * fetch beside the body has a timeout of its own: up to two count, if the client made them.
+   * fetch beside the body has a timeout of its own: up to two count, if the client made them. That
+   * is exact only for a client with one thread.
    */
   private long timeouts() {
     int calls =
@@ -140,7 +149,15 @@ final class Call {
           case UNDO -> 3;
           default -> 1;
         };
-    return calls + (fetchesBefore < 0 ? 0 : Math.min(2, fetches() - fetchesBefore));
+    return calls + Math.min(2, fetchesOutsideBodies);
+  }
+
+  /** Ends a stretch outside the bodies. Returns whether the library may have fetched in it. */
+  private boolean countFetches() {
+    if (fetchesBefore >= 0) {
+      fetchesOutsideBodies += fetches() - fetchesBefore;
+    }
+    return fetchesBefore >= 0;
   }
 
   private long fetches() {

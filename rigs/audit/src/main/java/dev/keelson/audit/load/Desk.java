@@ -1,6 +1,5 @@
 package dev.keelson.audit.load;
 
-import java.time.Duration;
 import java.util.Locale;
 
 /** A workstation's process. Each has a certificate and a loopback address of its own. */
@@ -46,7 +45,7 @@ public enum Desk {
     return this == LARGE || this == HASTY || this == FARFILE || this == DESIGNER;
   }
 
-  Duration timeout() {
-    return Duration.ofSeconds(this == HASTY || this == CROWD || isDesigner() ? 3 : 30);
+  boolean isHasty() {
+    return this == HASTY || this == CROWD || isDesigner();
   }
 }

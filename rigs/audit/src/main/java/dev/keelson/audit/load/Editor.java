@@ -1,6 +1,8 @@
 package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.audit.record.Event.LibraryCommit;
+import dev.keelson.audit.record.Event.LibraryCommit.Stage;
 import dev.keelson.audit.record.Rule;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession;
@@ -21,6 +23,7 @@ final class Editor {
   private final Map<String, String> standing = new LinkedHashMap<>();
 
   private final boolean isAlternative;
+  private boolean hasEditInDoubt;
 
   Editor(Connection connection, ObjectEditingSession session) {
     this(connection, session, false);
@@ -55,24 +58,47 @@ final class Editor {
   /** Makes an edit in each of two sessions of an alternative, and merges it. */
   static void editAndMerge(Connection connection) {
     String name = connection.name() + " " + Chance.stamp();
+    String begin = "Begin the alternative \"" + name + "\"";
+    String work = "Work on the alternative \"" + name + "\"";
+    String drop = "Drop the alternative \"" + name + "\"";
     List<String> kept;
+    note(connection, Stage.ASKED, begin, work);
     try (ObjectEditingSession session = connection.db().alternative(name)) {
+      note(connection, Stage.DONE, begin, work);
       Editor editor = new Editor(connection, session, true);
-      editor.edit();
+      editor.editAlternative(work);
       kept = editor.labels();
     }
     if (!kept.isEmpty()) {
+      note(connection, Stage.ASKED, work);
       try (ObjectEditingSession session = connection.db().alternative(name)) {
+        note(connection, Stage.DONE, work);
         Editor editor = new Editor(connection, session, true);
         connection.tape().require(editor.labels().equals(kept), Rule.FILE_KEEPS_EDITS, name);
-        editor.edit();
+        editor.editAlternative(work);
         editor.display();
         if (editor.save().number > 0) {
           connection.tape().count("alternatives_merged");
         }
       }
     }
-    connection.db().dropAlternative(name);
+    note(connection, Stage.ASKED, drop);
+    note(connection, connection.db().dropAlternative(name) ? Stage.DONE : Stage.REFUSED, drop);
+  }
+
+  private static void note(Connection connection, Stage stage, String... messages) {
+    for (String message : messages) {
+      connection.tape().add(new LibraryCommit(message, stage));
+    }
+  }
+
+  private void editAlternative(String message) {
+    note(connection, Stage.ASKED, message);
+    int before = standing.size();
+    edit();
+    if (!hasEditInDoubt) {
+      note(connection, standing.size() > before ? Stage.DONE : Stage.REFUSED, message);
+    }
   }
 
   List<String> labels() {
@@ -97,6 +123,7 @@ final class Editor {
                   standing.put(call.id, call.lastAttempt());
                 });
           } catch (InDoubtException e) {
+            hasEditInDoubt = true;
             // The session goes on without the edit, so its save is held to have none of it.
             throw isAlternative ? new UnavailableException(String.valueOf(e.getMessage())) : e;
           }

@@ -1,6 +1,8 @@
 package dev.keelson.audit.load;
 
 import dev.keelson.audit.record.Event.Kind;
+import dev.keelson.audit.record.Event.Reindexed;
+import dev.keelson.audit.record.Span;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectSnapshot;
@@ -214,12 +216,15 @@ record Engineer(Connection connection) {
   void reindex() {
     Keelson db = connection.db();
     Table<Fittings.Fitting> table = db.read(view -> view.root(Fittings.FITTINGS));
+    long before = Connection.insist(connection.history()::newest);
     Connection.insist(() -> db.dropIndex(table, Fittings.BY_DECK));
     Connection.insist(
         () -> {
           db.addIndex(table, Fittings.BY_DECK);
           return true;
         });
+    long after = Connection.insist(connection.history()::newest);
+    connection.tape().add(new Reindexed(new Span(before, after)));
     connection.tape().count("indexes_built");
   }
 }

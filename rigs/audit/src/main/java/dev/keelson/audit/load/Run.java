@@ -1,5 +1,6 @@
 package dev.keelson.audit.load;
 
+import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Step;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectTransaction;
@@ -20,6 +21,9 @@ final class Run {
 
   final List<Step> steps = new ArrayList<>();
   final List<Long> created = new ArrayList<>();
+
+  /** The time of each read of a single object. */
+  final List<Span> reads = new ArrayList<>();
 
   Run(ObjectView view, Dataset data, long seed) {
     this.view = view;
@@ -44,7 +48,13 @@ final class Run {
   }
 
   byte @Nullable [] get(long id) {
-    byte[] value = view.raw().get(id);
+    byte[] value;
+    long asked = System.nanoTime();
+    try {
+      value = view.raw().get(id);
+    } finally {
+      reads.add(Span.since(asked));
+    }
     note(Step.Op.READ, Step.bytesKey(id), Bytes.digest(value));
     return value;
   }

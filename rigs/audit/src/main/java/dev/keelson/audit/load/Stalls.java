@@ -1,8 +1,10 @@
 package dev.keelson.audit.load;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.keelson.audit.record.Event.Stalled;
 import dev.keelson.audit.record.Span;
 import dev.keelson.audit.record.Tape;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -30,13 +32,17 @@ final class Stalls {
   }
 
   private void watch(String process, Tape tape) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    long used = system.getProcessCpuTime();
     long ran = System.nanoTime();
     while (!ended) {
       Chance.sleep(PERIOD_MILLIS);
       Span late = Span.since(ran + PERIOD);
       ran = late.to();
+      long cpuNanos = system.getProcessCpuTime() - used;
+      used += cpuNanos;
       if (late.length() > PERIOD) {
-        writer.execute(() -> tape.add(new Stalled(process, late)));
+        writer.execute(() -> tape.add(new Stalled(process, late, cpuNanos)));
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.keelson.objects.Keelson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -38,7 +39,7 @@ public final class Workstation {
     ClientOptions plain =
         ClientOptions.of(arguments[3].split(","))
             .withCredentials(folder.resolve(desk.label()))
-            .withTimeout(desk.timeout())
+            .withTimeout(Duration.ofSeconds(desk.isHasty() ? Long.parseLong(arguments[5]) : 30))
             .withCacheBytes(desk.cacheBytes);
     options =
         desk.hasCacheFile() ? plain.withCacheFile(folder.resolve(desk.label() + ".cache")) : plain;
@@ -48,7 +49,8 @@ public final class Workstation {
   }
 
   /**
-   * Takes the run's folder, the desk, the number of this life, the nodes' addresses and the calm.
+   * Takes the run's folder, the desk, the number of this life, the nodes' addresses, the calm, and
+   * a hasty desk's timeout in seconds.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     var _ =
@@ -89,10 +91,14 @@ public final class Workstation {
   }
 
   private Connection connect(int index) {
+    return connect(index, options);
+  }
+
+  private Connection connect(int index, ClientOptions options) {
     return new Connection(
         name + "-" + index,
         Connection.insist(() -> Keelson.connect(options)),
-        desk.timeout(),
+        options.timeout(),
         data,
         tape);
   }
@@ -122,6 +128,11 @@ public final class Workstation {
       loops.repeat(desk.isFar() ? 2000 : 200, new Engineer(other)::useHotObject);
       loops.repeat(300, new Engineer(other)::useTables);
       loops.repeat(desk.isFar() ? 2000 : 400, new Engineer(other)::sweep);
+    }
+    if (desk == Desk.HASTY) {
+      // This client has one thread, so each of its fetches is known to be that of the call.
+      loops.repeat(
+          300, new Engineer(connect(desk.connections, options.withCacheFile(null)))::useTables);
     }
     if (desk == Desk.MANY) {
       watchers.add(new Watcher(connect(desk.connections)));

@@ -158,8 +158,28 @@ public sealed interface Event {
 
   record Frozen(String prefix, Span time) implements Event {}
 
-  /** A thread of this process was due to run, and did not. No library can return during that. */
-  record Stalled(String process, Span time) implements Event {}
+  /**
+   * A thread of this process was due to run and did not, while the process used so much CPU time.
+   */
+  record Stalled(String process, Span time, long cpuNanos) implements Event {}
+
+  /** A body's read of one object went on for this time after the timeout of a fetch. */
+  record FetchOverdue(String call, Span time) implements Event {}
+
+  /**
+   * A call for which the library makes one commit with this message. It is noted as {@code ASKED}
+   * beforehand, and once more if its outcome is certain.
+   */
+  record LibraryCommit(String message, Stage stage) implements Event {
+    public enum Stage {
+      ASKED,
+      DONE,
+      REFUSED
+    }
+  }
+
+  /** The admin dropped and built an index, after the first of these commits and up to the last. */
+  record Reindexed(Span commits) implements Event {}
 
   /** From this time on, the history may lack room. */
   record RoomShort(long time) implements Event {}

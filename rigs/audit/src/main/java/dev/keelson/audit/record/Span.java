@@ -23,6 +23,10 @@ public record Span(long from, long to) {
     return from <= other.to && to >= other.from;
   }
 
+  public long overlap(Span other) {
+    return Math.max(0, Math.min(to, other.to) - Math.max(from, other.from));
+  }
+
   public boolean encloses(Span other) {
     return from < other.from && other.to < to;
   }
