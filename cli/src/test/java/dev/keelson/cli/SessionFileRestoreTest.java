@@ -123,7 +123,6 @@ class SessionFileRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aVersionThatAnEarlierEditReadStaysASourceOfTheBase() throws IOException {
     try (ObjectEditingSession session = db.edit(file)) {
       session.write("match", tx -> tx.put(zone.spare, tx.get(zone.main)));
@@ -143,7 +142,6 @@ class SessionFileRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aTotalClashesIfTheAdditionThatACopySavedWasTakenBack() throws IOException {
     Path early;
     try (ObjectEditingSession session = db.edit(file)) {

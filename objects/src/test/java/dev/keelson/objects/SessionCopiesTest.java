@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.EditingSession.Clash;
-import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is left of a session's file once a copy of it has been saved. */
 class SessionCopiesTest {
@@ -29,7 +29,6 @@ class SessionCopiesTest {
   final Ref<Deck> deck = bob.update(tx -> tx.create(new Deck("upper", List.of())));
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepingATakenIdLeavesCommittedReferencesAlone() throws IOException {
     Keelson ann = saveOneOfTwoCopiesThatShareAnId();
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
@@ -44,7 +43,46 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = NoSuchObjectException.class)
+  void aTakenIdCanBeKeptThoughTheCopysObjectHasChanged() throws IOException {
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), new Part("large pump")));
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+
+    late.keepMine(late.clashes().getFirst());
+    assertThat(late.save()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdThatWasCommittedBeforeItWasGivenOutAgainIsNotMoved(boolean inOneEdit)
+      throws IOException {
+    saveOneOfTwoCopiesThatShareAnId();
+    try (Keelson db = Keelson.connect(laptop())) {
+      db.read(view -> view.get(deck));
+    }
+    yard.stopNode(1);
+    try (Keelson db = Keelson.connect(laptop().withTimeout(Duration.ofMillis(200)))) {
+      ObjectEditingSession session = db.edit(folder.resolve("empty copy"));
+      if (!inOneEdit) {
+        session.write("rename", this::rename);
+      }
+      session.write(
+          "valve",
+          tx -> {
+            tx.create(new Part("valve"));
+            if (inOneEdit) {
+              rename(tx);
+            }
+          });
+    }
+    yard.startNode(1);
+
+    ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
+    assertThat(catchThrowable(() -> late.keepMine(late.clashes().getFirst())))
+        .hasMessageContaining("cannot be told for certain");
+  }
+
+  @Test
   void discardingATakenIdLeavesTheCopysObjectUsable() throws IOException {
     ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
     late.discard(late.clashes().getFirst().edit());
@@ -54,7 +92,6 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSaveThatChangesNothingCountsForItsCopies() throws IOException {
     RefSet<Deck> approved = bob.update(tx -> tx.createSet(Deck.class));
     Path file = folder.resolve("file");
@@ -69,7 +106,6 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void savedEditsCanBeDiscardedNewestFirst() throws IOException {
     Index<String, Deck> decks = bob.update(tx -> tx.createIndex(String.class, Deck.class));
     bob.write(tx -> decks.put(tx, "A", tx.create(new Deck("old", List.of()))));
@@ -88,18 +124,23 @@ class SessionCopiesTest {
     assertThat(session.clashes()).hasSize(1);
   }
 
+  private ClientOptions laptop() {
+    return yard.options().withCacheFile(folder.resolve("cache"));
+  }
+
   private void rename(ObjectTransaction tx) {
     tx.modify(deck, old -> new Deck("main", old.parts));
   }
 
   private Keelson saveOneOfTwoCopiesThatShareAnId() throws IOException {
     Path file = folder.resolve("file");
-    ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+    ClientOptions laptop = laptop();
     try (Keelson db = Keelson.connect(laptop)) {
       db.read(view -> view.get(deck));
       db.edit(file).close();
     }
     Path copy = Files.copy(file, folder.resolve("copy"));
+    Files.copy(file, folder.resolve("empty copy"));
     yard.stopNode(1);
     try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
       db.edit(file)

@@ -70,7 +70,7 @@ final class Copies {
     }
     List<RecordedEdit> edits = state.log.edits();
     ObjectSet moved = ObjectSet.of(taken.stream().mapToLong(Clash::id).toArray());
-    if (!Renumbering.canMove(edits, moved) || mayMeanTheCopys(state, taken, moved)) {
+    if (!Renumbering.canMove(edits, moved) || new TakenIds(state, moved).mayMeanTheCopys()) {
       throw new KeelsonException(
           "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
               .formatted(taken.getFirst().edit().label()));
@@ -92,14 +92,5 @@ final class Copies {
   private static boolean showsUnrecordedSave(Clash clash) {
     RecordedEdit edit = (RecordedEdit) clash.edit();
     return clash.type().equals(Clash.TAKEN_ID) && edit.isUnverified();
-  }
-
-  /** An edit that has seen the copy's save may have come by one of these ids from there. */
-  private static boolean mayMeanTheCopys(SessionState state, List<Clash> taken, ObjectSet ids) {
-    long firstSave = taken.stream().mapToLong(Clash::currentVersion).min().orElseThrow();
-    return state.log.edits().stream()
-        .map(edit -> edit.objects)
-        .anyMatch(
-            objects -> objects.snapshot() >= firstSave && objects.readUnsaved().intersects(ids));
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the bodies of edits, and records them. The caller holds the session's lock. */
@@ -42,8 +44,11 @@ final class Drafter {
             + " earlier ones are kept: save or discard them first.");
   }
 
-  static void checkNotGone(PageMasks gone, long id) {
-    if (gone.contains(id)) {
+  /**
+   * @param isTaken whether a copy of the file has saved an object of its own under an id
+   */
+  static void checkNotGone(PageMasks gone, long id, LongPredicate isTaken) {
+    if (gone.contains(id) && !isTaken.test(id)) {
       throw new NoSuchObjectException(
           ("Object %d will never exist. Its edit was discarded, or was redone and then created"
                   + " other objects than before.")
@@ -182,10 +187,18 @@ final class Drafter {
     }
 
     private void onReference(Draft draft, long id) {
-      checkNotGone(gone, id);
+      // What this redo has given up is still the session's own object to the bodies that it runs.
+      checkNotGone(gone, id, unused -> state.abandoned.contains(id) && isCommitted(draft, id));
       if (log.objects.isCreated(id)) {
         draft.restOn(id);
       }
+    }
+
+    private boolean isCommitted(Draft draft, long id) {
+      return draft.isOffline()
+          ? state.shared.session.callInOrder(
+              () -> log.cache.find(id, draft.snapshot()) instanceof Copy copy && copy.number() != 0)
+          : state.isCommitted(id);
     }
 
     /**

@@ -222,7 +222,8 @@ final class FileKeeper implements Keeper {
 
   @Override
   public void completeSave(Tx tx) {
-    if (tx.writtenIds().pageCount() == 0) {
+    // Edits that change nothing now are sealed too: from a copy they could change something later.
+    if (state.log.isEmpty() && tx.writtenIds().pageCount() == 0) {
       return;
     }
     Step.Saving noted = saving;

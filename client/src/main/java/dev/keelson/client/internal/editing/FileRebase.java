@@ -73,6 +73,7 @@ final class FileRebase {
     for (int i = 0; i < edits.size(); i++) {
       EditRevision edit = revised.get(i);
       moves.apply(edit);
+      edit.moveSnapshotToNewestRead();
       edit.setSeal(seals.apply(edits.get(i)));
       if (isRestored && edits.get(i).evidence.run() == 0) {
         edit.markUnverified(); // A save by release 0.5.0 leaves no record in a backup.

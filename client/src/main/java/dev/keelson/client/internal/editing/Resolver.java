@@ -357,7 +357,7 @@ final class Resolver {
   }
 
   private void onReference(long target) {
-    Drafter.checkNotGone(state.abandoned, target);
+    Drafter.checkNotGone(state.abandoned, target, state::isCommitted);
     if (log.objects.isCreated(target)) {
       restOn(target);
     }

@@ -175,7 +175,9 @@ final class Saver {
       last.accept(tx);
       tx.takeAdditions().applyIn(tx);
       if (state.abandoned.pageCount() > 0) {
-        tx.forEachReference(state.references, id -> Drafter.checkNotGone(state.abandoned, id));
+        tx.forEachReference(
+            state.references,
+            id -> Drafter.checkNotGone(state.abandoned, id, gone -> tx.version(gone) != 0));
       }
     }
     tx.finish(new Changes());

@@ -126,6 +126,11 @@ final class SessionState {
     return conflict;
   }
 
+  /** Whether the database has, or has had, an object with this id. */
+  boolean isCommitted(long id) {
+    return shared.runner.read(log.cache, view -> view.version(id) != 0);
+  }
+
   boolean hasUnstoredSights() {
     return shownVersions.hasChanges() || shownEntries.hasChanges();
   }

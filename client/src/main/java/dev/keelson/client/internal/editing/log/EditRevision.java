@@ -21,7 +21,13 @@ public final class EditRevision {
   /** As the version of a read, it makes the read clash whatever the object's version is. */
   static final long STALE = -1;
 
-  record Read(long version, long digest) {}
+  record Read(long version, long digest) {
+    boolean isOfSameValueAs(Read other) {
+      return (digest == Evidences.UNKNOWN || other.digest == Evidences.UNKNOWN)
+          ? version == other.version
+          : digest == other.digest;
+    }
+  }
 
   record Written(Write write, long replaced, long madeFrom) {}
 
@@ -71,6 +77,11 @@ public final class EditRevision {
 
   public void setSeal(long id) {
     seal = id;
+  }
+
+  /** After a rebase: it may have seen any commit so far, under that commit's former number. */
+  public void moveSnapshotToNewestRead() {
+    snapshot = newestRead;
   }
 
   /** Makes it clash until the user accepts it, through a stale read of its seal. */

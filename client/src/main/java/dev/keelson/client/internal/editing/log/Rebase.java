@@ -7,9 +7,14 @@ import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -23,6 +28,7 @@ public final class Rebase {
     present.prefetch(
         edits.stream().flatMapToLong(edit -> LongStream.of(edit.reads.toArray())).toArray());
     List<EditRevision> revised = edits.stream().map(EditRevision::new).toList();
+    dropUncertainBases(revised);
     revised.forEach(edit -> compareReads(edit, present));
     long now = present.commitNumber();
     for (EditRevision edit : revised) {
@@ -42,6 +48,31 @@ public final class Rebase {
       return new Read(isSame ? view.at.number() : STALE, digest);
     } finally {
       view.viewLock.holder = outer;
+    }
+  }
+
+  /**
+   * A write may be made from any value that the edits so far have read. Only the one that it
+   * replaces is stored, and the other history cannot supply the rest.
+   */
+  private static void dropUncertainBases(List<EditRevision> edits) {
+    Map<Long, Read> lastReads = new HashMap<>();
+    Set<Long> varied = new HashSet<>();
+    for (EditRevision edit : edits) {
+      edit.reads.forEach(
+          (id, read) -> {
+            Read last = lastReads.put(id, read);
+            if (edit.original.origin == Step.Origin.RESOLVED) {
+              varied.remove(id);
+            } else if (last != null && !last.isOfSameValueAs(read)) {
+              varied.add(id);
+            }
+          });
+      edit.writes.replaceAll(
+          (id, written) ->
+              varied.contains(id)
+                  ? new Written(written.write(), written.replaced(), RecordedEdit.NO_BASE)
+                  : written);
     }
   }
 

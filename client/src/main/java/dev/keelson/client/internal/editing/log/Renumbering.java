@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,12 @@ public final class Renumbering {
         .flatMap(objects -> objects.writes().stream())
         .map(Write::value)
         .allMatch(value -> value.length == 0 || isTyped(value));
+  }
+
+  /** Whether a value is a typed one with a reference to such an object. */
+  public static boolean refersTo(byte[] value, LongPredicate wanted) {
+    return isTyped(value)
+        && LongStream.of(TableForms.installed().references(value)).anyMatch(wanted);
   }
 
   /** The edit loses its body, which knows the old ids. */

@@ -34,10 +34,12 @@ public final class SavedWork {
   /** Also has those that a kept edit has written since. */
   private final PageMasks everWritten = new PageMasks();
 
+  private final Set<Long> sums = new HashSet<>();
   private final Set<Long> serials = new HashSet<>();
 
   public void addSaved(RecordedEdit edit) {
     serials.add(edit.serial);
+    sums.addAll(edit.added.keySet());
     for (Write write : edit.objects.writes()) {
       objects.put(write.id(), write);
       everWritten.add(write.id());
@@ -64,6 +66,10 @@ public final class SavedWork {
       }
     }
     edit.readUnsaved = edit.readUnsaved.without(committed.toSet());
+    // Its version and digest of a sum are from before the additions, which its total included.
+    edit.sumsRead.keySet().stream()
+        .filter(sums::contains)
+        .forEach(sum -> edit.reads.put(sum, new Read(EditRevision.STALE, Evidences.UNKNOWN)));
     edit.indexes.replaceAll(this::withSavedEntries);
     edit.newestRead = present.commitNumber();
     return edit.toEdit();
@@ -85,16 +91,20 @@ public final class SavedWork {
     }
   }
 
+  /** An entry that is known was read from the database, or from a later edit than these. */
+  private long entryRead(IndexId index, Object key, long recorded) {
+    return recorded == EntryRead.UNKNOWN ? keys.of(index).getOrDefault(key, recorded) : recorded;
+  }
+
   private IndexUse withSavedEntries(IndexId index, IndexUse use) {
-    Map<Object, Long> saved = keys.of(index);
     NavigableMap<Object, Long> looked = new TreeMap<>(use.looked());
-    looked.replaceAll(saved::getOrDefault);
+    looked.replaceAll((key, id) -> entryRead(index, key, id));
     List<EntryRead> scanned = new ArrayList<>();
     for (EntryRead read : use.scanned()) {
       Node then = read.found();
       Node.Builder found = new Node.Builder(0, then.size());
       for (int i = 0; i < then.size(); i++) {
-        long id = saved.getOrDefault(then.key(i), then.id(i));
+        long id = entryRead(index, then.key(i), then.id(i));
         if (id != Entry.NONE) {
           found.add(then.key(i), id);
         }
