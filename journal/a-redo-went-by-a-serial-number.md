@@ -11,7 +11,7 @@ A colleague changed the frames to 20 and 30. After the redo, the later edit for 
 
 Both can only take an id away. That refuses the redo, and leaves the session as it was.
 
-**Won back from 0.5.0.** A body that reads the same objects with other values keeps its ids if each new object refers to an older one of its own, as a support does to its pipe.
+**Won back from 0.5.0.** A body that reads the same objects with other values keeps its ids if each new object refers to an older one of its own, as a support does to its pipe. That was a guess too, and is [deleted](a-redo-went-by-a-catalogue-reference.md).
 
 **What failed.** Matching objects by their elements in a parallel list. That moves ids wrongly if the body goes through the list backwards, so a list now only objects to a match.
 

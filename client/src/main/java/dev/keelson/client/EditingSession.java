@@ -228,15 +228,12 @@ public interface EditingSession extends AutoCloseable {
    *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
    *       findFirst} on a descending range before it creates anything, and number its objects from
    *       that. This does not apply if one now has the value that another had.
-   *   <li>So it does if the body reads the same objects and entries with other values, and each
-   *       object still refers to an older one that no other of its type does, as a support refers
-   *       to its pipe. Its other fields may then change.
    *   <li>Otherwise an object keeps its id if it is unchanged in all that tells the body's objects
    *       of its type apart: their fields, and the keys, roots and places that lead to them, with
    *       what is stored beside those. So the only object of a type keeps its id, and a field that
    *       all of them share may change.
-   *   <li>The last two rules do not apply to several objects if the body read or wrote a list or
-   *       stream with one element for each, and an element has changed without its object.
+   *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
+   *       with one element for each, and an element has changed without its object.
    *   <li>Plain bytes always get new ids.
    * </ul>
    *

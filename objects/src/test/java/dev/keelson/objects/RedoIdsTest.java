@@ -217,7 +217,7 @@ class RedoIdsTest {
   }
 
   @Test
-  void theSupportOfAHangerKeepsItsIdWhenThatHangerChanges() {
+  void aSupportKeepsItsIdOnlyWhileItsHangerAndItsFrameAreBothTheSame() {
     record Support(Ref<Hanger> of, int frame, boolean isPainted) {}
     List<Ref<Hanger>> hangers =
         bob.update(tx -> List.of(tx.create(new Hanger(1, 10)), tx.create(new Hanger(2, 20))));
@@ -230,13 +230,19 @@ class RedoIdsTest {
                     .toList()
                     .getLast());
     session.write("paint", tx -> tx.modify(second, old -> new Support(old.of, old.frame, true)));
-    bob.write(
-        tx -> hangers.forEach(of -> tx.modify(of, old -> new Hanger(old.number, old.frame + 10))));
+    bob.write(tx -> tx.put(hangers.getFirst(), new Hanger(1, 20)));
+    bob.write(tx -> tx.put(hangers.getLast(), new Hanger(2, 30)));
 
+    var edits = session.edits();
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThat(session.edits()).isEqualTo(edits);
+
+    bob.write(tx -> tx.put(hangers.getLast(), new Hanger(3, 20)));
     session.redo(session.clashes());
     session.save();
     assertThat(bob.<Support>read(view -> view.get(second)))
-        .isEqualTo(new Support(hangers.getLast(), 30, true));
+        .isEqualTo(new Support(hangers.getLast(), 20, true));
   }
 
   @Test
@@ -263,9 +269,9 @@ class RedoIdsTest {
         .isInstanceOf(NoSuchObjectException.class);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aHangerIsKnownByItsFrameThoughTheKindsDiffer() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 30})
+  void aHangerIsKnownByItsFrameThoughTheKindsDiffer(int newStart) {
     record Kind(String name) {}
     record Support(int frame, Ref<Kind> kind) {}
     Ref<Kind> fixed = bob.update(tx -> tx.create(new Kind("fixed")));
@@ -278,7 +284,7 @@ class RedoIdsTest {
               tx.create(new Support(tx.get(start).frame, fixed));
               return tx.create(new Support(tx.get(start).frame + 10, sliding));
             });
-    bob.write(tx -> tx.put(start, new Hanger(0, 20)));
+    bob.write(tx -> tx.put(start, new Hanger(0, newStart)));
     session.redo(session.clashes());
 
     assertThat(session.<Integer>read(view -> view.find(at20).map(Support::frame).orElse(20)))

@@ -47,20 +47,18 @@ final class Counterparts {
 
   /** For each of the later run's objects of a type, the earlier run's id of it, or else 0. */
   List<Long> of(List<Long> earlier, List<Long> later) {
-    boolean isSameWay = first.wentTheSameWayAs(second);
-    if (isSameWay && first.values() == second.values() && !swapValues(earlier, later)) {
+    if (first.wentTheSameWayAs(second)
+        && first.values() == second.values()
+        && !swapValues(earlier, later)) {
       return earlier;
     }
-    List<Long> matches = byMarks(earlier, later, isSameWay);
+    List<Long> matches = byMarks(earlier, later);
     return hideAChange(earlier, matches) ? Collections.nCopies(later.size(), 0L) : matches;
   }
 
-  private List<Long> byMarks(List<Long> earlier, List<Long> later, boolean isSameWay) {
+  private List<Long> byMarks(List<Long> earlier, List<Long> later) {
     Set<Object> telling = differing(before, earlier);
     telling.addAll(differing(after, later));
-    if (isSameWay && haveOwnSubjects(earlier, later, telling)) {
-      return earlier;
-    }
     List<Map<Object, Object>> marks = only(telling, after, later);
     if (marks.equals(only(telling, before, earlier))) {
       return earlier; // Even those that nothing tells apart.
@@ -95,26 +93,6 @@ final class Counterparts {
                                     && !old.getValue().get(was).equals(fresh.get(n))));
   }
 
-  /**
-   * Whether each refers to older objects of its own, as a support does to its pipe, and only its
-   * other fields have changed.
-   */
-  private boolean haveOwnSubjects(List<Long> earlier, List<Long> later, Set<Object> telling) {
-    Set<Object> subjects = new HashSet<>(telling);
-    for (long id : earlier) {
-      Map<Object, Object> marks = before.getOrDefault(id, Map.of());
-      subjects.removeIf(
-          mark ->
-              !(isField(mark)
-                  && marks.get(mark) instanceof Long target
-                  && !before.containsKey(target)));
-    }
-    Set<Object> ties = new HashSet<>(telling);
-    ties.removeIf(mark -> isField(mark) && !subjects.contains(mark));
-    return Set.copyOf(only(subjects, before, earlier)).size() == earlier.size()
-        && only(ties, before, earlier).equals(only(ties, after, later));
-  }
-
   /** Whether, of equally many objects, one has the value that only one at another position had. */
   private boolean swapValues(List<Long> earlier, List<Long> later) {
     Map<Object, Long> old = owners(earlier, earlier.stream().map(before::get).toList());
@@ -124,10 +102,6 @@ final class Counterparts {
                 old.get(after.get(later.get(n))) instanceof Long owner
                     && owner != 0
                     && !owner.equals(earlier.get(n)));
-  }
-
-  private static boolean isField(Object mark) {
-    return mark instanceof List<?>;
   }
 
   /** By mark, the only object that has it, or 0 if several do. */
