@@ -161,6 +161,9 @@ public interface History {
    * An object's versions, newest first, fetched as they are consumed. They end with the {@link
    * Revision#first} one, or with the oldest that is kept. If a node that does not answer may have
    * older ones, the stream throws {@link UnavailableException} instead of ending.
+   *
+   * <p>A sum, an index or a set has a version for each commit that changed any part of it. The
+   * value is always that of the object with this id, so read the contents through {@link #asOf}.
    */
   Stream<Revision> versions(long id);
 

@@ -40,7 +40,11 @@ public interface View {
    */
   default void prefetchReachable(long id, int depth, Function<byte[], long[]> references) {}
 
-  /** The commit number of the object's last change, its deletion included; 0 if it had none. */
+  /**
+   * The commit number of the object's last change, its deletion included; 0 if it had none. For a
+   * sum, an index or a set, this reads all of it. To tell those from other objects, a large value
+   * that is not cached is fetched the first time. A table's id stands for its definition alone.
+   */
   long version(long id);
 
   /** The object that has this name, if any. */

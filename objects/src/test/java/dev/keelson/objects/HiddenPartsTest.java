@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.History;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.Watch;
 import dev.keelson.objects.SessionFileTest.Zone;
 import dev.keelson.testkit.TestDatabase;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sum that has spread, and an index or a set that has split, still count as one object. */
 class HiddenPartsTest {
@@ -87,11 +90,91 @@ class HiddenPartsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void theirVersionIsThatOfTheirLastChange() {
     grow();
     long commit = bob.write(tx -> zone.route(tx, 7));
-    assertThat(bob.raw().<Long>read(view -> view.version(zone.weight().id()))).isEqualTo(commit);
+    for (long id : structures) {
+      assertThat(ann.raw().<Long>read(view -> view.version(id))).isEqualTo(commit);
+    }
+    long next =
+        ann.write(
+            tx -> {
+              zone.route(tx, 7);
+              for (long id : structures) {
+                assertThat(tx.raw().version(id)).isEqualTo(commit);
+              }
+            });
+    try (var then = ann.raw().history().asOf(commit)) {
+      for (long id : structures) {
+        assertThat(then.version(id)).isEqualTo(commit);
+        assertThat(ann.raw().history().versions(id).limit(2).map(History.Revision::number))
+            .containsExactly(next, commit);
+      }
+    }
+  }
+
+  @Test
+  void anEditThatReadTheVersionClashesWithAChangeOfAPart() {
+    grow();
+    for (long id : structures) {
+      try (var session = ann.edit()) {
+        Ref<Yard.Item> note =
+            session.update("note", tx -> tx.create(new Yard.Item("at " + tx.raw().version(id))));
+        long commit = bob.write(tx -> zone.route(tx, 7));
+        assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+        session.redo(session.clashes());
+        session.save();
+        assertThat(bob.<Yard.Item>read(view -> view.get(note)))
+            .isEqualTo(new Yard.Item("at " + commit));
+      }
+    }
+  }
+
+  @Test
+  void theVersionsOfAnIndexAreAllItsCommitsWhileItGrowsAndShrinks() {
+    Index<String, Yard.Item> paths =
+        bob.update(tx -> tx.createIndex(String.class, Yard.Item.class));
+    List<Long> commits = new ArrayList<>(List.of(bob.history().newest()));
+    String folder = "p".repeat(196); // The branches are too large to come with their pages.
+    Random random = new Random(1);
+    for (int size : new int[] {5, 100, 100, 2500, 2500, 5000, 5000, 4000, 90, 3, 3, 200, 200}) {
+      Ref<Yard.Item> item = bob.update(tx -> tx.create(new Yard.Item("tee")));
+      int replaced = random.nextInt(size);
+      commits.addFirst(
+          bob.write(
+              tx -> {
+                for (int n = 0; n < 5000; n++) {
+                  if (n >= size) {
+                    paths.remove(tx, folder + n);
+                  } else if (n == replaced || paths.get(tx, folder + n).isEmpty()) {
+                    paths.put(tx, folder + n, item);
+                  }
+                }
+              }));
+      assertThat(ann.raw().<Long>read(view -> view.version(paths.id())))
+          .isEqualTo(commits.getFirst());
+    }
+
+    assertThat(ann.raw().history().versions(paths.id()))
+        .allMatch(each -> each.commit().orElseThrow().number() == each.number())
+        .allMatch(each -> each.first() == (each.number() == commits.getLast()))
+        .extracting(History.Revision::number)
+        .isEqualTo(commits);
+  }
+
+  @Test
+  void theVersionOfALargeObjectDoesNotFetchEachNewValue() {
+    Random random = new Random(1);
+    byte[] value = new byte[200_000];
+    long id = bob.raw().update(tx -> tx.create(value));
+    ann.raw().read(view -> view.version(id));
+    long before = ann.raw().stats().bytesReceived();
+    for (int i = 0; i < 5; i++) {
+      random.nextBytes(value);
+      long commit = bob.raw().write(tx -> tx.put(id, value));
+      assertThat(ann.raw().<Long>read(view -> view.version(id))).isEqualTo(commit);
+    }
+    assertThat(ann.raw().stats().bytesReceived() - before).isLessThan(value.length);
   }
 
   private void grow() {

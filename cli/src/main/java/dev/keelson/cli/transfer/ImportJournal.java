@@ -9,6 +9,7 @@ import dev.keelson.client.Database;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.table.Upkeep;
@@ -271,7 +272,7 @@ public final class ImportJournal {
     step(
         (tx, head) -> {
           tx.prefetch(samples);
-          if (LongStream.of(samples).anyMatch(id -> tx.version(id) == 0)) {
+          if (LongStream.of(samples).anyMatch(id -> StoredVersions.of(tx, id) == 0)) {
             throw stopped();
           }
           head.fields.put("stored", batches);

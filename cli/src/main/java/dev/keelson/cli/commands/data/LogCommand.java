@@ -12,14 +12,20 @@ import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.History;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.view.StructureParts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -101,7 +107,7 @@ public final class LogCommand extends Subcommand {
         printVersions(history, id, after, newest, most);
       }
       if (follow) {
-        follow(history.follow(newest), id);
+        follow(history.follow(newest), id == 0 ? commit -> true : changesOf(id, history, newest));
       }
     }
     return 0;
@@ -168,13 +174,38 @@ public final class LogCommand extends Subcommand {
     lines.reversed().forEach(Runnable::run);
   }
 
+  /** Tells the commits that change an object or its parts. It must see each after this one. */
+  private static Predicate<Commit> changesOf(long id, History history, long after) {
+    Optional<byte[]> value =
+        history.versions(id).flatMap(version -> Stream.ofNullable(version.value())).findFirst();
+    if (!IndexNodes.isNodeOrSum(value.orElse(null))) {
+      return commit -> commit.written().contains(id) || commit.deleted().contains(id);
+    }
+    StructureParts parts = new StructureParts(List.of(id));
+    LongConsumer readParts =
+        number -> {
+          try (Snapshot then = history.asOf(number)) {
+            parts.readFrom(then);
+          }
+        };
+    readParts.accept(after);
+    return commit -> {
+      boolean changes =
+          parts.forget(
+              Stream.concat(commit.written().stream(), commit.deleted().stream()).toList());
+      if (changes) {
+        readParts.accept(commit.number());
+      }
+      return changes;
+    };
+  }
+
   /** Until the output is closed, or the process is ended. */
-  private void follow(History.Follower follower, long id) {
+  private void follow(History.Follower follower, Predicate<Commit> isWanted) {
     while (!out().checkError()) {
       follower
           .next(Duration.ofSeconds(1))
-          .filter(
-              commit -> id == 0 || commit.written().contains(id) || commit.deleted().contains(id))
+          .filter(isWanted)
           .ifPresent(commit -> print(commit, summary(commit)));
     }
   }

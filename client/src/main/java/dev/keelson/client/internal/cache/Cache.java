@@ -79,6 +79,8 @@ public final class Cache {
 
   public final Unloaded unloaded = new Unloaded();
 
+  public final OrdinaryObjects ordinary = new OrdinaryObjects();
+
   public final PullPolicy pullPolicy;
   public final Granularity granularity;
 

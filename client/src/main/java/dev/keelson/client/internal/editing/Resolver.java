@@ -11,6 +11,7 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -266,7 +267,7 @@ final class Resolver {
     for (long commit : new long[] {last, first.objects.snapshot(), version}) {
       if (version > 0 && commit >= version && commit <= newest) {
         try (Snapshot then = state.history.asOf(commit)) {
-          if (then.version(id) <= version) {
+          if (StoredVersions.of(then, id) <= version) {
             return then.get(id);
           }
         } catch (SnapshotTooOldException expired) {

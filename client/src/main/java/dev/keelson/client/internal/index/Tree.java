@@ -3,6 +3,7 @@ package dev.keelson.client.internal.index;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.StoredVersions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -176,7 +177,7 @@ public final class Tree implements Entries {
 
   /** The commit that last wrote a node. */
   public long version(long id) {
-    return view.version(id);
+    return StoredVersions.of(view, id);
   }
 
   Node load(long id) {

@@ -141,6 +141,12 @@ public class Attempt extends OnlineView implements Job.InHistory {
     }
   }
 
+  @Override
+  protected final void locateWithheld(long id) {
+    turnTo(id);
+    pointAtCommitted(id, Need.VALUE, false);
+  }
+
   /** Points the cursor at an object of the page at hand, which may be read for the first time. */
   void pointAtCommitted(long id, Need need, boolean first) {
     if (isCached(id, need) && !(first && (hotSlots & Ids.bit(id)) != 0)) {

@@ -980,7 +980,7 @@ public sealed class Tx extends Attempt
     DeferredValues values = deferred;
     deferred = null;
     try {
-      return version(id) == 0;
+      return storedVersion(id) == 0;
     } finally {
       deferred = values;
     }

@@ -244,7 +244,7 @@ public final class Undo implements Function<Tx, Boolean> {
     List<Long> inTheWay =
         wholeNodes.stream()
             .map(History.Change::id)
-            .filter(id -> wasUndo || tx.version(id) != commit)
+            .filter(id -> wasUndo || tx.storedVersion(id) != commit)
             .toList();
     if (!inTheWay.isEmpty()) {
       throw new UndoRefusedException(

@@ -3,9 +3,12 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
+import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Ids;
 import java.nio.Buffer;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Every way to read, in terms of one: pointing the cursor at an object. Each public method of a
  * view holds {@link #viewLock}, which is taken before the client's lock.
  */
-public abstract class BaseView implements View {
+public abstract class BaseView implements View, StoredVersions {
   /** How much of an object a caller looks at. */
   public enum Need {
     VALUE,
@@ -155,20 +158,56 @@ public abstract class BaseView implements View {
   public final long version(long id) {
     long outer = viewLock.acquire();
     try {
-      return isObject(id) ? committedVersion(id) : 0;
+      return isObject(id) ? versionWithParts(id) : 0;
     } finally {
       viewLock.holder = outer;
     }
   }
 
-  /** Reads the version of an object, or of a bucket of roots. */
+  private long versionWithParts(long id) {
+    long own = committedVersion(id);
+    if (at.length == Cursor.WITHHELD && !cache.ordinary.contains(id)) {
+      locateWithheld(id);
+      if (!IndexNodes.isNodeOrSum(valueIfOfStructure())) {
+        cache.ordinary.add(id);
+      }
+    }
+    List<Long> parts = StructureParts.listedByRoot(id, valueIfOfStructure());
+    return parts.isEmpty() ? own : Math.max(own, new StructureParts(parts).readFrom(this));
+  }
+
+  /** Reads an object as it is committed. Only one that may be of a structure has its value. */
+  final Copy committedCopy(long id) {
+    long outer = viewLock.acquire();
+    try {
+      long number = committedVersion(id);
+      if (at.length == Cursor.WITHHELD) {
+        locateWithheld(id);
+      }
+      return Copy.of(number, at.exists(), valueIfOfStructure());
+    } finally {
+      viewLock.holder = outer;
+    }
+  }
+
+  /** Points the cursor at the committed value of an object whose version has just been read. */
+  protected void locateWithheld(long id) {
+    locate(id, Need.VALUE);
+  }
+
+  private byte @Nullable [] valueIfOfStructure() {
+    return IndexNodes.mayBeOfStructure(at.bytes, at.offset, at.length) ? at.copyOfValue() : null;
+  }
+
+  /** Reads the version of one stored object, without any parts, or of a bucket of roots. */
   public final long committedVersion(long id) {
     locate(id, Need.VERSION);
     return at.number();
   }
 
   /** The same for a caller that does not hold the view's lock. */
-  final long watchedVersion(long id) {
+  @Override
+  public final long storedVersion(long id) {
     long outer = viewLock.acquire();
     try {
       return committedVersion(id);

@@ -87,6 +87,11 @@ public class OverlayView extends BaseView {
   }
 
   @Override
+  protected final void locateWithheld(long id) {
+    below.locateWithheld(id);
+  }
+
+  @Override
   public void checkOpen() {
     below.checkOpen();
   }

@@ -8,12 +8,14 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks back through an object's versions. They and their commits are fetched in batches, which
- * grow as the reader goes on.
+ * grow as the reader goes on. The changes of a structure's parts are found one at a time.
  */
 public final class Revisions {
   private static final int FIRST_BATCH = 32;
@@ -28,11 +30,20 @@ public final class Revisions {
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private int batch = FIRST_BATCH;
 
+  /** All versions after this commit have been given. */
+  private long through;
+
+  /** The parts under the next of the {@link #versions}, once they have been looked for. */
+  private @Nullable StructureParts parts;
+
+  private boolean hasGivenAny;
+
   private Revisions(PastReads reads, long id) {
     this.reads = reads;
     this.id = id;
     if (BaseView.isObject(id)) {
-      fetchOne(reads.newest());
+      through = reads.newest();
+      fetchOne(through);
     }
   }
 
@@ -44,6 +55,37 @@ public final class Revisions {
     if (!(versions.peek() instanceof Copy copy)) {
       return Optional.empty();
     }
+    long changed;
+    try {
+      changed = lastChangeOfParts(copy);
+    } catch (SnapshotTooOldException e) {
+      if (!hasGivenAny) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+    Revision next = changed > copy.number() ? ofParts(copy, changed) : take(copy);
+    through = next.number() - 1;
+    hasGivenAny = true;
+    return Optional.of(next);
+  }
+
+  /** Is 0 for an ordinary object. */
+  private long lastChangeOfParts(Copy root) {
+    if (parts == null) {
+      parts = new StructureParts(StructureParts.listedByRoot(id, root.value()));
+    }
+    parts.forgetAfter(through);
+    return parts.read((ids, found) -> reads.forEachObject(through, ids, found));
+  }
+
+  private Revision ofParts(Copy root, long number) {
+    Optional<Commit> commit =
+        new CommitLogReader(reads).some(new long[] {number}).stream().findFirst();
+    return new Revision(number, Objects.requireNonNull(root.value()).clone(), commit, false);
+  }
+
+  private Revision take(Copy copy) {
     boolean first = false;
     try {
       first = versions.size() == 1 && !fetchMany(copy.number() - 1) && !fetchOne(copy.number() - 1);
@@ -55,16 +97,16 @@ public final class Revisions {
           new CommitLogReader(reads).some(versions.stream().mapToLong(Copy::number).toArray()));
     }
     versions.remove();
-    return Optional.of(
-        new Revision(copy.number(), copy.value(), Optional.ofNullable(commits.poll()), first));
+    parts = null;
+    return new Revision(copy.number(), copy.value(), Optional.ofNullable(commits.poll()), first);
   }
 
   /** Finds none if the next one is large, or was made long before this commit. */
-  private boolean fetchMany(long through) {
-    Request request = new Request.Versions(id, through, batch);
+  private boolean fetchMany(long commit) {
+    Request request = new Request.Versions(id, commit, batch);
     batch = Math.min(batch * GROWTH, Limits.LOG_COMMITS);
     return versions.addAll(
-        reads.call(through, request, Reply.Scanned.class).versions().stream()
+        reads.call(commit, request, Reply.Scanned.class).versions().stream()
             .map(version -> Copy.of(version, null))
             .toList());
   }

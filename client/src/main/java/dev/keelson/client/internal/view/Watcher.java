@@ -252,7 +252,7 @@ final class Watcher {
       long[] changed = candidates.build().toArray();
       Map<Long, Long> versions = new HashMap<>();
       for (long id : changed) {
-        versions.merge(parts.wholeOf(id), view.watchedVersion(id), Math::max);
+        versions.merge(parts.wholeOf(id), view.storedVersion(id), Math::max);
       }
       List<Place> due =
           versions.entrySet().stream()

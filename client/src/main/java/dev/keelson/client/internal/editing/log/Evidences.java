@@ -5,6 +5,7 @@ import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.client.internal.index.SumObject;
 import dev.keelson.client.internal.session.Session;
@@ -95,7 +96,7 @@ public final class Evidences {
         long version = objects.versions()[2 * i + 1];
         if (digests[i] == UNKNOWN && BaseView.isObject(id)) {
           View then = asOf.apply(Math.max(version, objects.snapshot()));
-          digests[i] = then.version(id) <= version ? digest(then.get(id)) : UNKNOWN;
+          digests[i] = StoredVersions.of(then, id) <= version ? digest(then.get(id)) : UNKNOWN;
         }
       }
     } catch (SnapshotTooOldException expired) {

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing.log;
 import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;
 import dev.keelson.client.internal.index.StoredSums;
@@ -53,7 +54,7 @@ public final class Rebase {
           && read.digest() == Evidences.digestOfSum(sum, present::get)) {
         List<Long> parts = StoredSums.partsIn(present.get(sum));
         Objects.requireNonNull(edit.sumsRead.put(sum, parts)).forEach(edit.reads::remove);
-        edit.reads.put(sum, new Read(present.version(sum), read.digest()));
+        edit.reads.put(sum, new Read(StoredVersions.of(present, sum), read.digest()));
         parts.forEach(
             part -> edit.reads.put(part, new Read(present.version(part), Evidences.UNKNOWN)));
       }
