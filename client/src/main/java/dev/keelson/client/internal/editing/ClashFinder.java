@@ -4,6 +4,7 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
@@ -250,7 +251,7 @@ final class ClashFinder {
                   index.type(),
                   Optional.of(entry),
                   readAt,
-                  tree.version(leaf.id()),
+                  StoredVersions.of(tree.view(), leaf.id()),
                   Optional.empty()));
         });
   }

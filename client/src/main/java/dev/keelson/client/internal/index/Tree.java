@@ -3,7 +3,6 @@ package dev.keelson.client.internal.index;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.StoredVersions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -175,9 +174,8 @@ public final class Tree implements Entries {
     return view.read(id, NO_BYTES);
   }
 
-  /** The commit that last wrote a node. */
-  public long version(long id) {
-    return StoredVersions.of(view, id);
+  public View view() {
+    return view;
   }
 
   Node load(long id) {

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.KeyRange;
@@ -64,7 +65,7 @@ public interface CommittedIndex {
 
     @Override
     public long version(long leaf) {
-      return tree.version(leaf);
+      return StoredVersions.of(tree.view(), leaf);
     }
   }
 }
