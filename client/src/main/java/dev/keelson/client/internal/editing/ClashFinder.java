@@ -4,7 +4,6 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
@@ -251,7 +250,7 @@ final class ClashFinder {
                   index.type(),
                   Optional.of(entry),
                   readAt,
-                  StoredVersions.of(tree.view(), leaf.id()),
+                  tree.version(leaf.id()),
                   Optional.empty()));
         });
   }

@@ -3,7 +3,6 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.History;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -51,7 +50,7 @@ final class Past implements AutoCloseable {
     }
     CommittedIndex tree = CommittedIndex.of(asOf(commit), index);
     Tree.Stored stored = tree.leafFor(key);
-    Leaf leaf = new Leaf(index, stored.node(), StoredVersions.of(tree.view(), stored.id()));
+    Leaf leaf = new Leaf(index, stored.node(), tree.version(stored.id()));
     leaves.put(commit, leaf);
     if (leaves.size() > MOST_LEAVES) {
       leaves.pollFirstEntry();

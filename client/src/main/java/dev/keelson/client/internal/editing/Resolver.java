@@ -180,7 +180,7 @@ final class Resolver {
               return new Leaf(
                   found.id(),
                   tree.storedBytes(found.id()),
-                  StoredVersions.of(tree.view(), found.id()),
+                  tree.version(found.id()),
                   found.node().idOf(key));
             });
     checkAsListed(leaf.target == entry.currentId(), leaf.version);
