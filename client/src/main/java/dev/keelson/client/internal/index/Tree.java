@@ -174,9 +174,8 @@ public final class Tree implements Entries {
     return view.read(id, NO_BYTES);
   }
 
-  /** The commit that last wrote a node. */
-  public long version(long id) {
-    return view.version(id);
+  public View view() {
+    return view;
   }
 
   Node load(long id) {
