@@ -570,12 +570,14 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A dead shard held other cache checks](a-dead-shard-held-other-cache-checks.md)
 - [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
 - [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
 - [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
 - [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
+- [A full replica disowned the last copy of a baseline](a-full-leaver-disowned-the-last-baseline.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
 - [An object that every commit changed ceased to count as hot](a-hot-object-on-a-busy-page-cooled.md)
 - [A hung disk under the cache file froze its client](a-hung-cache-disk-froze-its-client.md)
@@ -621,8 +623,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A second restore left a revoked cache](second-restore-left-a-revoked-cache.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
+- [Tests could be skipped silently](tests-that-skipped-silently.md)
 - [The simulation's check of clocks counted a node that had left](the-clock-check-counted-a-node-that-had-left.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
+- [No test upgraded from a real release](the-upgrade-from-a-real-release.md)
+- [The version of a structure missed its parts](the-version-of-a-structure-missed-its-parts.md)
 - [Thinly spread waste used up a full node's budget](thin-waste-used-up-the-budget.md)
 - [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
 - [Two restores of one backup could share ids](two-restores-shared-ids.md)
@@ -632,10 +637,16 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A crash hid an own commit from the offline view](a-crash-hid-an-own-commit-offline.md)
 - [A crash just after a commit left nothing readable offline](a-crash-left-nothing-readable-offline.md)
+- [A dead shard held an office's other reads](a-dead-shard-held-an-offices-other-reads.md)
 - [A site node's hung disk held its office](a-hung-disk-held-an-office.md)
+- [A lagging site node kept a reservation](a-lagging-site-node-kept-a-reservation.md)
+- [A miss waited for a lagging site node](a-miss-waited-for-a-lagging-site-node.md)
 - [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
+- [A site node with a hung disk did not stop](a-site-node-with-a-hung-disk-did-not-stop.md)
+- [A site node's slow disk held its office](a-slow-disk-held-an-office.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
+- [Prefetched meshes killed a site node](prefetched-meshes-killed-a-site-node.md)
 - [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
 - [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
 - [Two ways in which what was read stays unreadable offline](what-stays-unreadable-offline.md)
@@ -657,6 +668,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A constructor changes a key (open)](a-constructor-changes-a-key.md)
 - [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
+- [A discard barred the object of a file's copy](a-discard-barred-a-copys-object.md)
 - [A long absence lost the last copy of some versions](a-long-absence-lost-the-last-copy-of-some-versions.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
 - [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
@@ -691,8 +703,12 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A clash lacked its author](a-clash-lacked-its-author.md)
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
+- [A redo went by a catalogue reference](a-redo-went-by-a-catalogue-reference.md)
 - [A redo went by a serial number](a-redo-went-by-a-serial-number.md)
 - [A reopened session read nothing offline](a-reopened-session-read-nothing-offline.md)
+- [A merge after a restore reverted a colleague's field](a-restored-merge-reverted-a-field.md)
+- [A save that changed nothing left no seal](a-save-that-changed-nothing-left-no-seal.md)
+- [An edit saved a total that rested on a copy's addition](a-saved-addition-left-a-stale-total.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
 - [A session's file could not be saved after a restore](a-session-file-died-in-a-restore.md)
 - [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
@@ -707,6 +723,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Forgetting what was displayed hid a clash](forgetting-hid-a-clash.md)
 - [`keepMine` brought back a root that a colleague had removed](keep-mine-brought-back-a-removed-root.md)
 - [`keepMine` left the clash of a dropped index](keep-mine-left-the-clash-of-a-dropped-index.md)
+- [Keeping a taken id redirected a committed reference](keep-mine-redirected-a-committed-reference.md)
 - [`keepMine` reverted a root that the session never set](keep-mine-reverted-a-root-it-never-set.md)
 - [`keepMine` undid a colleague's other roots](keep-mine-undid-colleagues-roots.md)
 - [A merge's base was older than what the edit had read](merge-base-was-older-than-what-was-read.md)
@@ -719,6 +736,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A redo stopped at a duplicate key that a later edit had changed](redo-stopped-at-a-mended-duplicate.md)
 - [Merging a restored alternative deleted a colleague's roots](restored-merge-deleted-roots.md)
 - [A save committed on a query of a dropped index](save-committed-a-query-of-a-dropped-index.md)
+- [Discarding saved edits newest first hid a stale read](saved-edits-discarded-newest-first.md)
 - [A save clashed again and again until its object was called hot](saves-clashed-until-the-plan-was-hot.md)
 - [Seals took room from a save, and copies of a file lost work](seals-are-objects.md)
 - [Seals made a session too large to save](seals-made-a-session-too-large-to-save.md)
@@ -828,7 +846,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The simulation's checkers excused more than the promises do](excuses-in-the-simulation.md)
 - [The torture run excused too much beside full disks](excuses-in-the-torture-run.md)
 - [Baselines and snapshots against a plain model](pins-against-a-model.md)
-- [Scripted simulations on other seeds](scripts-on-other-seeds.md)
+- [Tests that failed now and then](scripts-on-other-seeds.md)
 - [Sessions against a plain model](sessions-against-a-model.md)
 - [What independent model testers tried for 0.6.0](testers-of-0.6.0.md)
 - [Three admitted cases that break no promise](three-admitted-cases-that-break-no-promise.md)
