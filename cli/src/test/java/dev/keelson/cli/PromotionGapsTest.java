@@ -19,6 +19,9 @@ import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -26,8 +29,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Promotions that meet one another, are interrupted or are repeated, and the backups before them.
@@ -62,10 +68,76 @@ class PromotionGapsTest extends RestoreFixture {
     connect(old.options()).write(tx -> tx.create(VALUE));
     try (AdminClient admin = AdminClient.connect(old.options())) {
       admin.suspend(
-          old.addresses().getFirst(), old.folder().database(), target.folder().database());
+          old.addresses().getFirst(), old.folder().database(), target.folder().database(), 0);
     }
     keelson("promote", target.at()).failsWith(ABANDON);
     keelson("status", old.at()).succeeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsPromotedOnceASuspensionHasEndedSinceTheChecks(boolean byRestart)
+      throws IOException {
+    Cluster old = cluster(3);
+    Cluster target = rehearsalOf(old, backup(old));
+    long successor = target.folder().database();
+    // The command's first output says that one node has retired.
+    StringWriter out =
+        new StringWriter() {
+          private boolean ended;
+
+          @Override
+          public void flush() {
+            for (int i = 0; !ended && i < 3; i++) {
+              if (toString().contains("Retired")
+                  && !toString().contains(old.addresses().get(i) + ".")) {
+                ended = true;
+                endSuspension(old, i, successor, byRestart);
+              }
+            }
+          }
+        };
+    StringWriter err = new StringWriter();
+    Main.commandLine()
+        .setOut(new PrintWriter(out, true))
+        .setErr(new PrintWriter(err, true))
+        .execute(
+            Stream.concat(Stream.of("promote"), target.at().stream())
+                .map(String::valueOf)
+                .toArray(String[]::new));
+    assertThat(isRehearsal(target)).isTrue();
+    assertThat(err.toString()).contains("was resumed or restarted");
+  }
+
+  private static void endSuspension(Cluster cluster, int index, long successor, boolean byRestart) {
+    try (AdminClient admin = AdminClient.connect(cluster.options())) {
+      if (byRestart) {
+        cluster.nodes().get(index).close();
+        cluster
+            .nodes()
+            .set(index, Node.start(cluster.folder().config(index + 1), Tuning.forHeap(256 << 20)));
+      } else {
+        admin.resume(cluster.addresses().get(index), successor);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aRevocationReachesAStandbyThatAwaitsItsRestore() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path file = backup(old);
+    Cluster standby = successor(old, addresses(1));
+    keelson("credentials", "revoke", "ann", old.at()).succeeds();
+    keelson("restore", file, standby.at()).succeeds();
+    assertThatThrownBy(
+            () ->
+                connect(standby.options().withCredentials(ann).withRehearsal(true))
+                    .history()
+                    .newest())
+        .isInstanceOf(AccessDeniedException.class);
   }
 
   @Test
@@ -174,8 +246,8 @@ class PromotionGapsTest extends RestoreFixture {
       Reply.Described rehearsal = admin.describe();
       var notes = new PromotionNotes(7, List.of(identity));
       admin.amendSource(rehearsal.source(), Original.withPromotionNotes(rehearsal.source(), notes));
-      old.addresses().forEach(node -> admin.suspend(node, identity, rehearsal.identity()));
-      admin.retire(old.addresses().getFirst(), identity, rehearsal.identity(), 0);
+      old.addresses().forEach(node -> admin.suspend(node, identity, rehearsal.identity(), 0));
+      admin.retire(old.addresses().getFirst(), identity, rehearsal.identity(), 0, 0);
       assertThat(old.nodes().getFirst().awaitStop()).isPresent();
       keelson("promote", target.at()).failsWith(GONE);
       assertThat(admin.status(old.addresses().getLast()).waiting())

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.backup.BackupWriter;
+import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.backup.Section;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
@@ -14,18 +16,22 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -118,11 +124,11 @@ class PromotionTest extends RestoreFixture {
     Database late = connect(live.options().withTimeout(BRIEF));
     long number = db.write(tx -> tx.create(VALUE));
     try (AdminClient admin = AdminClient.connect(live.options())) {
-      assertThatThrownBy(() -> admin.retire(node, identity, 7, number - 1))
+      assertThatThrownBy(() -> admin.retire(node, identity, 7, number - 1, 0))
           .hasMessageContaining("has commits after");
-      admin.retire(node, identity, 7, db.write(tx -> tx.create(VALUE)));
+      admin.retire(node, identity, 7, db.write(tx -> tx.create(VALUE)), 0);
       // Two promotions at once must not both succeed, also before the node has halted.
-      assertThatThrownBy(() -> admin.retire(node, identity, 8, Long.MAX_VALUE))
+      assertThatThrownBy(() -> admin.retire(node, identity, 8, Long.MAX_VALUE, 0))
           .isInstanceOf(KeelsonException.class);
       assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
           .isInstanceOf(KeelsonException.class);
@@ -170,7 +176,7 @@ class PromotionTest extends RestoreFixture {
         AdminClient admin = AdminClient.connect(live.options())) {
       assertThatThrownBy(() -> writer.retire(node, identity, 7, Long.MAX_VALUE))
           .isInstanceOf(AccessDeniedException.class);
-      assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7, Long.MAX_VALUE))
+      assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7, Long.MAX_VALUE, 0))
           .hasMessageContaining("another database");
     }
     restart(live);
@@ -322,9 +328,9 @@ class PromotionTest extends RestoreFixture {
     Database late = connect(live.options().withTimeout(BRIEF));
     long number = db.write(tx -> tx.create(VALUE));
     try (AdminClient admin = AdminClient.connect(live.options())) {
-      live.addresses().forEach(node -> admin.suspend(node, identity, 7));
+      live.addresses().forEach(node -> admin.suspend(node, identity, 7, 0));
       live.addresses().forEach(node -> admin.resume(node, 8));
-      assertThatThrownBy(() -> admin.suspend(live.addresses().getFirst(), identity, 8))
+      assertThatThrownBy(() -> admin.suspend(live.addresses().getFirst(), identity, 8, 0))
           .hasMessageContaining("another restore");
       assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
           .isInstanceOf(KeelsonException.class);
@@ -335,7 +341,7 @@ class PromotionTest extends RestoreFixture {
 
       live.addresses().forEach(node -> admin.resume(node, 7));
       db.write(tx -> tx.create(VALUE));
-      live.addresses().forEach(node -> admin.suspend(node, identity, 7));
+      live.addresses().forEach(node -> admin.suspend(node, identity, 7, 0));
     }
     restart(live);
     db.write(tx -> tx.create(VALUE));
@@ -349,8 +355,8 @@ class PromotionTest extends RestoreFixture {
     long identity = old.folder().database();
     long successor = target.folder().database();
     try (AdminClient admin = AdminClient.connect(old.options())) {
-      old.addresses().forEach(node -> admin.suspend(node, identity, successor));
-      admin.retire(old.addresses().getFirst(), identity, successor, 0);
+      old.addresses().forEach(node -> admin.suspend(node, identity, successor, 0));
+      admin.retire(old.addresses().getFirst(), identity, successor, 0, 0);
     }
     assertRetired(old, 0);
     assertThatThrownBy(() -> late.write(tx -> tx.create(VALUE)))
@@ -585,6 +591,45 @@ class PromotionTest extends RestoreFixture {
         .succeeds();
     keelson("promote", GONE, target.at()).succeeds();
     assertDenied(target, old.folder().config(2).credentials());
+  }
+
+  @Test
+  void aRunThatWasOvertakenLeavesTheOriginalSuspended() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    Database db = connect(old.options().withTimeout(Duration.ofSeconds(5)));
+    try (AdminClient original = AdminClient.connect(old.options());
+        AdminClient later = AdminClient.connect(target.options()).ofEitherKind();
+        ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Path folder = old.folder().path();
+      Files.writeString(
+          folder.resolve("authority/kin"), "localhost:" + silent.getLocalPort() + "\n");
+      var first =
+          CompletableFuture.supplyAsync(() -> keelson("promote", "--folder", folder, target.at()));
+      silent.setSoTimeout(60_000);
+      try (var _ = silent.accept()) { // The first run has placed its mark, and is searching.
+        Reply.Described marked = later.describe();
+        later.amendSource(
+            marked.source(),
+            Original.withPromotionNotes(marked.source(), new PromotionNotes(7, List.of())));
+        original.suspend(
+            old.addresses().getFirst(), original.describe().identity(), marked.identity(), 7);
+      }
+      var _ = first.join();
+    }
+    assertThatThrownBy(() -> db.write(tx -> tx.create(VALUE))).isInstanceOf(KeelsonException.class);
+  }
+
+  @Test
+  void aNameThatIsRevokedWhileAClusterAwaitsItsRestoreLosesThatToo() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Path file = backup(old);
+    Cluster target = successor(old, addresses(1));
+    keelson("credentials", "revoke", "ann", old.at()).succeeds();
+    keelson("restore", file, "--folder", target.folder().path(), target.at()).succeeds();
+    assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
+        .isInstanceOf(AccessDeniedException.class);
   }
 
   private static void visitOnceRevoked(Cluster cluster, Path ann, Path cacheFile) {

@@ -573,10 +573,11 @@ public sealed interface Request {
      *
      * @param database it is refused if the node belongs to another
      * @param successor it is refused while the node is suspended for another
+     * @param run a random number that names one run of {@code promote}
      */
     @Tag(170)
     @Since(FormatVersion.V0_6)
-    record Suspend(long database, long successor) implements Local {}
+    record Suspend(long database, long successor, long run) implements Local {}
 
     /** Takes back a {@link Suspend} for this successor, if there was one. */
     @Tag(171)
@@ -589,9 +590,13 @@ public sealed interface Request {
      *
      * @param database it is refused if the node belongs to another
      * @param throughCommit it is refused if the node's log has a later commit, applied or not
+     * @param run it is refused if the node was resumed or restarted since this run's {@link
+     *     Suspend}, since what the run then checked may have changed. 0 needs no suspension
      */
     @Tag(37)
-    record Retire(long database, long successor, long throughCommit) implements Local {}
+    record Retire(
+        long database, long successor, long throughCommit, @Since(FormatVersion.V0_6) long run)
+        implements Local {}
 
     /** Adds a node, or changes its address or zone and ends its draining. */
     @Tag(32)

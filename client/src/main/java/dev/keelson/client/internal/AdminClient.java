@@ -288,8 +288,9 @@ public final class AdminClient implements Admin {
   }
 
   /** See {@link Request.Admin.Suspend}. It needs no quorum. */
-  public void suspend(String address, long database, long successor) {
-    Caller.expect(ask(address, new Request.Admin.Suspend(database, successor)), Reply.Done.class);
+  public void suspend(String address, long database, long successor, long run) {
+    Caller.expect(
+        ask(address, new Request.Admin.Suspend(database, successor, run)), Reply.Done.class);
   }
 
   /** See {@link Request.Admin.Resume}. It needs no quorum. */
@@ -298,9 +299,9 @@ public final class AdminClient implements Admin {
   }
 
   /** Stops one node for good, as in {@link Request.Admin.Retire}. It needs no quorum. */
-  public void retire(String address, long database, long successor, long throughCommit) {
+  public void retire(String address, long database, long successor, long throughCommit, long run) {
     Caller.expect(
-        ask(address, new Request.Admin.Retire(database, successor, throughCommit)),
+        ask(address, new Request.Admin.Retire(database, successor, throughCommit, run)),
         Reply.Done.class);
   }
 

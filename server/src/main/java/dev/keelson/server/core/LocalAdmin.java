@@ -9,8 +9,10 @@ import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -31,6 +33,9 @@ final class LocalAdmin {
 
   /** The database that this node is suspended or has retired for, if any. */
   private OptionalLong successor = OptionalLong.empty();
+
+  /** The runs of {@code promote} that have suspended this process since it was last resumed. */
+  private final Set<Long> suspendedBy = new HashSet<>();
 
   private boolean retired;
 
@@ -106,12 +111,14 @@ final class LocalAdmin {
       return refusal(CANNOT_WRITE);
     }
     successor = OptionalLong.of(request.successor());
+    suspendedBy.add(request.run());
     return Reply.DONE;
   }
 
   Reply resume(long abandoned) {
     if (!retired && successor.equals(OptionalLong.of(abandoned))) {
       successor = OptionalLong.empty();
+      suspendedBy.clear();
     }
     return Reply.DONE;
   }
@@ -119,7 +126,11 @@ final class LocalAdmin {
   Reply retire(String admin, Request.Admin.Retire request) {
     if (lastCommitOf(ledgerOfWholeLog()) > request.throughCommit()) {
       return refusal("has commits after " + request.throughCommit());
-    } else if (suspend(admin, new Request.Admin.Suspend(request.database(), request.successor()))
+    } else if (request.run() != 0 && !suspendedBy.contains(request.run())) {
+      return refusal("was resumed or restarted after it was checked");
+    } else if (suspend(
+            admin,
+            new Request.Admin.Suspend(request.database(), request.successor(), request.run()))
         instanceof Reply.Refused refusal) {
       return refusal;
     }

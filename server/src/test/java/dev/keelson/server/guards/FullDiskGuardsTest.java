@@ -48,6 +48,18 @@ class FullDiskGuardsTest {
   }
 
   @Test
+  void aDeletionInSeveralPiecesThatAddsNothingPasses() {
+    ann.commit(put(a + 3, text(4 << 20)));
+    cluster.nodes().forEach(node -> node.marginBytes = 10 << 20);
+    fillDisks();
+    ann.commit(put(a, "1"), delete(z));
+    cluster.nodes().forEach(node -> node.storedBytes = 20 << 20);
+    cluster.run(1500);
+
+    ann.commit(put(a, text(3 << 19)), put(a + 2, text(3 << 19)), delete(a + 3));
+  }
+
+  @Test
   void oneFullReplicaStopsOnlyItsOwnShardsUntilItHasRoom() {
     Cluster five = new Cluster(5);
     Client bob = five.connect(2);
@@ -124,6 +136,22 @@ class FullDiskGuardsTest {
     cluster.nodes().forEach(node -> node.storedBytes = 14_000); // As under a baseline.
     cluster.run(1500);
     assertFull(put(a, text(bytes - 2)), delete(a + 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBulkCommitIsWeighedWholeWhereverItsDeletionComes(boolean deletesFirst) {
+    long large = deletesFirst ? b : z;
+    ann.commit(put(large, text(3 << 20)), put(a + 2, "member"));
+    cluster.nodes().forEach(node -> node.marginBytes = 5000);
+    fillDisks();
+    ann.commit(put(a, text(1000)), delete(a + 2));
+    cluster.nodes().forEach(node -> node.storedBytes = 9000);
+    cluster.run(1500);
+
+    String piece = text(1 << 20);
+    assertFull(put(a + 3, piece), put(a + 4, piece), put(a + 5, piece + "more"), delete(large));
+    ann.commit(put(a + 3, piece), put(a + 4, piece), delete(large));
   }
 
   @Test

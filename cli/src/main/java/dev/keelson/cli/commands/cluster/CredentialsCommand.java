@@ -186,8 +186,9 @@ public final class CredentialsCommand {
 
           A client's sessions end at once, and its locks within 10 seconds.
 
-          The name is also revoked in the database's rehearsals, at the addresses that the folder
-          has from `init --authority-from`. The command names those that do not answer.
+          The name is also revoked in the database's rehearsals and in clusters that await a
+          restore, at the addresses that the folder has from `init --authority-from`. The command
+          names those that do not answer.
 
           A revoked node loses its vote, and its replicas are rebuilt elsewhere. This is refused
           if a shard or the sequencer would be left without a quorum: start the other nodes, or

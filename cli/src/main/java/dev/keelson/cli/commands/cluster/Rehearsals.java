@@ -52,8 +52,7 @@ final class Rehearsals {
         Reply.OwnLog log = probe.log();
         if (log == null) {
           silent.add(probe.address());
-        } else if (log.rehearsal()
-            && !Collections.disjoint(lineage, Original.databasesIn(log.source()))) {
+        } else if (isStandbyOf(lineage, log)) {
           rehearsals.computeIfAbsent(log.identity(), _ -> new ArrayList<>()).add(probe.address());
         }
       }
@@ -83,6 +82,13 @@ final class Rehearsals {
           "The name may still use the rehearsal at %s. Revoke it there with --rehearsal."
               .formatted(String.join("; ", failures)));
     }
+  }
+
+  /** One that awaits its restore counts, since its backup may be older than the revocation. */
+  private static boolean isStandbyOf(List<Long> lineage, Reply.OwnLog log) {
+    return log.rehearsal()
+        && (log.source().isEmpty()
+            || !Collections.disjoint(lineage, Original.databasesIn(log.source())));
   }
 
   private static Probe probe(String address, AdminClient admin) {

@@ -17,6 +17,7 @@ import java.util.Collection;
 final class PromotionMark implements AutoCloseable {
   private final AdminClient rehearsal;
   private final boolean takesNotes;
+  private final long run = ClusterFolder.newIdentity();
 
   /** The rehearsal's source, as this run has left it. */
   private String source;
@@ -28,7 +29,22 @@ final class PromotionMark implements AutoCloseable {
     this.rehearsal = rehearsal;
     takesNotes = rehearsal.canAmendSource();
     source = rehearsal.describe().source();
-    write(notes().withRun(ClusterFolder.newIdentity()));
+    write(notes().withRun(run));
+  }
+
+  /** The random number that names this run. It is never 0. */
+  long run() {
+    return run;
+  }
+
+  /** Whether a later run is known to be at work, or may have retired nodes. */
+  boolean isOvertaken() {
+    try {
+      PromotionNotes now = Original.promotionNotesIn(rehearsal.describe().source());
+      return now.run() == 0 ? !now.replaced().isEmpty() : now.run() != run;
+    } catch (KeelsonException e) {
+      return false;
+    }
   }
 
   /** Whether this run or an earlier one may have begun to retire nodes. */

@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * the operator, and no word passes over a node that runs.
  *
  * <p>Retiring cannot be undone. So all nodes are first suspended, which can, and the checks are
- * made again on logs that no longer change.
+ * made again on logs that no longer change. A node whose suspension has ended since then refuses to
+ * retire.
  */
 final class Retirement {
   private static final String REFUSED = "Nothing was retired or promoted. ";
@@ -103,7 +104,11 @@ final class Retirement {
         mark.noteReplaced(Stream.concat(running, siblings.databases()).toList());
         retireAll(rivals, patient);
       } finally {
-        toResume.forEach(address -> resume(address, brief));
+        if (!toResume.isEmpty() && mark.isOvertaken()) {
+          out.println("Another `keelson promote` has taken over, so this one resumes no node.");
+        } else {
+          toResume.forEach(address -> resume(address, brief));
+        }
       }
       rivals.reached().forEach(node -> awaitStop(node.address(), brief));
       report(rivals);
@@ -188,7 +193,7 @@ final class Retirement {
         toResume.add(node.address());
         any = true;
         try {
-          admin.suspend(node.address(), node.log().identity(), successor.identity());
+          admin.suspend(node.address(), node.log().identity(), successor.identity(), mark.run());
         } catch (KeelsonException | IllegalArgumentException e) {
           throw new CommandException(REFUSED + e.getMessage() + ".");
         }
@@ -225,8 +230,9 @@ final class Retirement {
   private void retireAll(Rivals rivals, AdminClient admin) {
     for (Reached node : rivals.reached().stream().sorted(ORDER).toList()) {
       long through = declared.abandonLaterCommits ? Long.MAX_VALUE : rivals.lastCommitKept(node);
+      long run = canBeSuspended(node) ? mark.run() : 0;
       try {
-        admin.retire(node.address(), node.log().identity(), successor.identity(), through);
+        admin.retire(node.address(), node.log().identity(), successor.identity(), through, run);
         toResume.clear();
       } catch (IllegalArgumentException refusal) {
         throw didNotRetire(node, refusal);
