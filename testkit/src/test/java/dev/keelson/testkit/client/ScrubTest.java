@@ -90,7 +90,13 @@ class ScrubTest {
     }
     assertWhole(options);
     try (Admin admin = Admin.connect(options)) {
-      assertThat(admin.status(address).waiting()).as("the node has not halted").isEmpty();
+      // The history that rested on the damaged block is mended too.
+      List<String> waiting = admin.status(address).waiting();
+      while (waiting.equals(List.of("is fetching history from the other nodes"))) {
+        Thread.sleep(50);
+        waiting = admin.status(address).waiting();
+      }
+      assertThat(waiting).as("the node has not halted").isEmpty();
     }
   }
 
