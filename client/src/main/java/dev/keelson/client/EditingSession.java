@@ -64,7 +64,11 @@ public interface EditingSession extends AutoCloseable {
      * The type of a clash over a new object's id, which a copy of the session's file has also given
      * out offline, and saved. {@link #keepMine} gives all such objects other ids, and changes the
      * references in the edits, which can then not be redone. It refuses if plain bytes may hold
-     * one.
+     * one, or if an edit may mean the copy's object by it.
+     *
+     * <p>After that, or a discard, the old id names the copy's object, so look yours up again.
+     * Until the session is reopened, an edit that uses the id without having read it from an object
+     * or a saved entry throws {@link NoSuchObjectException}.
      */
     public static final String TAKEN_ID = "Taken id";
 

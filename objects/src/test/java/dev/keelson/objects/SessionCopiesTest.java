@@ -1,21 +1,26 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a session's file once a copy of it has been saved. */
 class SessionCopiesTest {
@@ -25,6 +30,7 @@ class SessionCopiesTest {
 
   @TempDir Path folder;
   @AutoClose final TestDatabase yard = TestDatabase.start();
+  final List<Ref<Part>> valves = new ArrayList<>();
   final Keelson bob = Keelson.of(yard.connect());
   final Ref<Deck> deck = bob.update(tx -> tx.create(new Deck("upper", List.of())));
 
@@ -80,6 +86,38 @@ class SessionCopiesTest {
     ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
     assertThat(catchThrowable(() -> late.keepMine(late.clashes().getFirst())))
         .hasMessageContaining("cannot be told for certain");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldReferenceDoesNotChangeOrLinkTheCopysObject(boolean discards) throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    Clash clash = late.clashes().getFirst();
+    Ref<Part> valve = valves.getFirst();
+    if (discards) {
+      late.discard(clash.edit());
+    } else {
+      late.keepMine(clash);
+    }
+
+    assertThatThrownBy(() -> late.write("size", tx -> tx.put(valve, new Part("large valve"))))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(
+            () -> late.write("place", tx -> tx.create(new Deck("lower", List.of(valve)))))
+        .isInstanceOf(NoSuchObjectException.class);
+    late.write("rename", this::rename);
+    late.write("rename again", this::rename);
+    assertThat(late.save()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHeldReferenceDoesNotShowTheCopysObject() throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    late.keepMine(late.clashes().getFirst());
+
+    assertThat(late.<Optional<Part>>read(view -> view.find(valves.getFirst())))
+        .isNotEqualTo(Optional.of(new Part("pump")));
   }
 
   @Test
@@ -146,7 +184,7 @@ class SessionCopiesTest {
       db.edit(file)
           .write(
               "pump", tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
-      db.edit(copy).write("valve", tx -> tx.create(new Part("valve")));
+      valves.add(db.edit(copy).update("valve", tx -> tx.create(new Part("valve"))));
     }
     yard.startNode(1);
     Keelson ann = Keelson.of(yard.connect());

@@ -83,6 +83,7 @@ final class Copies {
       next.add(edit.toEdit());
     }
     state.replace(next, state.abandoned);
+    state.givenUp.addAll(moved);
     state.spareIds.clear();
   }
 

@@ -124,6 +124,9 @@ final class Drafter {
             if (corrected == null) {
               RecordedEdit edit =
                   state.shared.fetcher.outsideCall(() -> record(host, uses, creations, past));
+              if (state.givenUp.pageCount() > 0) {
+                TakenIds.checkNotHeld(state, edit, id -> isCommitted(draft, id));
+              }
               add(edit);
               draft.keep();
               return edit;

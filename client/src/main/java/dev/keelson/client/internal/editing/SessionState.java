@@ -30,6 +30,12 @@ final class SessionState {
   /** Objects of edits that were discarded or redone. They will never exist. */
   final PageMasks abandoned = new PageMasks();
 
+  /**
+   * The ids that new objects have lost since the session was opened. The program may still hold
+   * them, and a copy of the file may have used them.
+   */
+  final PageMasks givenUp = new PageMasks();
+
   final ShownVersions shownVersions = new ShownVersions();
   final ShownEntries shownEntries = new ShownEntries();
 
@@ -78,6 +84,7 @@ final class SessionState {
   /** Takes another log and stores it, or else throws and changes nothing. */
   void replace(EditLog next, PageMasks gone) {
     keeper.onReplacing(next, gone);
+    givenUp.addAll(gone.without(abandoned));
     abandoned.addAll(gone);
     log = next;
   }

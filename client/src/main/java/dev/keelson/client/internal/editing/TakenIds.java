@@ -1,22 +1,29 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
+import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Ids that name both a new object of the edits and one that a copy of the file has saved. They can
@@ -39,6 +46,45 @@ final class TakenIds {
     this.ids = ids;
   }
 
+  /**
+   * Refuses a new edit that uses the copy's object under an id which the program may still hold for
+   * one of its own, unless the edit has come by the id in what it read.
+   */
+  static void checkNotHeld(SessionState state, RecordedEdit edit, LongPredicate isTaken) {
+    Set<Long> used = new TreeSet<>();
+    LongStream.concat(LongStream.of(edit.reads.toArray()), idsWrittenBy(edit))
+        .filter(state.givenUp::contains)
+        .forEach(used::add);
+    used.removeIf(id -> !isTaken.test(id));
+    if (!used.isEmpty()) {
+      idsFoundBy(edit).forEach(used::remove);
+      valuesReadBy(state, edit).flatMapToLong(Renumbering::referencesIn).forEach(used::remove);
+    }
+    if (!used.isEmpty()) {
+      throw new NoSuchObjectException(
+          ("Object %d is no longer the one that this session created: a copy of its file has saved"
+                  + " another under that id. Look the object up within the edit, or reopen the session.")
+              .formatted(used.iterator().next()));
+    }
+  }
+
+  /** For an edit that has just run, so that the cache has them. */
+  private static Stream<byte[]> valuesReadBy(SessionState state, RecordedEdit edit) {
+    EditLog log = state.log;
+    return LongStream.concat(
+            LongStream.of(edit.reads.toArray()),
+            LongStream.of(edit.objects.readUnsaved().toArray()))
+        .mapToObj(
+            id ->
+                log.objects.latest(id) instanceof UnsavedObjects.State unsaved
+                    ? Optional.of(unsaved.value())
+                    : state.shared.session.callInOrder(
+                        () ->
+                            Optional.ofNullable(log.cache.find(id, edit.objects.snapshot()))
+                                .flatMap(copy -> Optional.ofNullable(copy.value()))))
+        .flatMap(Optional::stream);
+  }
+
   boolean mayMeanTheCopys() {
     PageMasks created = new PageMasks();
     long firstSnapshot = Long.MAX_VALUE;
@@ -51,9 +97,8 @@ final class TakenIds {
         firstSnapshot = Math.min(firstSnapshot, objects.snapshot());
       }
       if ((uses && mayFollowSave(objects.snapshot(), firstSnapshot))
-          || writesAny(edit, id -> ids.contains(id) && !created.contains(id))
-          || edit.indexes.values().stream().anyMatch(this::foundAny)
-          || mentions(edit.evidence.bases(), ids::contains)
+          || idsWrittenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))
+          || idsFoundBy(edit).anyMatch(ids::contains)
           || ((creates || uses)
               && state.shared.runner.read(state.log.cache, view -> mayHaveReadAny(edit, view)))) {
         return true;
@@ -104,33 +149,39 @@ final class TakenIds {
           && (present.version(id) > versions[i + 1]
               ? orderOf(Math.max(edit.objects.snapshot(), versions[i + 1])) != Order.BEFORE
               : present.get(id) instanceof byte[] value
-                  && Renumbering.refersTo(value, ids::contains))) {
+                  && Renumbering.referencesIn(value).anyMatch(ids::contains))) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean foundAny(IndexUse use) {
-    return use.looked().values().stream().anyMatch(ids::contains)
-        || use.scanned().stream()
-            .flatMapToLong(
-                read -> IntStream.range(0, read.found().size()).mapToLong(read.found()::id))
-            .anyMatch(ids::contains);
+  /** Those in the committed entries that it read, and in the committed values that it replaced. */
+  private static LongStream idsFoundBy(RecordedEdit edit) {
+    LongStream.Builder found = LongStream.builder();
+    edit.evidence.bases().forEach(base -> Renumbering.referencesIn(base.value()).forEach(found));
+    for (IndexUse use : edit.indexes.values()) {
+      use.looked().values().forEach(found::add);
+      for (EntryRead read : use.scanned()) {
+        IntStream.range(0, read.found().size()).mapToLong(read.found()::id).forEach(found);
+      }
+    }
+    return found.build();
   }
 
-  private static boolean writesAny(RecordedEdit edit, LongPredicate wanted) {
-    return mentions(edit.objects.writes(), wanted)
-        || edit.added.keySet().stream().anyMatch(wanted::test)
-        || edit.indexes.entrySet().stream()
-            .anyMatch(
-                use ->
-                    wanted.test(use.getKey().root())
-                        || use.getValue().changed().values().stream().anyMatch(wanted::test));
-  }
-
-  private static boolean mentions(List<Write> values, LongPredicate wanted) {
-    return values.stream()
-        .anyMatch(each -> wanted.test(each.id()) || Renumbering.refersTo(each.value(), wanted));
+  /** What it changes, and what its values and entries refer to. */
+  private static LongStream idsWrittenBy(RecordedEdit edit) {
+    LongStream.Builder written = LongStream.builder();
+    for (Write write : edit.objects.writes()) {
+      written.add(write.id());
+      Renumbering.referencesIn(write.value()).forEach(written);
+    }
+    edit.added.keySet().forEach(written::add);
+    edit.indexes.forEach(
+        (index, use) -> {
+          written.add(index.root());
+          use.changed().values().forEach(written::add);
+        });
+    return written.build();
   }
 }

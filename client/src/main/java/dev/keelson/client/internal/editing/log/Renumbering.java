@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -61,10 +60,11 @@ public final class Renumbering {
         .allMatch(value -> value.length == 0 || isTyped(value));
   }
 
-  /** Whether a value is a typed one with a reference to such an object. */
-  public static boolean refersTo(byte[] value, LongPredicate wanted) {
+  /** None for plain bytes. */
+  public static LongStream referencesIn(byte[] value) {
     return isTyped(value)
-        && LongStream.of(TableForms.installed().references(value)).anyMatch(wanted);
+        ? LongStream.of(TableForms.installed().references(value))
+        : LongStream.empty();
   }
 
   /** The edit loses its body, which knows the old ids. */
