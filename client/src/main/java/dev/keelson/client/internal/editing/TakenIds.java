@@ -5,6 +5,7 @@ import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
@@ -146,7 +147,7 @@ final class TakenIds {
           && id != edit.evidence.seal()
           && !edit.objects.created().contains(id)
           && RecordedEdit.indexOf(edit.evidence.bases(), id) < 0
-          && (present.version(id) > versions[i + 1]
+          && (StoredVersions.of(present, id) > versions[i + 1]
               ? orderOf(Math.max(edit.objects.snapshot(), versions[i + 1])) != Order.BEFORE
               : present.get(id) instanceof byte[] value
                   && Renumbering.referencesIn(value).anyMatch(ids::contains))) {
