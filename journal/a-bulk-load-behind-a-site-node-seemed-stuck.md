@@ -15,5 +15,4 @@ The client was behind a site node. `Workload` counts a batch's steps through `Ta
 `Fetcher.prefetch` asks for large values only on pages that are still cached, and a tiny cache has evicted them by then. Each large value then costs its page again, and a round trip of its own.
 
 Counting answers of one page as steps, while the batch averages two, was tried on that seed and dropped. The load then failed at its limit of one page for each object.
-A fix needs a view to keep large values beside the evicted pages that it holds, and was not tried. So a rare seed can still fail in this way, with or without a site node.
-`BatchOnATinyCacheTest.aBatchKeepsItsPaceWithACacheOfAboutOnePage` shows it, and is expected to fail.
+It has [a fix of its own](a-batch-fetched-its-pages-again-and-again.md).

@@ -8,9 +8,9 @@ import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Tap;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One {@code getMany} of objects of which a tenth are large, held to {@link BulkLoad}'s pace. */
 final class BatchOnATinyCacheTest {
@@ -24,11 +24,39 @@ final class BatchOnATinyCacheTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Large values are fetched one by one, each with its page again, once that is evicted",
-      withExceptions = AssertionError.class)
   void aBatchKeepsItsPaceWithACacheOfAboutOnePage() {
     assertThat(keepsPace(32 << 10)).isTrue();
+  }
+
+  @Test
+  void aBatchGivesWhatSingleReadsGive() {
+    Random random = new Random(1);
+    User writer = scene.connect(scene.leader());
+    long[] made =
+        writer.call(
+            db ->
+                db.update(
+                    tx ->
+                        LongStream.range(0, 1000)
+                            .map(i -> tx.create(new byte[(int) i + (i % 10 == 0 ? 10_000 : 0)]))
+                            .toArray()));
+    writer.call(db -> db.write(tx -> tx.delete(made[500])));
+    // Some come twice, and some were never made.
+    long[] ids =
+        random
+            .ints(3000, 0, made.length)
+            .mapToLong(i -> i % 97 == 0 ? 0 : made[i] + random.nextInt(2))
+            .toArray();
+    User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(32 << 10));
+
+    reader.call(
+        db ->
+            db.write(
+                tx -> {
+                  tx.put(made[900], new byte[1]);
+                  assertThat(tx.getMany(ids).toArray())
+                      .isEqualTo(LongStream.of(ids).mapToObj(tx::get).toArray());
+                }));
   }
 
   private boolean keepsPace(long cacheBytes) {

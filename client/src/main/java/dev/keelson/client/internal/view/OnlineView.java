@@ -24,6 +24,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   /** {@link #getMany} goes in stretches that would fit in this share of the cache. */
   private static final int STRETCH_SHARE = 16;
 
+  /** A smaller cache may evict a page before its large values have been asked for. */
+  private static final int TINY_CACHE_BYTES = 4 * Limits.PAGE_FILL_BYTES;
+
   /** After this many reads in a row from one page, the rest of it and the next are read ahead. */
   private static final int DENSE_READS = 8;
 
@@ -53,6 +56,9 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** The last batch that was too large to fetch at once. */
   private @Nullable Hint unfinished;
+
+  /** The running {@link #getMany}, if the cache is tiny. */
+  private @Nullable UncachedBatch uncached;
 
   /** The time that it has waited for the cluster. */
   protected long waitedNanos;
@@ -201,6 +207,12 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
 
   /** Points the cursor at an object of the page at hand, the slow way. */
   public final void load(long id, Need need) {
+    if (uncached instanceof UncachedBatch batch
+        && batch.isAt(id)
+        && (batch.hasBegun() || wasEvictedUnfilled(id))) {
+      loadUncached(batch, id);
+      return;
+    }
     if (unfinished instanceof Hint hint && !isKept(id, need)) {
       unfinished = hint.onMiss(id, stretch -> prefetch(stretch, hint::admit)) ? hint : null;
     }
@@ -209,6 +221,26 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     } else {
       persist(() -> tryToLoad(id, need));
       awaitPicture();
+    }
+  }
+
+  /** Whether the object's page has come and gone without its value. */
+  private boolean wasEvictedUnfilled(long id) {
+    return isKept(id, Need.VERSION) && at.length == Cursor.WITHHELD;
+  }
+
+  private void loadUncached(UncachedBatch batch, long id) {
+    if (!batch.has(id, snapshot)) {
+      persist(() -> batch.fetch(new PastReads(session, fetcher, cache, this::deadline), snapshot));
+    }
+    page = null;
+    at.pointAt(batch.take(id));
+    countMiss(id);
+  }
+
+  private void countMiss(long id) {
+    if (prefetched == null || !prefetched.remove(id)) {
+      misses++;
     }
   }
 
@@ -287,8 +319,8 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     at.pointAt(found.copy());
     if (!found.waited()) {
       countHit(id);
-    } else if (prefetched == null || !prefetched.remove(id)) {
-      misses++;
+    } else {
+      countMiss(id);
     }
   }
 
@@ -298,6 +330,10 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     try {
       List<byte @Nullable []> found = new ArrayList<>(ids.length);
       follow(ids, batchBytes());
+      // The offline picture must learn of all that is read.
+      if (cache.budgetBytes() <= TINY_CACHE_BYTES && !cache.picture.isKept()) {
+        uncached = new UncachedBatch(ids, found::size);
+      }
       while (found.size() < ids.length) {
         int to = Math.min(ids.length, found.size() + OVERLAPPED_READS);
         readAhead(ids, found.size(), to);
@@ -307,6 +343,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       }
       return found;
     } finally {
+      uncached = null;
       viewLock.holder = outer;
     }
   }
