@@ -22,4 +22,6 @@ It also caught a version counted as a source though an earlier edit's value hid 
 - In a field that both have changed, mine may contain the colleague's change. A merge that adds `mine - base` to theirs then counts that twice, as in 0.5.0.
   No base serves both kinds of merge: if theirs is what the edit read, the sum is right only with a base equal to theirs, and just that base hides the conflict. A redo gives the right sum.
 
+An independent model tester agreed that no base serves both. But the library can see the case, and could give a null base or ask for a redo. So it is open by choice, and not for lack of a fix.
+
 **Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`.

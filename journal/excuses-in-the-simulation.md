@@ -33,3 +33,15 @@ A bulk load with a small cache may still outlast the minute while it keeps its p
 | The oracle does not hold an undo to an index's nodes, and a save that changes nothing needs no commit | Kept. It checks the keys |
 | Three programs on snapshots have only simulated successors | **Left** |
 | A slow request has no place after 2 s, a redo may give new ids, and one throttled replica may decline | **Left.** Each went with a known issue |
+
+## Planted faults
+
+An independent model tester read the narrowed checkers and found them within the promises. It then planted faults in the product, and ran random seeds but not the scripts.
+
+| fault | result |
+|---|---|
+| A time needs one clock more than a majority | Caught in 2 seeds of 30 |
+| Doubt after a jump lasts an hour | Caught in 1 of 700, by another rule. A seed averages 29 s, which the excuse of 30 s covers |
+| A full disk never reports what it drops | **Missed** in 150 |
+| Fetches go one call at a time | **Missed** in 100 and 200. `BulkLoad` allows a round trip for each object |
+| Every fetch of over 8 pages waits 1.2 s | **Missed** in 200 |

@@ -30,5 +30,6 @@ Most scripts were run on about ten others, and those below on as many as it says
 | `SimulationTest` | Of 1,200 new seeds one failed, by [a mistake of the checker](the-clock-check-counted-a-node-that-had-left.md). Another 700 then passed. One cause is known to be open: [a batch on a tiny cache](a-bulk-load-behind-a-site-node-seemed-stuck.md). 10,000 new seeds have not been run |
 | Torture runs whose calls time out on overloaded cores | **Open,** and [traced no further](calls-that-timed-out-in-torture.md). Those that queue for a hot object now [say so](queued-updates-timed-out-as-unavailable.md), and still count as errors |
 | Torture runs that lost history after `small-disks` | Not reproduced. Seed 811 with that fault passes on three nodes, and on four, where no disk became full. The options of the run that failed were not recorded |
+| `ScrubTest` | Failed once on busy cores: it demanded a node that waits for nothing, while that was still mending its history. It now waits for that one state to end |
 | The audit on overloaded cores | Not looked at here |
 | `MovingGatewaysTest`, `FlowControlTest`, `ContainmentTest`, `CertificatesTest` | All but `ContainmentTest` were run once on four cores beside simulations, and passed. They are unchanged, and still assume that nothing stalls for seconds |

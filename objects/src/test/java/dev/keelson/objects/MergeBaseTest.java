@@ -143,6 +143,15 @@ class MergeBaseTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFieldThatAnEditSetsBackToItsDisplayedValueCountsAsChanged() {
+    var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(60, 3));
+    Optional<Pipe> base =
+        baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length - 2));
+    assertThat(base.map(Pipe::length)).isNotEqualTo(Optional.of(1));
+  }
+
+  @Test
   void thereIsNoBaseWhereNoneIsSafe() {
     record Legs(List<Pipe> all) {}
     record Span(int from, int to) {
