@@ -13,3 +13,4 @@
 **Cost.** When memory is short, a value may be dropped before its fetch is answered, and then crosses the link again. Small answers and changes still have only their bound for each workstation.
 
 **Tests.** In `SiteMemoryTest`, with 8 MiB of memory, the cache reached 24 MiB and the unsent answers 72 MiB before the fix. The disk's queue has no test.
+The tester's program depends on timing: two later runs passed without the fix. With eight values of 15 MiB for each workstation, the site node died without the fix, and lived in three runs of three with it.
