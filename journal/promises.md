@@ -34,7 +34,7 @@ An id keeps its subject from one release to the next. Exceptions drop their suff
 | C12 | A commit whose answer is lost is acknowledged late or fenced for ever; past the timeout it gives `InDoubt`, never "aborted". | |
 | C13 | `resolve`, from any process of that client or an admin, is right for the last 50,000 committing clients and all lock holders, and otherwise says unknown. | |
 | C14 | After any `KeelsonException` but `InDoubt`, the transaction has had no effect and never will. | |
-| C15 | No commit, even a read-only one, succeeds without an answer to a request made after its body ended or `commit` was called. A `read`'s rerun that ends within 100 ms commits on the answer that caused it. | weaker: the rerun |
+| C15 | No commit, even a read-only one, succeeds without an answer to a request made after its body ended or `commit` was called. | since 0.6.0 also a `read`'s rerun |
 | C16 | A cached copy holds back no writer; silence ends a reservation in about 1 s, and a lock in about 7 s and within 10 s. | |
 | C17 | A client in contact keeps its locks through commits in doubt, long uploads, busy or interrupted threads and any number of other clients. Contact means a round trip to the leader of under 5 s, or 0.9 s behind a large transfer. | weaker: contact is defined |
 | C18 | A lock takes all its objects or none; others can read but not write or lock them; any thread may close it at any time without failing another's commit. | |
