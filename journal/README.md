@@ -570,26 +570,37 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A dead shard held other cache checks](a-dead-shard-held-other-cache-checks.md)
 - [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
 - [A dropped shard kept snapshots changing](a-dropped-shard-kept-snapshots-changing.md)
 - [A flipped bit hid objects of the past](a-flipped-bit-hid-objects-of-the-past.md)
 - [A full disk erased a baseline](a-full-disk-erased-a-baseline.md)
 - [A full folder stopped a node](a-full-folder-stopped-a-node.md)
+- [A full replica disowned the last copy of a baseline](a-full-leaver-disowned-the-last-baseline.md)
 - [A halted node never exited](a-halted-node-never-exited.md)
 - [An object that every commit changed ceased to count as hot](a-hot-object-on-a-busy-page-cooled.md)
+- [A hung disk under the cache file froze its client](a-hung-cache-disk-froze-its-client.md)
 - [A lapsed lock on a sum came back after a colleague's change](a-lapsed-lock-on-a-sum-came-back.md)
 - [A dial that was answered late reordered a peer's messages](a-late-dial-reordered-peers-messages.md)
+- [A lost or unwritable note hid an own commit](a-lost-note-hid-an-own-commit.md)
 - [A node miscounted its own files](a-node-miscounted-its-own-files.md)
 - [A passing read error erased history](a-passing-read-error-erased-history.md)
 - [A past view fetched a page of meshes](a-past-view-fetched-a-page-of-meshes.md)
 - [A distant update held a reservation for four times its limit](a-quick-holder-had-four-times-its-limit.md)
+- [A reader unpinned a backup in parts](a-reader-unpinned-a-backup.md)
 - [A node under rebuild was said to slow writers](a-rebuilt-node-was-said-to-slow-writers.md)
 - [A refilling node ran out of heap](a-refill-ran-out-of-heap.md)
 - [A refused request ended everybody's lapsed locks](a-refused-request-ended-lapsed-locks.md)
+- [Credentials from a rehearsal's folder refused the live nodes](a-rehearsals-credentials-refused-live-nodes.md)
 - [A repair left a baseline damaged](a-repair-left-a-baseline-damaged.md)
 - [A restart forgot who filled the disk](a-restart-forgot-who-filled-the-disk.md)
+- [A restarted node never caught up](a-restarted-node-never-caught-up.md)
+- [A crash after the first commit to a restored database hid that commit](a-restore-and-a-crash-hid-an-own-commit.md)
 - [A returning node erased the last copy of the history](a-returning-node-erased-the-last-history.md)
+- [A revoked name read a rehearsal](a-revoked-name-read-a-rehearsal.md)
+- [A revoked node showed its status to a revoked name](a-revoked-node-showed-its-status.md)
+- [A short run left a large cache file unreadable offline](a-short-run-spoilt-a-large-cache-file.md)
 - [A sleeping laptop lost its snapshot](a-sleeping-laptop-lost-its-snapshot.md)
 - [A snapshot returned before its pin was logged](a-snapshot-returned-before-its-pin.md)
 - [A stopping leader waited for peers that had stopped](a-stopping-leader-waited-for-stopped-peers.md)
@@ -604,25 +615,41 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Fault tests that had come to ask less](fault-tests-that-had-come-to-ask-less.md)
 - [`find` chose between twins](find-chose-between-twins.md)
 - [Full disks dropped history without notice](full-disks-dropped-history-without-notice.md)
+- [`--keep-changes` did not cover a dropped baseline](keep-changes-refused-a-dropped-baseline.md)
 - [Leftovers kept a full node from starting](leftovers-kept-a-full-node-from-starting.md)
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
 - [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
+- [A second restore left a revoked cache](second-restore-left-a-revoked-cache.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
+- [Tests could be skipped silently](tests-that-skipped-silently.md)
+- [The simulation's check of clocks counted a node that had left](the-clock-check-counted-a-node-that-had-left.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
+- [No test upgraded from a real release](the-upgrade-from-a-real-release.md)
+- [The version of a structure missed its parts](the-version-of-a-structure-missed-its-parts.md)
 - [Thinly spread waste used up a full node's budget](thin-waste-used-up-the-budget.md)
 - [Two outages erased a baseline and the history](two-outages-erased-a-baseline.md)
+- [Two restores of one backup could share ids](two-restores-shared-ids.md)
+- [Verdicts on the failure model](verdicts-on-the-failure-model.md)
 
 ### Caches, sites and contention
 
 - [A crash hid an own commit from the offline view](a-crash-hid-an-own-commit-offline.md)
+- [A crash just after a commit left nothing readable offline](a-crash-left-nothing-readable-offline.md)
+- [A dead shard held an office's other reads](a-dead-shard-held-an-offices-other-reads.md)
 - [A site node's hung disk held its office](a-hung-disk-held-an-office.md)
+- [A lagging site node kept a reservation](a-lagging-site-node-kept-a-reservation.md)
+- [A miss waited for a lagging site node](a-miss-waited-for-a-lagging-site-node.md)
 - [A site node stopped accepting workstations for good](a-site-node-stopped-accepting.md)
+- [A site node with a hung disk did not stop](a-site-node-with-a-hung-disk-did-not-stop.md)
+- [A site node's slow disk held its office](a-slow-disk-held-an-office.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
+- [Prefetched meshes killed a site node](prefetched-meshes-killed-a-site-node.md)
 - [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
 - [A reader's update spun on a hot object](readers-update-spun-on-a-hot-object.md)
+- [Two ways in which what was read stays unreadable offline](what-stays-unreadable-offline.md)
 
 ### Typed objects
 
@@ -641,6 +668,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 - [A constructor changes a key (open)](a-constructor-changes-a-key.md)
 - [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
+- [A discard barred the object of a file's copy](a-discard-barred-a-copys-object.md)
 - [A long absence lost the last copy of some versions](a-long-absence-lost-the-last-copy-of-some-versions.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
 - [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
@@ -673,7 +701,14 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A clash lacked its author](a-clash-lacked-its-author.md)
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
+- [A redo went by a catalogue reference](a-redo-went-by-a-catalogue-reference.md)
+- [A redo went by a serial number](a-redo-went-by-a-serial-number.md)
+- [A reopened session read nothing offline](a-reopened-session-read-nothing-offline.md)
+- [A merge after a restore reverted a colleague's field](a-restored-merge-reverted-a-field.md)
+- [A save that changed nothing left no seal](a-save-that-changed-nothing-left-no-seal.md)
+- [An edit saved a total that rested on a copy's addition](a-saved-addition-left-a-stale-total.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
 - [A session's file could not be saved after a restore](a-session-file-died-in-a-restore.md)
 - [A session's file died with its epoch](a-session-file-died-with-its-epoch.md)
@@ -681,13 +716,14 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A large box query in an edit missed a colleague's change](box-query-in-an-edit-missed-a-newcomer.md)
 - [Copying a lock file ended the lock](copying-a-lock-file-ended-the-lock.md)
 - [A display found members of later edits](display-found-members-of-later-edits.md)
-- [A display might have gone back to an older state](display-might-go-back.md)
+- [A display went back to an older state](display-might-go-back.md)
 - [A display showed an edit that then failed](display-showed-an-edit-that-failed.md)
 - [Edits that drained an index filled their heap](draining-an-index-filled-the-heap.md)
 - [A dropped table or index was missing from the clashes](dropped-table-was-no-clash.md)
 - [Forgetting what was displayed hid a clash](forgetting-hid-a-clash.md)
 - [`keepMine` brought back a root that a colleague had removed](keep-mine-brought-back-a-removed-root.md)
 - [`keepMine` left the clash of a dropped index](keep-mine-left-the-clash-of-a-dropped-index.md)
+- [Keeping a taken id redirected a committed reference](keep-mine-redirected-a-committed-reference.md)
 - [`keepMine` reverted a root that the session never set](keep-mine-reverted-a-root-it-never-set.md)
 - [`keepMine` undid a colleague's other roots](keep-mine-undid-colleagues-roots.md)
 - [A merge's base was older than what the edit had read](merge-base-was-older-than-what-was-read.md)
@@ -700,6 +736,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A redo stopped at a duplicate key that a later edit had changed](redo-stopped-at-a-mended-duplicate.md)
 - [Merging a restored alternative deleted a colleague's roots](restored-merge-deleted-roots.md)
 - [A save committed on a query of a dropped index](save-committed-a-query-of-a-dropped-index.md)
+- [Discarding saved edits newest first hid a stale read](saved-edits-discarded-newest-first.md)
 - [A save clashed again and again until its object was called hot](saves-clashed-until-the-plan-was-hot.md)
 - [Seals took room from a save, and copies of a file lost work](seals-are-objects.md)
 - [Seals made a session too large to save](seals-made-a-session-too-large-to-save.md)
@@ -769,12 +806,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A promotion let a revoked name back in](promotion-let-a-revoked-name-back-in.md)
 - [A promotion lost baselines](promotion-lost-baselines.md)
 - [A promotion missed commits after a vouch](promotion-missed-commits-after-a-vouch.md)
+- [A promotion passed over nodes that a peer heard](promotion-passed-over-nodes-that-a-peer-heard.md)
 - [A promotion passed over running nodes that an earlier run had revoked](promotion-passed-over-nodes-that-it-had-revoked.md)
 - [A promotion passed over paused nodes](promotion-passed-over-paused-nodes.md)
 - [A promotion retired part of a live cluster](promotion-retired-part-of-a-live-cluster.md)
+- [A refused promotion left the original suspended](refused-promotion-left-the-original-suspended.md)
 - [A retired node's key was an admin of the new database](retired-nodes-key-was-an-admin.md)
 - [A salvage lost all baselines](salvage-lost-all-baselines.md)
 - [`status` said that a suspended cluster serves](status-called-a-suspended-cluster-serving.md)
+- [Two promotions both succeeded](two-promotions-both-succeeded.md)
 
 ### Python and the bridge
 
@@ -806,7 +846,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [The simulation's checkers excused more than the promises do](excuses-in-the-simulation.md)
 - [The torture run excused too much beside full disks](excuses-in-the-torture-run.md)
 - [Baselines and snapshots against a plain model](pins-against-a-model.md)
-- [Scripted simulations on other seeds](scripts-on-other-seeds.md)
+- [Tests that failed now and then](scripts-on-other-seeds.md)
 - [Sessions against a plain model](sessions-against-a-model.md)
 - [What independent model testers tried for 0.6.0](testers-of-0.6.0.md)
 - [Three admitted cases that break no promise](three-admitted-cases-that-break-no-promise.md)

@@ -479,7 +479,8 @@ public final class NodeCore implements NodeLogic {
                 context.tuning().waitingBytes(),
                 shards.isBusy(),
                 shards.reports(),
-                shards.staleCopies()));
+                shards.staleCopies(),
+                feed.ledger().commitNumber()));
       }
     }
   }

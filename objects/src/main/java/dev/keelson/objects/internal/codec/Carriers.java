@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records in one value that end with {@code UnknownFields}, by type.
@@ -20,14 +21,14 @@ import java.util.stream.Collectors;
  */
 final class Carriers {
   /**
-   * @param place the field of another record that holds it, alone or in a collection
-   * @param isAncestor whether a record inside it has unknown fields
+   * @param place the field of another record that holds it, with its keys in any maps
+   * @param isAncestor whether a record of its own type inside it has unknown fields
    */
   private record Carrier(
       RecordBinding binding,
       Object record,
       CarriedFields unknown,
-      String place,
+      Object place,
       boolean isAncestor) {
     Object content() {
       return Content.ofValue(binding, record);
@@ -55,7 +56,11 @@ final class Carriers {
   /** The places that have a record with unknown fields in them, at any depth. */
   private final Set<String> leadToUnknown = new HashSet<>();
 
-  private int withUnknown;
+  /** By type, how many records with unknown fields have been read. */
+  private final Map<Declared, Integer> withUnknown = new HashMap<>();
+
+  /** The keys of the maps that lie between the innermost record and what is being read. */
+  private List<Object> keys = List.of();
 
   /** Those of the record that comes next, itself included. */
   static Carriers of(RecordBinding record, Decoding in) {
@@ -67,22 +72,38 @@ final class Carriers {
 
   /** Constructs the record whose fields come next, and takes note of it. */
   Object read(RecordBinding binding, Decoding in) {
-    int earlier = withUnknown;
+    int earlier = withUnknown.getOrDefault(binding.declared(), 0);
     path.add(in.holder == null ? "" : in.holder.place());
+    List<Object> outerKeys = keys;
+    keys = List.of();
     Object record = binding.construct(in);
+    keys = outerKeys;
     if (binding.carries()) {
       byType
           .computeIfAbsent(binding.declared(), type -> new ArrayList<>())
           .add(
               new Carrier(
-                  binding, record, in.lastUnknownFields, path.getLast(), withUnknown > earlier));
+                  binding,
+                  record,
+                  in.lastUnknownFields,
+                  List.of(path.getLast(), keys),
+                  withUnknown.getOrDefault(binding.declared(), 0) > earlier));
       if (!in.lastUnknownFields.isEmpty()) {
-        withUnknown++;
+        withUnknown.merge(binding.declared(), 1, Integer::sum);
         leadToUnknown.addAll(path);
       }
     }
     path.removeLast();
     return record;
+  }
+
+  /** Reads the value of a map's key. */
+  @Nullable Object readUnder(Object key, Binding binding, Decoding in) {
+    List<Object> outerKeys = keys;
+    keys = List.of(outerKeys, key);
+    Object value = Items.read(binding, in);
+    keys = outerKeys;
+    return value;
   }
 
   /** Refuses a next value that may have lost the unknown fields of one of these records. */
