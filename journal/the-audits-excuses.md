@@ -31,3 +31,4 @@ Typed reads and `getMany` in a body are not timed, since the number of their fet
 
 `ShortAuditTest` applies the same checker to a new, lighter workload: no flood, and 30 s for every timeout. Both a flood and short timeouts fail on overloaded cores, as the known issues say, and CI does not cover them.
 The seed fixes the faults, but not the load or the timing.
+It passed all of ten runs: two alone on four cores, in 90 s each, and eight in pairs on the same four cores, some beside a build. It has not yet run beside the whole suite.
