@@ -19,7 +19,7 @@ All eight tests fail with the earlier checker. The 100 ms that remain in `Outcom
 
 The whole scene `three` (seed 2, `--calm 3`, four cores) made 33,490 calls, and `--plant` caught all 67 errors that had a place. One rule broke: 739 calls of the flood were late.
 With the CPU time of that process's stalls set to 0, the same record passes. So D14 had been hiding the known issue "Calls return seconds after their timeout". It is not fixed, and the scene fails on so few cores.
-The other scenes and the power cuts were not run again.
+The whole scenes `site` (seed 3, `--calm 4`) and `history` (seed 4, `--calm 2`) pass. `six`, `releases` and the power cuts were not run again.
 
 ## Left of D15
 
