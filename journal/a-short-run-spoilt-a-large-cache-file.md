@@ -10,6 +10,6 @@
 
 **Cost.** A short run now pays at its end for loading the whole file, unless nobody has committed since the last.
 
-**Left.** A crash or a cut link before the check has ended: see [the objects that stay unreadable](what-stays-unreadable-offline.md).
+**Left.** A cut link before the check has ended: see [the objects that stay unreadable](what-stays-unreadable-offline.md).
 
 **Test.** `NextRunOfflineTest.aShortRunLeavesALargeFileReadable`, which was expected to fail.

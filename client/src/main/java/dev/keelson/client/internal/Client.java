@@ -86,6 +86,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   private final Revalidator revalidator;
   private final Refiller refiller;
   private final @Nullable CacheFile cacheFile;
+  private volatile boolean hasWorkedOnline;
 
   /** If set, all work is in this cache's history, and fails once that has been replaced. */
   volatile @Nullable Cache only;
@@ -360,20 +361,36 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
    * could not be read offline together with what this run has read or written.
    */
   private void catchUpLargeFile() {
-    Cache cache = session.cache();
-    if (cacheFile != null
-        && !cacheFile.wasLoadedAtOnce()
-        && session.isOpen()
-        && !session.callInOrder(() -> cache.picture.reaches(cache.through()))) {
+    if (cacheFile != null && mayBeUnchecked(cacheFile)) {
       cacheFile.finishLoading();
       revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, fetcher.newDeadline());
     }
   }
 
+  private boolean mayBeUnchecked(CacheFile file) {
+    Cache cache = session.cache();
+    return !file.wasLoadedAtOnce()
+        && session.isOpen()
+        && !session.callInOrder(() -> cache.picture.reaches(cache.through()));
+  }
+
+  /**
+   * The first commit or edit online catches up too, since its save leaves unchecked pages behind.
+   */
   private void awaitSaved(Deadline deadline) {
-    if (cacheFile != null) {
-      cacheFile.awaitSaved(deadline);
+    if (cacheFile == null) {
+      return;
     }
+    if (!hasWorkedOnline && session.isOpen()) {
+      if (mayBeUnchecked(cacheFile)) {
+        Deadline half = deadline.atMost(deadline.remainingNanos() / 2);
+        cacheFile.awaitLoaded(half);
+        revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, half);
+        refiller.awaitPicture(half);
+      }
+      hasWorkedOnline = true;
+    }
+    cacheFile.awaitSaved(deadline);
   }
 
   /** Does some work, and starts it afresh if the database turns out to have been replaced. */

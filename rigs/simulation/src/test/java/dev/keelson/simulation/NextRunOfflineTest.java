@@ -65,19 +65,24 @@ final class NextRunOfflineTest {
 
   @Test
   void aShortRunLeavesALargeFileReadable() {
-    long[] meshes =
-        LongStream.range(0, 36)
-            .map(_ -> colleague.call(db -> db.update(tx -> tx.createApart(new byte[1 << 20]))))
-            .toArray();
-    User first = start(folder);
-    first.call(db -> db.read(view -> view.getMany(meshes)));
-    close(first);
+    long[] meshes = fillLargeFile();
     User brief = start(folder);
     brief.increment(counter);
     close(brief);
     goOffline();
 
     assertThat(readOffline(start(folder), meshes[0])).hasSize(1 << 20);
+  }
+
+  @Test
+  void aShortRunThatCrashesLeavesALargeFileReadable() throws IOException {
+    long[] meshes = fillLargeFile();
+    User brief = start(folder);
+    brief.increment(counter);
+    crash(brief);
+    goOffline();
+
+    assertThat(readOffline(start(afterCrash), meshes[0])).hasSize(1 << 20);
   }
 
   @Test
@@ -93,6 +98,17 @@ final class NextRunOfflineTest {
     User next = start(afterCrash);
     EditingSession reopened = next.call(db -> db.edit(afterCrash.resolve("edits"), (_, _) -> {}));
     assertThat(next.<byte[]>call(_ -> reopened.offline().get(counter))).containsExactly(0);
+  }
+
+  private long[] fillLargeFile() {
+    long[] meshes =
+        LongStream.range(0, 36)
+            .map(_ -> colleague.call(db -> db.update(tx -> tx.createApart(new byte[1 << 20]))))
+            .toArray();
+    User first = start(folder);
+    first.call(db -> db.read(view -> view.getMany(meshes)));
+    close(first);
+    return meshes;
   }
 
   private User start(Path home) {

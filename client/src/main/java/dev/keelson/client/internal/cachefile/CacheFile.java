@@ -45,6 +45,7 @@ public final class CacheFile implements Session.Participant {
   private static final long AT_ONCE_BYTES = 32 << 20;
 
   private static final long SAVE_PATIENCE_NANOS = 1_000_000_000;
+  private static final long LOAD_PATIENCE_NANOS = 10_000_000_000L;
   private static final long NOTE_PATIENCE_NANOS = 5_000_000_000L;
 
   /** A commit that is confirmed at its deadline still gives each of those writes this long. */
@@ -63,6 +64,7 @@ public final class CacheFile implements Session.Participant {
   private final OwnCommitNote ownCommit;
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
+  private final DiskTask loader;
 
   /** Guards the note. It is taken inside the file's lock, and the client's lock inside it. */
   private final ClientLock noteLock = new ClientLock();
@@ -101,6 +103,7 @@ public final class CacheFile implements Session.Participant {
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
+    this.loader = new DiskTask(session.platform, THREAD, LOAD_PATIENCE_NANOS, this::finishLoading);
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
@@ -133,6 +136,13 @@ public final class CacheFile implements Session.Participant {
     ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
     if (lacks(cache, commit)) {
       noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
+    }
+  }
+
+  /** Hurries what is still to be loaded in the background, and waits unless the disk hangs. */
+  public void awaitLoaded(Deadline deadline) {
+    if (session.cache().unloaded.isLoading()) {
+      loader.runAndAwait(deadline.remainingNanos());
     }
   }
 
