@@ -22,6 +22,7 @@ import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Grid;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.view.BaseView;
@@ -167,7 +168,7 @@ final class ClashFinder {
         (index, use) -> {
           if (use.canClash()
               && (index.equals(RootIndex.ID) || checkStands(edit, index.root(), stale))) {
-            checkEntries(edit, earlier, index, use);
+            checkEntries(edit, earlier, index, use, stale);
           }
         });
     tablesJoinedBy(edit).forEach(table -> checkStands(edit, table, stale));
@@ -208,7 +209,7 @@ final class ClashFinder {
   }
 
   private void checkEntries(
-      RecordedEdit edit, EditLog.Prefix earlier, IndexId index, IndexUse use) {
+      RecordedEdit edit, EditLog.Prefix earlier, IndexId index, IndexUse use, PageMasks stale) {
     CommittedIndex tree = tree(index);
     // What each key that has changed is taken to have held.
     NavigableMap<Object, Long> changed = new TreeMap<>();
@@ -234,6 +235,9 @@ final class ClashFinder {
           });
     }
     use.unseen().forEach((key, sight) -> changed.put(key, sight.id()));
+    if (use.gaveCandidates()) {
+      checkAcceptedCandidates(edit, index, changed.keySet(), stale);
+    }
     changed.keySet().removeIf(key -> log.isResolved(edit, index, key));
     changed.forEach(
         (key, id) -> {
@@ -252,6 +256,32 @@ final class ClashFinder {
                   readAt,
                   tree.version(leaf.id()),
                   Optional.empty()));
+        });
+  }
+
+  /**
+   * A candidate can enter or leave a query's result with no change to its entries. So once the user
+   * has accepted a change to an entry, the edit rests on its member as that was then.
+   */
+  private void checkAcceptedCandidates(
+      RecordedEdit edit, IndexId index, Set<Object> changed, PageMasks stale) {
+    Map<Long, Long> acceptedAt = new TreeMap<>();
+    for (Object key : changed) {
+      if (log.resolutionOf(index, key) instanceof RecordedEdit later
+          && later.serial > edit.serial) {
+        acceptedAt.merge(((TableKey) key).member(), later.objects.snapshot(), Math::max);
+      }
+    }
+    PageMasks members = new PageMasks();
+    acceptedAt.keySet().forEach(members::add);
+    now.prefetch(members);
+    acceptedAt.forEach(
+        (member, accepted) -> {
+          long current = now.committedVersion(member);
+          if (current > accepted && !stale.contains(member) && !log.isResolved(edit, member)) {
+            stale.add(member);
+            onObject(edit, member, accepted, current);
+          }
         });
   }
 

@@ -13,6 +13,7 @@ import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
@@ -140,11 +141,22 @@ final class DraftHost implements Draft.Host, Structures {
 
   /** Scans the trees in this view, and makes the edit rest on what it gives. */
   TableReader.Scanner recordingScanner(BaseView nodes) {
-    return (stripes, candidates, range, ascending) -> {
-      queries.add(
-          new QueryScan(
-              nodes, stripes.stream().map(this::entries).toList(), candidates, range, ascending));
-      return queries.getLast();
+    return new TableReader.Scanner() {
+      @Override
+      public Entries.Scan scan(
+          List<IndexId> stripes, List<Entries.Scan> unsaved, KeyRange range, boolean ascending) {
+        List<DraftEntries> trees = stripes.stream().map(DraftHost.this::entries).toList();
+        queries.add(new QueryScan(nodes, trees, unsaved, range, ascending));
+        return queries.getLast();
+      }
+
+      @Override
+      public TableReader.Scanner ofCandidates() {
+        return (stripes, unsaved, range, ascending) -> {
+          stripes.forEach(stripe -> entries(stripe).use.noteCandidates());
+          return scan(stripes, unsaved, range, ascending);
+        };
+      }
     };
   }
 

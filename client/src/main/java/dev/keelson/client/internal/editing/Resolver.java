@@ -207,6 +207,9 @@ final class Resolver {
     if (unsaved != null) {
       restsOn.add(unsaved.edit());
     }
+    if (IndexUse.gaveCandidates(index, log.edits())) {
+      snapshot = Math.min(snapshot, clash.currentVersion()); // The member may have changed since.
+    }
     return record(footprint(List.of(), new long[0], leaf.version), Map.of(index, use), List.of());
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -27,13 +28,18 @@ record BoxQuery(
     double[] searched = Grid.box(cornersInIndex());
     index.trees().forEach(tree -> Grid.prefetch(searched, new Tree(reader.internals(), tree)));
     boolean keysTell = !mayPartByRounding() && !mayMeetByDefault(index.spec(), spec);
+    boolean mayLackEntries = mayMeetByDefault(spec, index.spec());
+    TableReader entries =
+        keysTell && !mayLackEntries && Arrays.equals(box, searched) && !Grid.mayBeRounded(box)
+            ? reader
+            : reader.ofCandidates();
     Entries.Scan found =
         TableReader.only(
-            Grid.search(searched, range -> reader.range(table, index, range, true), this::meets),
+            Grid.search(searched, range -> entries.range(table, index, range, true), this::meets),
             entry -> (keysTell && Grid.meets((TableKey) entry.key(), box)) || meets(entry.id()));
     Queue<Entry> byDefault = new ArrayDeque<>();
-    if (mayMeetByDefault(spec, index.spec())) {
-      reader.forEachMemberNotIn(
+    if (mayLackEntries) {
+      entries.forEachMemberNotIn(
           table,
           index,
           member -> {

@@ -208,6 +208,12 @@ public final class Grid {
     return true;
   }
 
+  /** Whether a {@link #search} may have to ask a member. */
+  static boolean mayBeRounded(double[] box) {
+    return Arrays.stream(box)
+        .anyMatch(corner -> Math.abs(corner) >= ROUNDED && Math.abs(corner) <= LARGEST);
+  }
+
   /** Rounding keeps the order of two numbers, unless it makes them equal. */
   private static boolean touchWhereRounded(double[] one, double[] other) {
     return IntStream.range(0, 2 * AXES)

@@ -41,7 +41,6 @@ final class KeyQuery {
       IndexSpec spec,
       KeyRange range,
       List<TableKey> fixed) {
-    this.reader = reader;
     this.table = table;
     this.index = index;
     this.spec = spec;
@@ -52,6 +51,10 @@ final class KeyQuery {
       field++;
     }
     firstMoved = field;
+    this.reader =
+        IntStream.range(0, spec.fields().size()).allMatch(this::entriesTell)
+            ? reader
+            : reader.ofCandidates();
   }
 
   static Entries.Scan startingWith(
@@ -64,8 +67,8 @@ final class KeyQuery {
     return query
     .new Rekeyed(
         query.stored(0).isFinerThan(query.wanted(0))
-            ? reader.range(table, index, sources, true)
-            : reader.inOneStripe(table, index, sources),
+            ? query.reader.range(table, index, sources, true)
+            : query.reader.inOneStripe(table, index, sources),
         true);
   }
 
@@ -94,7 +97,7 @@ final class KeyQuery {
         new KeyRange(
             from == null ? range.from() : query.sourcesOf(from, true).from(),
             to == null || endsAlike ? range.to() : query.sourcesOf(to, true).to());
-    return query.new Rekeyed(reader.range(table, index, sources, ascending), ascending);
+    return query.new Rekeyed(query.reader.range(table, index, sources, ascending), ascending);
   }
 
   private KeyField stored(int field) {
@@ -109,6 +112,13 @@ final class KeyQuery {
     return field < firstMoved
         && !stored(field).isFinerThan(wanted(field))
         && !stored(field).isCoarserThan(wanted(field));
+  }
+
+  /** Whether this field can change the result only by changing an entry in the range. */
+  private boolean entriesTell(int field) {
+    return readsAlike(field)
+        && !isMoved(field)
+        && defaultsOnlyOf(stored(field), wanted(field)).noneMatch(value -> mayHave(field, value));
   }
 
   /** The values of the defaults that only one of two fields has. */

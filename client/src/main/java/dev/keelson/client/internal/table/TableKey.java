@@ -107,6 +107,11 @@ public final class TableKey implements Comparable<TableKey>, SkippingStart {
     return andId(MEMBER, member);
   }
 
+  /** For the key of an entry, its member. */
+  public long member() {
+    return multiplyPage(ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES), UNSCRAMBLE);
+  }
+
   /** For the key of an entry, its values alone. */
   TableKey values() {
     return new TableKey(Arrays.copyOf(bytes, bytes.length - ID_BYTES));

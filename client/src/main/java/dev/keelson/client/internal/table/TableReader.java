@@ -69,6 +69,11 @@ public record TableReader(
     Entries.Scan scan(
         List<IndexId> stripes, List<Entries.Scan> candidates, KeyRange range, boolean ascending);
 
+    /** For a query that members' values decide, and not their entries alone. */
+    default Scanner ofCandidates() {
+      return this;
+    }
+
     static Scanner of(Function<IndexId, Entries> trees) {
       return (stripes, candidates, range, ascending) -> {
         List<Entries.Scan> sources = new ArrayList<>();
@@ -98,6 +103,11 @@ public record TableReader(
 
   static TableReader ofStored(View view, StoredStructures stored) {
     return new TableReader(view::get, view, Scanner.of(stored::entries), id -> false, List.of());
+  }
+
+  /** See {@link Scanner#ofCandidates}. */
+  TableReader ofCandidates() {
+    return new TableReader(members, internals, trees.ofCandidates(), isWritten, writes, knownKeys);
   }
 
   /** Tells of each member of a table. */

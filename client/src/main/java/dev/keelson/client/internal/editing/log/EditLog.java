@@ -84,7 +84,12 @@ public final class EditLog {
 
   /** The same for a key. */
   public synchronized boolean isResolved(RecordedEdit edit, IndexId index, Object key) {
-    return resolvedKeys.getOrDefault(index, Map.of()).getOrDefault(key, 0L) > edit.serial;
+    return resolutionOf(index, key) instanceof RecordedEdit later && later.serial > edit.serial;
+  }
+
+  /** The last edit that resolves a clash on a key. */
+  public synchronized @Nullable RecordedEdit resolutionOf(IndexId index, Object key) {
+    return find(resolvedKeys.getOrDefault(index, Map.of()).getOrDefault(key, -1L));
   }
 
   public synchronized boolean isEmpty() {

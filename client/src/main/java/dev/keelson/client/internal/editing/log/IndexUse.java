@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.table.TableKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,12 @@ public record IndexUse(
   /** A change, and its entry in the {@link EditLog}. */
   private static final int CHANGE_BYTES = 192;
 
+  /**
+   * In {@link #looked}, it stands for {@link #gaveCandidates}. No entry has this key, since it
+   * names no member.
+   */
+  private static final TableKey CANDIDATES = TableKey.EMPTY.and(null);
+
   public IndexUse() {
     this(new TreeMap<>(), new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new HashMap<>());
   }
@@ -40,6 +48,22 @@ public record IndexUse(
     return unseen.get(key) instanceof ShownEntries.Sight sight
         ? sight.id()
         : looked.getOrDefault(key, EntryRead.UNKNOWN);
+  }
+
+  /** See {@link #gaveCandidates}. */
+  public void noteCandidates() {
+    looked.put(CANDIDATES, EntryRead.UNKNOWN);
+  }
+
+  /** Whether a query of a table rests on its members' values, as well as on these entries. */
+  public boolean gaveCandidates() {
+    return !looked.isEmpty() && looked.firstKey().equals(CANDIDATES);
+  }
+
+  /** The same for any of these edits. */
+  public static boolean gaveCandidates(IndexId index, List<RecordedEdit> edits) {
+    return edits.stream()
+        .anyMatch(edit -> edit.indexes.get(index) instanceof IndexUse use && use.gaveCandidates());
   }
 
   /** False if it only notes the leaves that the upkeep of a table will change. */

@@ -7,6 +7,7 @@ import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
 import java.util.List;
 import java.util.Objects;
@@ -26,10 +27,16 @@ public final class Rebase {
     revised.forEach(edit -> compareReads(edit, present));
     long now = present.commitNumber();
     for (EditRevision edit : revised) {
-      edit.snapshot = Math.min(edit.snapshot, now);
+      edit.snapshot = acceptsCandidate(edit.original, edits) ? 0 : Math.min(edit.snapshot, now);
       edit.newestRead = now;
     }
     return revised;
+  }
+
+  /** Only its snapshot tells which value of the member the user has accepted. */
+  private static boolean acceptsCandidate(RecordedEdit edit, List<RecordedEdit> edits) {
+    return edit.origin == Step.Origin.RESOLVED
+        && edit.indexes.keySet().stream().anyMatch(index -> IndexUse.gaveCandidates(index, edits));
   }
 
   /** The read of an object that should have a value with this digest. */
