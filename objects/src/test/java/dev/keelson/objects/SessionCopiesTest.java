@@ -1,6 +1,7 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
@@ -11,10 +12,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a session's file once a copy of it has been saved. */
@@ -25,11 +30,11 @@ class SessionCopiesTest {
 
   @TempDir Path folder;
   @AutoClose final TestDatabase yard = TestDatabase.start();
+  final List<Ref<Part>> valves = new ArrayList<>();
   final Keelson bob = Keelson.of(yard.connect());
   final Ref<Deck> deck = bob.update(tx -> tx.create(new Deck("upper", List.of())));
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void keepingATakenIdLeavesCommittedReferencesAlone() throws IOException {
     Keelson ann = saveOneOfTwoCopiesThatShareAnId();
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
@@ -44,7 +49,78 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = NoSuchObjectException.class)
+  void aTakenIdCanBeKeptThoughTheCopysObjectHasChanged() throws IOException {
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ann.write(tx -> tx.put(tx.get(deck).parts.getFirst(), new Part("large pump")));
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+
+    late.keepMine(late.clashes().getFirst());
+    assertThat(late.save()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdThatWasCommittedBeforeItWasGivenOutAgainIsNotMoved(boolean inOneEdit)
+      throws IOException {
+    saveOneOfTwoCopiesThatShareAnId();
+    try (Keelson db = Keelson.connect(laptop())) {
+      db.read(view -> view.get(deck));
+    }
+    yard.stopNode(1);
+    try (Keelson db = Keelson.connect(laptop().withTimeout(Duration.ofMillis(200)))) {
+      ObjectEditingSession session = db.edit(folder.resolve("empty copy"));
+      if (!inOneEdit) {
+        session.write("rename", this::rename);
+      }
+      session.write(
+          "valve",
+          tx -> {
+            tx.create(new Part("valve"));
+            if (inOneEdit) {
+              rename(tx);
+            }
+          });
+    }
+    yard.startNode(1);
+
+    ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
+    assertThat(catchThrowable(() -> late.keepMine(late.clashes().getFirst())))
+        .hasMessageContaining("cannot be told for certain");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldReferenceDoesNotChangeOrLinkTheCopysObject(boolean discards) throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    Clash clash = late.clashes().getFirst();
+    Ref<Part> valve = valves.getFirst();
+    if (discards) {
+      late.discard(clash.edit());
+    } else {
+      late.keepMine(clash);
+    }
+
+    assertThatThrownBy(() -> late.write("size", tx -> tx.put(valve, new Part("large valve"))))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(
+            () -> late.write("place", tx -> tx.create(new Deck("lower", List.of(valve)))))
+        .isInstanceOf(NoSuchObjectException.class);
+    late.write("rename", this::rename);
+    late.write("rename again", this::rename);
+    assertThat(late.save()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aHeldReferenceDoesNotShowTheCopysObject() throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    late.keepMine(late.clashes().getFirst());
+
+    assertThat(late.<Optional<Part>>read(view -> view.find(valves.getFirst())))
+        .isNotEqualTo(Optional.of(new Part("pump")));
+  }
+
+  @Test
   void discardingATakenIdLeavesTheCopysObjectUsable() throws IOException {
     ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
     late.discard(late.clashes().getFirst().edit());
@@ -54,7 +130,6 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSaveThatChangesNothingCountsForItsCopies() throws IOException {
     RefSet<Deck> approved = bob.update(tx -> tx.createSet(Deck.class));
     Path file = folder.resolve("file");
@@ -69,7 +144,6 @@ class SessionCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void savedEditsCanBeDiscardedNewestFirst() throws IOException {
     Index<String, Deck> decks = bob.update(tx -> tx.createIndex(String.class, Deck.class));
     bob.write(tx -> decks.put(tx, "A", tx.create(new Deck("old", List.of()))));
@@ -88,24 +162,29 @@ class SessionCopiesTest {
     assertThat(session.clashes()).hasSize(1);
   }
 
+  private ClientOptions laptop() {
+    return yard.options().withCacheFile(folder.resolve("cache"));
+  }
+
   private void rename(ObjectTransaction tx) {
     tx.modify(deck, old -> new Deck("main", old.parts));
   }
 
   private Keelson saveOneOfTwoCopiesThatShareAnId() throws IOException {
     Path file = folder.resolve("file");
-    ClientOptions laptop = yard.options().withCacheFile(folder.resolve("cache"));
+    ClientOptions laptop = laptop();
     try (Keelson db = Keelson.connect(laptop)) {
       db.read(view -> view.get(deck));
       db.edit(file).close();
     }
     Path copy = Files.copy(file, folder.resolve("copy"));
+    Files.copy(file, folder.resolve("empty copy"));
     yard.stopNode(1);
     try (Keelson db = Keelson.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
       db.edit(file)
           .write(
               "pump", tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
-      db.edit(copy).write("valve", tx -> tx.create(new Part("valve")));
+      valves.add(db.edit(copy).update("valve", tx -> tx.create(new Part("valve"))));
     }
     yard.startNode(1);
     Keelson ann = Keelson.of(yard.connect());

@@ -3,14 +3,19 @@ package dev.keelson.client.internal.editing.log;
 import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.editing.log.EditRevision.Written;
 import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Write;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -24,6 +29,7 @@ public final class Rebase {
     present.prefetch(
         edits.stream().flatMapToLong(edit -> LongStream.of(edit.reads.toArray())).toArray());
     List<EditRevision> revised = edits.stream().map(EditRevision::new).toList();
+    dropUncertainBases(revised);
     revised.forEach(edit -> compareReads(edit, present));
     long now = present.commitNumber();
     for (EditRevision edit : revised) {
@@ -52,6 +58,31 @@ public final class Rebase {
     }
   }
 
+  /**
+   * A write may be made from any value that the edits so far have read. Only the one that it
+   * replaces is stored, and the other history cannot supply the rest.
+   */
+  private static void dropUncertainBases(List<EditRevision> edits) {
+    Map<Long, Read> lastReads = new HashMap<>();
+    Set<Long> varied = new HashSet<>();
+    for (EditRevision edit : edits) {
+      edit.reads.forEach(
+          (id, read) -> {
+            Read last = lastReads.put(id, read);
+            if (edit.original.origin == Step.Origin.RESOLVED) {
+              varied.remove(id);
+            } else if (last != null && !last.isOfSameValueAs(read)) {
+              varied.add(id);
+            }
+          });
+      edit.writes.replaceAll(
+          (id, written) ->
+              varied.contains(id)
+                  ? new Written(written.write(), written.replaced(), RecordedEdit.NO_BASE)
+                  : written);
+    }
+  }
+
   private static void compareReads(EditRevision edit, View present) {
     edit.reads.replaceAll((id, read) -> read(present, id, digestOf(edit, id, read)));
     for (long sum : List.copyOf(edit.sumsRead.keySet())) {
@@ -60,7 +91,7 @@ public final class Rebase {
           && read.digest() == Evidences.digestOfSum(sum, present::get)) {
         List<Long> parts = StoredSums.partsIn(present.get(sum));
         Objects.requireNonNull(edit.sumsRead.put(sum, parts)).forEach(edit.reads::remove);
-        edit.reads.put(sum, new Read(present.version(sum), read.digest()));
+        edit.reads.put(sum, new Read(StoredVersions.of(present, sum), read.digest()));
         parts.forEach(
             part -> edit.reads.put(part, new Read(present.version(part), Evidences.UNKNOWN)));
       }

@@ -60,6 +60,13 @@ public final class Renumbering {
         .allMatch(value -> value.length == 0 || isTyped(value));
   }
 
+  /** None for plain bytes. */
+  public static LongStream referencesIn(byte[] value) {
+    return isTyped(value)
+        ? LongStream.of(TableForms.installed().references(value))
+        : LongStream.empty();
+  }
+
   /** The edit loses its body, which knows the old ids. */
   public void apply(EditRevision edit) {
     edit.keepsBody = false;
