@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of [the fix for short runs](a-short-run-spoilt-a-large-cache-file.md).
 
-**How it showed.** With a file of 39 MiB, a program connected, committed or edited, and died half a second later. Offline, none of 40,000 objects could be read.
+**How it showed.** With a file of 39 MiB, a program connected, committed, and died half a second later. Offline, none of 40,000 objects could be read.
 
 **Cause.** The commit's save moved the file's picture past the pages that were still to be loaded and checked. Only `close` caught up with those.
 
