@@ -33,10 +33,16 @@ public final class Rebase {
     revised.forEach(edit -> compareReads(edit, present));
     long now = present.commitNumber();
     for (EditRevision edit : revised) {
-      edit.snapshot = Math.min(edit.snapshot, now);
+      edit.snapshot = acceptsCandidate(edit.original, edits) ? 0 : Math.min(edit.snapshot, now);
       edit.newestRead = now;
     }
     return revised;
+  }
+
+  /** Only its snapshot tells which value of the member the user has accepted. */
+  private static boolean acceptsCandidate(RecordedEdit edit, List<RecordedEdit> edits) {
+    return edit.origin == Step.Origin.RESOLVED
+        && edit.indexes.keySet().stream().anyMatch(index -> IndexUse.gaveCandidates(index, edits));
   }
 
   /** The read of an object that should have a value with this digest. */
