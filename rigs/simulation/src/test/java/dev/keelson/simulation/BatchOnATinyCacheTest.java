@@ -11,6 +11,8 @@ import dev.keelson.simulation.world.Tap;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One {@code getMany} of objects of which a tenth are large, held to {@link BulkLoad}'s pace. */
 final class BatchOnATinyCacheTest {
@@ -20,12 +22,13 @@ final class BatchOnATinyCacheTest {
 
   @Test
   void aBatchKeepsItsPaceWithARoomyCache() {
-    assertThat(keepsPace(4 << 20)).isTrue();
+    assertThat(keepsPace(4 << 20, false)).isTrue();
   }
 
-  @Test
-  void aBatchKeepsItsPaceWithACacheOfAboutOnePage() {
-    assertThat(keepsPace(32 << 10)).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchKeepsItsPaceWithACacheOfAboutOnePage(boolean keepsOfflinePicture) {
+    assertThat(keepsPace(32 << 10, keepsOfflinePicture)).isTrue();
   }
 
   @Test
@@ -59,7 +62,7 @@ final class BatchOnATinyCacheTest {
                 }));
   }
 
-  private boolean keepsPace(long cacheBytes) {
+  private boolean keepsPace(long cacheBytes, boolean keepsOfflinePicture) {
     long[] ids =
         scene
             .connect(scene.leader())
@@ -71,6 +74,10 @@ final class BatchOnATinyCacheTest {
                                 .map(i -> tx.create(new byte[i % 10 == 0 ? 10_000 : 500]))
                                 .toArray()));
     User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(cacheBytes));
+    if (keepsOfflinePicture) {
+      reader.read(ids[1]);
+      reader.call(db -> db.offline().commitNumber());
+    }
     scene.cluster.moveAway(reader.workstation, ROUND_TRIP);
     BulkLoad load = new BulkLoad(scene.world, () -> ROUND_TRIP);
     scene.cluster.addTap(

@@ -330,8 +330,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     try {
       List<byte @Nullable []> found = new ArrayList<>(ids.length);
       follow(ids, batchBytes());
-      // The offline picture must learn of all that is read.
-      if (cache.budgetBytes() <= TINY_CACHE_BYTES && !cache.picture.isKept()) {
+      if (cache.budgetBytes() <= TINY_CACHE_BYTES) {
         uncached = new UncachedBatch(ids, found::size);
       }
       while (found.size() < ids.length) {
