@@ -6,12 +6,12 @@
 
 **Cause.** Commits wait only for a majority, so nothing gave the third replica room.
 
-**Fix.** Nodes report how far they have applied the log. If a restarted one that does not count yet falls further behind for ten seconds, the leader lets commits through at half that node's rate (`CatchUpPace`).
-That ends when the node counts or falls silent, or after five minutes. A node with under a quarter of the cluster's rate is taken for sick, and not waited for.
+**An attempt, undone.** Nodes reported how far they had applied the log. If a restarted one that did not count yet fell further behind for ten seconds, the leader let commits through at half that node's rate.
+That ended when the node counted or fell silent, or after five minutes. A node with under a quarter of the cluster's rate was taken for sick, and not waited for.
 
 Simulated, after ten seconds away, to the nearest six seconds:
 
-| its links, as a share of the load | it counted after | now |
+| its links, as a share of the load | it counted after | with the attempt |
 |---|---|---|
 | 35% | not in 240 s | 120 s |
 | 50% | not in 240 s | 78 s |
@@ -23,11 +23,15 @@ Simulated, after ten seconds away, to the nearest six seconds:
 | Slow down whenever a node does not count | A long copy would cut a load that is not its cause |
 | Slow down for any node that falls behind | A node that is always too slow would set the cluster's pace |
 
-**Cost.** Meanwhile commits run at an eighth to a half of their rate. One that has waited for 0.75 s is refused as overloaded, and its client tries again. Commits with a reservation are not slowed.
+**Why it was undone.** The pace counted commits of any size, and was measured once. An independent model tester restarted a real node during a bulk load, which set it at 6 commits a second.
+The load ended, and 600 users made small edits. They got 6 a second in all, and about 900 updates failed. With the node left dead they got 590 a second, and none failed. That is worse than the bug.
 
-**Left open.** The promised minute is still missed. A node that just keeps up with the log gets no help, and a new leader forgets who has restarted.
+Measuring again, or counting bytes, was not built. Either may mend that case, but any limit under what users ask for builds a queue until their calls time out, and one node's absence must fail no update.
+The pace and its field in `Report` are gone. No release had them.
 
-**Test.** `CatchUpTest`. Its case for the minute is expected to fail.
+**Left open.** The whole bug: such a node counts only once the load falls.
+
+**Test.** `CatchUpTest`. Its cases in which the node must count are expected to fail. `smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes` is the tester's, and guards against the regression.
 
 ## Writes still stop on a very slow disk
 

@@ -9,37 +9,49 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns to a load that is more than its links carry. */
 class CatchUpTest {
   private static final int VALUE_BYTES = 10_000;
   private static final int COMMITS_A_SECOND = 50;
+  private static final String NO_ROOM = "Commits wait only for a majority, and leave it no room";
 
   private final Scene scene = new Scene();
   private final User user = scene.connect(scene.leader());
   private final Random random = new Random(1);
   private final Machine returning = scene.followers().getFirst();
 
-  @ParameterizedTest
-  @ValueSource(ints = {35, 50})
-  void writersSlowDownUntilItCounts(int linkPercent) {
-    restartWithLinksOf(linkPercent);
-
-    assertThat(countsWithin(240)).isTrue();
-    assertWritersAreFree();
+  @Test
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
+  void itCountsOnLinksForAThirdOfTheLoad() {
+    assertItCountsWhileTheLoadLasts(35);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Writers keep half of what the node can take, and it has missed much by then",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
+  void itCountsOnLinksForHalfTheLoad() {
+    assertItCountsWhileTheLoadLasts(50);
+  }
+
+  @Test
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
   void itCountsWithinAMinute() {
     restartWithLinksOf(50);
 
     assertThat(countsWithin(60)).isTrue();
+  }
+
+  @Test
+  void smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes() {
+    long[] counters = user.create(200);
+    restartWithLinksOf(50);
+    writeFor(20);
+
+    long start = scene.world.nowMicros();
+    Arrays.stream(counters).forEach(user::increment);
+
+    assertThat(scene.world.nowMicros() - start).isLessThan(10 * SECONDS);
   }
 
   @Test
@@ -55,7 +67,6 @@ class CatchUpTest {
     long[] counters = user.create(40);
     restartWithLinksOf(50);
     writeFor(20);
-    assertThat(writeFor(1)).isLessThan(COMMITS_A_SECOND / 2);
 
     var increments = Arrays.stream(counters).mapToObj(user::startIncrement).toList();
     assertThat(increments.stream().map(Supplier::get)).doesNotHaveDuplicates();
@@ -64,6 +75,13 @@ class CatchUpTest {
     }
 
     returning.crash();
+    assertWritersAreFree();
+  }
+
+  private void assertItCountsWhileTheLoadLasts(int linkPercent) {
+    restartWithLinksOf(linkPercent);
+
+    assertThat(countsWithin(240)).isTrue();
     assertWritersAreFree();
   }
 

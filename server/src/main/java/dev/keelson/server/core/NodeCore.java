@@ -479,8 +479,7 @@ public final class NodeCore implements NodeLogic {
                 context.tuning().waitingBytes(),
                 shards.isBusy(),
                 shards.reports(),
-                shards.staleCopies(),
-                feed.ledger().commitNumber()));
+                shards.staleCopies()));
       }
     }
   }

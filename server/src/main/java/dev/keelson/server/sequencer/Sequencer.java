@@ -50,7 +50,6 @@ final class Sequencer {
   private final LockLeases leases;
   private final Upgrades upgrades;
   private final HistoryKeeper history;
-  private final CatchUpPace pace;
   private final Period expiring = new Period(50_000);
 
   /** What has come in while the time or the voters were unknown, in order. */
@@ -76,7 +75,6 @@ final class Sequencer {
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
     this.history = new HistoryKeeper(context, speculative);
-    this.pace = new CatchUpPace(context, speculative.ledger());
     this.placer = new Placer(context, log, speculative, deferred);
   }
 
@@ -102,10 +100,10 @@ final class Sequencer {
 
   private void handle(int from, ToSequencer message) {
     switch (message) {
-      // Others wait for one that has a reservation.
-      case Decide decide when pace.isActive() && decide.reservation() == 0 ->
-          pace.admit(() -> onDecide(from, decide), () -> turnAwayForPace(from, decide));
-      case Decide decide -> onDecide(from, decide);
+      case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
+          context.send(from, new PeerMessage.StageFirst(decide.call()));
+      case Decide decide ->
+          decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);
@@ -119,7 +117,6 @@ final class Sequencer {
       case PeerMessage.Started started -> {
         placer.onStarted(from, started);
         history.onStarted(from);
-        pace.onStarted(from);
       }
       case PeerMessage.Pins pins -> history.onPins(from, pins);
       case PeerMessage.HistoryReport report -> history.onReport(from, report);
@@ -127,25 +124,8 @@ final class Sequencer {
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
         loggedWrites.onReport(from, report);
-        pace.onReport(from, report);
       }
     }
-  }
-
-  private void onDecide(int from, Decide decide) {
-    if (!decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide)) {
-      context.send(from, new PeerMessage.StageFirst(decide.call()));
-    } else {
-      decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
-    }
-  }
-
-  private void turnAwayForPace(int from, Decide decide) {
-    speculative.open();
-    turnAway(
-        from,
-        decide,
-        new Refused(Reason.OVERLOADED, "Commits are slowed down while a node catches up"));
   }
 
   void onLinkDown(int node) {
@@ -187,7 +167,6 @@ final class Sequencer {
       reservations.sweep();
     }
     staging.tick();
-    pace.tick();
     leases.tick();
     history.tick();
     placer.tick();

@@ -348,7 +348,6 @@ public sealed interface PeerMessage {
    * @param wantedBytes the room for a commit that it has lately declined and still lacks, or 0
    * @param waitingBytes how much its heap lets commits hold while they wait for reservations
    * @param staleCopies the shards that it lost while it was away, and whose objects it still has
-   * @param commitNumber how far it has applied the log
    */
   @Tag(14)
   record Report(
@@ -359,8 +358,7 @@ public sealed interface PeerMessage {
       long waitingBytes,
       boolean busy,
       List<ReplicaReport> replicas,
-      List<Integer> staleCopies,
-      @Since(value = FormatVersion.V0_6, droppable = true) long commitNumber)
+      List<Integer> staleCopies)
       implements ToSequencer {}
 
   /** How full a node's disk is. */
