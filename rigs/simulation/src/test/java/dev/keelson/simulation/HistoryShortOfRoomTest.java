@@ -83,7 +83,7 @@ class HistoryShortOfRoomTest {
   @ParameterizedTest
   @EnumSource
   void theHorizonRisesBeforeFullDisksDropACommit(Filling filling) {
-    work(50);
+    long lastCommit = work(50);
     scene.connectAnywhere().call(Database::snapshot); // No later span is joined to a pinned one.
 
     for (Machine machine : machines) {
@@ -96,15 +96,21 @@ class HistoryShortOfRoomTest {
         machine.setCapacity(1);
       }
     }
+    int reads = 0;
     for (int i = 0; i < 1000; i++) {
       if (i % 10 == 0 && filling != Filling.CRAMMED) {
         String name = "root " + i;
-        user.call(db -> db.write(tx -> tx.setRoot(name, id)));
+        lastCommit = user.call(db -> db.write(tx -> tx.setRoot(name, id)));
       }
       scene.world.run(SECONDS / 50);
-      assertOldestIsReadable();
+      long oldest = user.call(db -> db.history().oldest());
+      // Full disks may give up all history, but only after their notice.
+      if (oldest != lastCommit && readUnlessTheHorizonRises(oldest)) {
+        reads++;
+      }
     }
 
+    assertThat(reads).isPositive();
     assertThat(user.<Long>call(db -> db.history().oldest())).isPositive();
   }
 
@@ -127,27 +133,35 @@ class HistoryShortOfRoomTest {
     assertThat(reader.<byte[]>call(_ -> snapshot.get(id))).containsExactly(0);
   }
 
-  private void work(int commits) {
+  /** Returns the last commit. */
+  private long work(int commits) {
+    long commit = 0;
     for (int i = 0; i < commits; i++) {
-      overwrite();
+      commit = overwrite();
     }
+    return commit;
   }
 
-  private void overwrite() {
+  private long overwrite() {
     byte[] value = new byte[VALUE_BYTES];
     random.nextBytes(value);
-    user.call(db -> db.write(tx -> tx.overwrite(id, value)));
+    long commit = user.call(db -> db.write(tx -> tx.overwrite(id, value)));
     scene.world.run(SECONDS / 10);
+    return commit;
   }
 
   private void assertOldestIsReadable() {
-    long oldest = user.call(db -> db.history().oldest());
+    readUnlessTheHorizonRises(user.call(db -> db.history().oldest()));
+  }
+
+  /** Whether it has read the first commit of the history. */
+  private boolean readUnlessTheHorizonRises(long oldest) {
     try {
-      if (user.<Long>call(db -> db.history().commitsAfter(oldest).count()) > 0) {
-        user.call(db -> db.history().changes(oldest + 1));
-      }
+      user.call(db -> db.history().changes(oldest + 1));
+      return true;
     } catch (SnapshotTooOldException e) {
       assertThat(user.<Long>call(db -> db.history().oldest())).isGreaterThan(oldest);
+      return false;
     }
   }
 }
