@@ -19,6 +19,7 @@ It also caught a version counted as a source though an earlier edit's value hid 
 **Cost.**
 - The base is null in more cases: a source has left the history, a list fits no source, or the record's constructor refuses the mix. All need an edit over a version that was not displayed.
 - An edit that happens to set a field back to its displayed value counts as not having changed it.
+  One run of `SessionModelTest` meets this with a version that only discarded or saved edits had read. That is open, and its case is expected to fail.
 - In a field that both have changed, mine may contain the colleague's change. A merge that adds `mine - base` to theirs then counts that twice, as in 0.5.0.
   No base serves both kinds of merge: if theirs is what the edit read, the sum is right only with a base equal to theirs, and just that base hides the conflict. A redo gives the right sum.
 

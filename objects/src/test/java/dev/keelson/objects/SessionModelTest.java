@@ -31,11 +31,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs a session beside a colleague, against a plain map. Every display must show the map with the
@@ -86,6 +88,11 @@ class SessionModelTest {
   /** The items that others have changed since the session was last up to date with them. */
   private final Set<Item> contested = new HashSet<>();
 
+  private final Map<Item, List<Object>> versions = new HashMap<>();
+
+  /** New values of fields that a base had too, so that a merge by field would drop them. */
+  private final List<Object> hiddenChanges = new ArrayList<>();
+
   private final List<Made> edits = new ArrayList<>();
   private ObjectEditingSession session = ann.edit();
   private boolean hasForgotten;
@@ -117,6 +124,23 @@ class SessionModelTest {
   @ParameterizedTest
   @MethodSource("runs")
   void aSessionKeepsToTheModel(Home home, int seed, @TempDir Path folder) {
+    run(home, seed, folder);
+
+    boolean isTheRunBelow = home == Home.FILE && seed == 1 && !usesSums;
+    assertThat(hiddenChanges).hasSizeLessThanOrEqualTo(isTheRunBelow ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A version that only discarded or saved edits read still counts as a source",
+      withExceptions = AssertionError.class)
+  void aFieldThatIsSetBackToAnEarlierValueCountsAsChanged(@TempDir Path folder) {
+    run(Home.FILE, 1, folder);
+
+    assertThat(hiddenChanges).isEmpty();
+  }
+
+  private void run(Home home, int seed, Path folder) {
     random.setSeed((home + " " + seed).hashCode());
     WRITABLE.forEach(kind -> SessionYard.itemsOf(kind).forEach(this::colleagueChanges));
     contested.clear();
@@ -476,8 +500,14 @@ class SessionModelTest {
           Stream.concat(first.outdated.stream(), seen.stream()).map(field).distinct().toList();
       if (sources.contains(field.apply(mine))) {
         assertThat(value).isEqualTo(field.apply(mine));
-      } else if (!sources.equals(List.of(field.apply(theirs)))) {
+        continue;
+      }
+      assertThat(versions.get(item)).map(Part.class::cast).map(field).contains(value);
+      if (!sources.equals(List.of(field.apply(theirs)))) {
         assertThat(value).isNotEqualTo(field.apply(theirs));
+      }
+      if (value.equals(field.apply(mine))) {
+        hiddenChanges.add(value);
       }
     }
   }
@@ -495,6 +525,8 @@ class SessionModelTest {
   private void onCommit(long number, Map<Item, Object> values) {
     beforeLastCommit = Map.copyOf(committed);
     committed.putAll(values);
+    values.forEach(
+        (item, value) -> versions.computeIfAbsent(item, _ -> new ArrayList<>()).add(value));
     lastCommit = committed.equals(beforeLastCommit) ? 0 : number;
   }
 
