@@ -8,9 +8,11 @@ import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Tap;
+import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class BatchOnATinyCacheTest {
   private static final long ROUND_TRIP = 55 * MILLIS;
 
+  @TempDir Path folder;
   private final Scene scene = new Scene();
 
   @Test
@@ -27,8 +30,8 @@ final class BatchOnATinyCacheTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBatchKeepsItsPaceWithACacheOfAboutOnePage(boolean keepsOfflinePicture) {
-    assertThat(keepsPace(32 << 10, keepsOfflinePicture)).isTrue();
+  void aBatchKeepsItsPaceWithACacheOfAboutOnePage(boolean hasFile) {
+    assertThat(keepsPace(32 << 10, hasFile)).isTrue();
   }
 
   @Test
@@ -62,7 +65,7 @@ final class BatchOnATinyCacheTest {
                 }));
   }
 
-  private boolean keepsPace(long cacheBytes, boolean keepsOfflinePicture) {
+  private boolean keepsPace(long cacheBytes, boolean hasFile) {
     long[] ids =
         scene
             .connect(scene.leader())
@@ -73,11 +76,12 @@ final class BatchOnATinyCacheTest {
                             LongStream.range(0, 1000)
                                 .map(i -> tx.create(new byte[i % 10 == 0 ? 10_000 : 500]))
                                 .toArray()));
-    User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(cacheBytes));
-    if (keepsOfflinePicture) {
-      reader.read(ids[1]);
-      reader.call(db -> db.offline().commitNumber());
-    }
+    User reader =
+        scene.connect(
+            scene.leader(),
+            options ->
+                (hasFile ? options.withCacheFile(folder.resolve("cache")) : options)
+                    .withCacheBytes(cacheBytes));
     scene.cluster.moveAway(reader.workstation, ROUND_TRIP);
     BulkLoad load = new BulkLoad(scene.world, () -> ROUND_TRIP);
     scene.cluster.addTap(
