@@ -17,16 +17,16 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 Correctness comes first:
 
 - Work through the known issues in their order, and give each row a test.
-- **Tables' definitions gained types and defaults without a new format version,** so that 0.5.0 can still use the tables. That lets a 0.5.0 client spoil them. It needs a version, and a decision on how old writers are kept out.
-- **Two fixes narrowed what 0.5.0 offered, and that must be won back.** A session file's first 4,096 edits each count towards the 100,000 objects of a transaction. A redo keeps ids in fewer cases than 0.5.0's Javadoc said.
+- **Three wrong answers have an untried refusal:** [a redo's ids](a-redo-went-by-a-serial-number.md), [a merge's base](a-merge-by-field-undid-a-colleagues-change.md) and [a constructor's key](a-constructor-changes-a-key.md).
+- **Two things are narrower than in 0.5.0.** A redo keeps ids in fewer cases than its Javadoc said. On a table of 0.5.0, a query that may find a default rests on many more members, so `follow` can be refused.
+- [Starved nodes collapse](starved-nodes-in-the-simulation.md) instead of refusing work, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. A client still loses its locks in a long upload, and large undos and imports are still refused.
 - [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
-- The checkers: [the simulation's](excuses-in-the-simulation.md) and [the torture run's](excuses-in-the-torture-run.md) remaining excuses, all those of the audit, [scripts on other seeds](scripts-on-other-seeds.md), and [bulk loads behind a site node](a-bulk-load-behind-a-site-node-seemed-stuck.md).
-  CI does not run the audit, nor a rolling upgrade from the real 0.5.0.
-- The fixes added far more code than they removed. `HiddenParts`, `Bookkeeping`, `Counterparts` and `Backfill` are where a simpler rule would gain most.
+- The checkers: [the simulation's](excuses-in-the-simulation.md) and [the torture run's](excuses-in-the-torture-run.md) remaining excuses and missed faults, and [scripts on other seeds](scripts-on-other-seeds.md). Ten new torture seeds, and every script on 50 seeds, are still to be run.
+- The fixes added far more code than they removed. Session files across copies and restores, `Bookkeeping`, `Counterparts`, `Carriers` and `Backfill` are where a simpler rule would gain most.
 
 Then speed:
 
-1. Measure what the fixes cost on `peak-a` and `peak-b`.
+1. Measure [what the fixes cost](cost-of-the-fixes.md) again after the last one.
 2. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
 3. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
 4. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
