@@ -17,7 +17,7 @@ All worked on real processes. Each bug that was fixed has its own entry, and the
 | The fixes to session files, merges and redo | `29986c08` | 7 | 1,900 random files across a restore, and 1,900 alternatives across an import |
 | The fixes to tables, cache files and nested records | `8032fd2c` | 7 | 14,229 random queries, and 45 tables converted under writers beside the real 0.5.0 |
 | The fixes to the server and to promotion, and the changed tests | `c713fee9` | 4 | Killed promotions and lapsed locks |
-| The fixes to site nodes, copies and versions | `b6917e32` | U7FINDS |
+| The fixes to site nodes, copies and versions | `b6917e32` | 3 | 10,035 reads and 5,319 commits behind site nodes under 23 faults. None of 3,081 refused updates had committed |
 
 Every tester of the fixes found a new bug in them. The worst came from fixes that guess which old object or element a new one stands for.
 Two fixes for hangs did more harm than their bugs, and were undone: slowing writers for a restarted node, and leaving a slow site node.
