@@ -568,7 +568,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
+- [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A dead shard held other cache checks](a-dead-shard-held-other-cache-checks.md)
 - [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
@@ -620,10 +622,13 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [One node's maintenance held up the others](maintenance-held-up-other-nodes.md)
 - [Nodes fetched history without a fault, and `oldest()` was wrong](nodes-fetched-history-without-a-fault.md)
 - [A client's own commit ended its lapsed locks](own-commit-ended-a-lapsed-lock.md)
+- [Promises that the manual left out](promises-that-the-manual-left-out.md)
 - [A second restore left a revoked cache](second-restore-left-a-revoked-cache.md)
 - [Setting a zone ended a node's maintenance](setting-a-zone-ended-maintenance.md)
 - [Slow disks failed every fetch](slow-disks-failed-every-fetch.md)
+- [Starved nodes in the simulation](starved-nodes-in-the-simulation.md)
 - [Tests could be skipped silently](tests-that-skipped-silently.md)
+- [The audit excused more than is promised](the-audits-excuses.md)
 - [The simulation's check of clocks counted a node that had left](the-clock-check-counted-a-node-that-had-left.md)
 - [The floor did not wait for a replica that was far behind](the-floor-did-not-wait-for-a-lagging-replica.md)
 - [No test upgraded from a real release](the-upgrade-from-a-real-release.md)
@@ -669,6 +674,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A constructor changes a key (open)](a-constructor-changes-a-key.md)
 - [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
 - [A discard barred the object of a file's copy](a-discard-barred-a-copys-object.md)
+- [A held reference came to mean the object of a file's copy](a-held-reference-meant-a-copys-object.md)
 - [A long absence lost the last copy of some versions](a-long-absence-lost-the-last-copy-of-some-versions.md)
 - [An absent field escaped its index](absent-field-escaped-its-index.md)
 - [`addIndex` failed open transactions](add-index-failed-open-transactions.md)
@@ -707,6 +713,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A redo went by a serial number](a-redo-went-by-a-serial-number.md)
 - [A reopened session read nothing offline](a-reopened-session-read-nothing-offline.md)
 - [A merge after a restore reverted a colleague's field](a-restored-merge-reverted-a-field.md)
+- [A save missed a change to a query after `keepMine`](a-save-missed-a-change-after-keep-mine.md)
 - [A save that changed nothing left no seal](a-save-that-changed-nothing-left-no-seal.md)
 - [An edit saved a total that rested on a copy's addition](a-saved-addition-left-a-stale-total.md)
 - [A saved copy barred the later edits of its run](a-saved-copy-barred-later-edits.md)
