@@ -8,30 +8,64 @@ import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Tap;
+import java.nio.file.Path;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One {@code getMany} of objects of which a tenth are large, held to {@link BulkLoad}'s pace. */
 final class BatchOnATinyCacheTest {
   private static final long ROUND_TRIP = 55 * MILLIS;
 
+  @TempDir Path folder;
   private final Scene scene = new Scene();
 
   @Test
   void aBatchKeepsItsPaceWithARoomyCache() {
-    assertThat(keepsPace(4 << 20)).isTrue();
+    assertThat(keepsPace(4 << 20, false)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchKeepsItsPaceWithACacheOfAboutOnePage(boolean hasFile) {
+    assertThat(keepsPace(32 << 10, hasFile)).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Large values are fetched one by one, each with its page again, once that is evicted",
-      withExceptions = AssertionError.class)
-  void aBatchKeepsItsPaceWithACacheOfAboutOnePage() {
-    assertThat(keepsPace(32 << 10)).isTrue();
+  void aBatchGivesWhatSingleReadsGive() {
+    Random random = new Random(1);
+    User writer = scene.connect(scene.leader());
+    long[] made =
+        writer.call(
+            db ->
+                db.update(
+                    tx ->
+                        LongStream.range(0, 1000)
+                            .map(i -> tx.create(new byte[(int) i + (i % 10 == 0 ? 10_000 : 0)]))
+                            .toArray()));
+    writer.call(db -> db.write(tx -> tx.delete(made[500])));
+    // Some come twice, and some were never made.
+    long[] ids =
+        random
+            .ints(3000, 0, made.length)
+            .mapToLong(i -> i % 97 == 0 ? 0 : made[i] + random.nextInt(2))
+            .toArray();
+    User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(32 << 10));
+
+    reader.call(
+        db ->
+            db.write(
+                tx -> {
+                  tx.put(made[900], new byte[1]);
+                  assertThat(tx.getMany(ids).toArray())
+                      .isEqualTo(LongStream.of(ids).mapToObj(tx::get).toArray());
+                }));
   }
 
-  private boolean keepsPace(long cacheBytes) {
+  private boolean keepsPace(long cacheBytes, boolean hasFile) {
     long[] ids =
         scene
             .connect(scene.leader())
@@ -42,7 +76,12 @@ final class BatchOnATinyCacheTest {
                             LongStream.range(0, 1000)
                                 .map(i -> tx.create(new byte[i % 10 == 0 ? 10_000 : 500]))
                                 .toArray()));
-    User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(cacheBytes));
+    User reader =
+        scene.connect(
+            scene.leader(),
+            options ->
+                (hasFile ? options.withCacheFile(folder.resolve("cache")) : options)
+                    .withCacheBytes(cacheBytes));
     scene.cluster.moveAway(reader.workstation, ROUND_TRIP);
     BulkLoad load = new BulkLoad(scene.world, () -> ROUND_TRIP);
     scene.cluster.addTap(
