@@ -9,7 +9,7 @@
 **Fix.** Once it is spent, a node reads what a commit replaces and deletes there (`NetGrowth`). One that writes no more than that draws on a second budget, half as large.
 Weighing was once removed because races miscounted. Here it only chooses who may go on, and the measured size still bounds the growth.
 
-**Cost.** Those reads, one message at a time, and up to half a GiB more of the reserve. A commit that adds on one node and frees more on another is still refused. A bulk commit was at first [weighed piece by piece](a-shrinking-bulk-commit-was-refused.md).
+**Cost.** Those reads, one message at a time, and up to half a GiB more of the reserve. A commit that adds on one node and frees more on another is still refused, and a bulk commit is weighed piece by piece.
 
 **Tests.** `FullDiskGuardsTest.deletionsThatAddNothingHaveABudgetOfTheirOwn` failed before. `whatDeletionsAlsoWriteHasABudgetThatPlainDeletionsRestore` expected the refusal of a rewrite of equal size, which is this bug. Its refused commit now adds 100 bytes.
 Three real nodes on in-memory file systems of 200 MiB were filled so with a table. Before, no member could be deleted. Now 700 were in 3 s, and writes resumed. They did so again after all nodes were killed and started with no byte free.

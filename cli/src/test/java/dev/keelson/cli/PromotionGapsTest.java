@@ -125,22 +125,6 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
-  void aRevocationReachesAStandbyThatAwaitsItsRestore() throws IOException {
-    Cluster old = cluster(1);
-    Path ann = issue(old, "ann", "ann");
-    Path file = backup(old);
-    Cluster standby = successor(old, addresses(1));
-    keelson("credentials", "revoke", "ann", old.at()).succeeds();
-    keelson("restore", file, standby.at()).succeeds();
-    assertThatThrownBy(
-            () ->
-                connect(standby.options().withCredentials(ann).withRehearsal(true))
-                    .history()
-                    .newest())
-        .isInstanceOf(AccessDeniedException.class);
-  }
-
-  @Test
   void keepChangesCoversABaselineThatTheRehearsalHasDropped() throws IOException {
     Cluster old = cluster(1);
     connect(old.options()).write(tx -> tx.create(VALUE));

@@ -19,8 +19,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes or declines the writes that gateways stage here, and answers once they are durable. */
@@ -64,23 +62,16 @@ final class StageRequests {
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    weighIfNeeded(stage::parts, addingNothing -> onStage(from, stage, addingNothing));
+    weighIfNeeded(stage.parts(), addingNothing -> onStage(from, stage, addingNothing));
   }
 
-  /** A bulk commit is weighed whole, at its seals, which follow the pieces of all its shards. */
   void onPiece(int from, PeerMessage.Piece message) {
-    StagePiece piece = message.piece();
     weighIfNeeded(
-        () -> piece.isLast() ? commitEndedBy(piece.staged()) : List.of(),
-        addingNothing -> onPiece(from, message, addingNothing));
-  }
-
-  private List<Staged> commitEndedBy(Staged last) {
-    return Stream.concat(staging.partsOf(last.key()).stream(), Stream.of(last)).toList();
+        List.of(message.piece().staged()), addingNothing -> onPiece(from, message, addingNothing));
   }
 
   /** Messages keep their order. */
-  private void weighIfNeeded(Supplier<List<Staged>> parts, Consumer<Set<Long>> then) {
+  private void weighIfNeeded(List<Staged> parts, Consumer<Set<Long>> then) {
     if (budget.isSpent() || !growth.isIdle()) {
       growth.weigh(parts, then);
     } else {
@@ -92,7 +83,7 @@ final class StageRequests {
     List<PartResult> results = new ArrayList<>(stage.parts().size());
     for (Staged staged : stage.parts()) {
 
-      Status status = admit(stage.identity(), staged, addingNothing.contains(staged.key()));
+      Status status = admit(stage.identity(), staged, addingNothing);
       if (status == Status.OK
           && !onlyDeletes(staged)
           && !context
@@ -117,12 +108,9 @@ final class StageRequests {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
 
-    Status status = admit(message.identity(), staged, /* addsNothing= */ true);
+    Status status = admit(message.identity(), staged, addingNothing);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
-    }
-    if (status == Status.OK && piece.isLast() && !addingNothing.contains(staged.key())) {
-      status = admitGrowthEndedBy(staged);
     }
     if (status == Status.OK && !onlyDeletes(staged)) {
       status = credits.admitToDisk(staged.key(), mayUseReserve(staged), unstoredBytes.getAsLong());
@@ -140,31 +128,22 @@ final class StageRequests {
 
   void onUnstage(PeerMessage.Unstage unstage) {
     if (unstage.identity() == feed.identity()) {
-      weighIfNeeded(List::of, _ -> staging.take(unstage.shard(), unstage.key()));
+      weighIfNeeded(List.of(), _ -> staging.take(unstage.shard(), unstage.key()));
     }
   }
 
-  private Status admit(long identity, Staged staged, boolean addsNothing) {
+  private Status admit(long identity, Staged staged, Set<Long> addingNothing) {
     if (replicas.apply(staged.shard()) == null || identity != feed.identity()) {
       return Status.NOT_READY;
     }
     DiskSpace space = context.host().diskSpace();
     if ((space.isFull() || space.overdrawn())
         && !addsOnlyRoots(staged)
-        && !(hasStoppedGrowing(staged.shard()) && budget.admit(addsNothing))) {
+        && !(hasStoppedGrowing(staged.shard())
+            && budget.admit(addingNothing.contains(staged.key())))) {
       return space.isFull() ? Status.DISK_FULL : Status.BUSY;
     }
     return isBehind.getAsBoolean() ? Status.BUSY : Status.OK;
-  }
-
-  /** Judges a shard's pieces again, which were taken as if their commit added nothing. */
-  private Status admitGrowthEndedBy(Staged last) {
-    if (!budget.isSpent()
-        || commitEndedBy(last).stream()
-            .allMatch(part -> part.shard() != last.shard() || addsOnlyRoots(part))) {
-      return Status.OK;
-    }
-    return context.host().diskSpace().isFull() ? Status.DISK_FULL : Status.OK;
   }
 
   private boolean mayUseReserve(Staged staged) {

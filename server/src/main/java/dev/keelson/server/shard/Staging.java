@@ -9,8 +9,6 @@ import dev.keelson.server.wire.WalRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,23 +42,6 @@ final class Staging {
       context.log(new WalRecord.StagedPiece(piece), piece.staged().weight());
     }
     return follows;
-  }
-
-  /** All that has arrived of a commit, on every shard, whole or in pieces. */
-  List<Staged> partsOf(long key) {
-    List<Staged> parts = new ArrayList<>();
-    for (Long2ObjectMap<Staged> waiting : byShard.values()) {
-      if (waiting.get(key) instanceof Staged whole) {
-        parts.add(whole);
-      }
-    }
-    pieces.forEachUnfinished(
-        piece -> {
-          if (piece.staged().key() == key && !has(piece.staged().shard(), key)) {
-            parts.add(piece.staged());
-          }
-        });
-    return parts;
   }
 
   void dropPieces(long key) {
