@@ -119,8 +119,6 @@ class PromotionGapsTest extends RestoreFixture {
       } else {
         admin.resume(cluster.addresses().get(index), successor);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

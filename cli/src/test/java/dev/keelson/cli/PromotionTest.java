@@ -174,7 +174,7 @@ class PromotionTest extends RestoreFixture {
     Path ann = issue(live, "ann", "ann");
     try (AdminClient writer = AdminClient.connect(live.options().withCredentials(ann));
         AdminClient admin = AdminClient.connect(live.options())) {
-      assertThatThrownBy(() -> writer.retire(node, identity, 7, Long.MAX_VALUE))
+      assertThatThrownBy(() -> writer.retire(node, identity, 7, Long.MAX_VALUE, 0))
           .isInstanceOf(AccessDeniedException.class);
       assertThatThrownBy(() -> admin.retire(node, identity ^ 1, 7, Long.MAX_VALUE, 0))
           .hasMessageContaining("another database");
