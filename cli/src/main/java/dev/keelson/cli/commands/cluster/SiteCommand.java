@@ -28,9 +28,8 @@ import picocli.CommandLine.Parameters;
 
         A cluster may have 64 site nodes, and each serves up to 4,096 workstations. A
         workstation uses the first that answers within 18 ms and half its round trip to the
-        cluster. It leaves if the cluster comes within 9 ms, or if the site node keeps a call
-        waiting for 4 seconds, or for 1 under a reservation. It looks again at least every
-        16 seconds.
+        cluster. It leaves if the cluster comes within 9 ms, or if a commit waits for a site
+        node that is 4 seconds behind. It looks again at least every 16 seconds.
 
         Settings in a site node's keelson.toml:
           site              Its name.

@@ -5,7 +5,6 @@ import dev.keelson.client.internal.platform.Platform.Listener;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
-import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -39,14 +38,10 @@ final class SiteLink implements Link {
   private static final int JOINING_TICKS = 16;
 
   /**
-   * How long a call may wait for the site node. Under a lock's lease, and long enough that a burst
-   * on its link does not send the whole office to the gateways.
+   * How far the site node may be behind the cluster. Under a lock's lease, and long enough that a
+   * burst on its link does not send the whole office to the gateways.
    */
   private static final int LAG_TICKS = 32;
-
-  /** The same for a client with a reservation, for which others wait: no more than its lease. */
-  private static final int RESERVED_LAG_TICKS =
-      (int) (Limits.RESERVATION_LEASE_MILLIS * 1_000_000 / Liveness.TICK_NANOS);
 
   /** After this many pings in a row that took longer than the gateway's, the client has moved. */
   private static final int SLOW_PINGS = 8;
@@ -62,31 +57,6 @@ final class SiteLink implements Link {
     CLOSED
   }
 
-  /** Calls of one kind that the site node has yet to answer. */
-  private static final class Waits {
-    /** By call, the {@link #clock} at the start of its wait, the oldest first. */
-    final SequencedMap<Long, Long> since = new LinkedHashMap<>();
-
-    long clock;
-
-    void start(long call) {
-      since.put(call, clock);
-    }
-
-    /** Ends a wait. If it was the oldest, the next call's begins only now. */
-    void endInTurn(long call) {
-      boolean isOldest = !since.isEmpty() && since.firstEntry().getKey() == call;
-      since.remove(call);
-      if (isOldest && !since.isEmpty()) {
-        start(since.firstEntry().getKey());
-      }
-    }
-
-    boolean isOverdue() {
-      return !since.isEmpty() && clock - since.firstEntry().getValue() > LAG_TICKS;
-    }
-  }
-
   private final Session session;
   private final SiteFinder finder;
   private final SiteAddress address;
@@ -100,8 +70,8 @@ final class SiteLink implements Link {
   /** By call, the values that a reservation wants. They must come with the changes. */
   private final Map<Long, List<Request.Held>> wanted = new HashMap<>();
 
-  private final Waits catchingUp = new Waits();
-  private final Waits fetching = new Waits();
+  /** The calls that wait for the site node to catch up, and their ticks, the oldest first. */
+  private final SequencedMap<Long, Integer> catchingUp = new LinkedHashMap<>();
 
   private volatile State state = State.AWAITING_GATEWAY;
   private boolean isListed;
@@ -113,10 +83,6 @@ final class SiteLink implements Link {
 
   private int ticksInState;
   private int silentTicks;
-
-  /** Whether part of a large answer has come since the last tick. */
-  private boolean isReceiving;
-
   private boolean isPinging;
   private long pingNanos;
   private int slowPings;
@@ -155,9 +121,7 @@ final class SiteLink implements Link {
   void sendToSite(Call call) {
     unanswered += call.request() instanceof Request.Forget ? 0 : 1;
     if (call.request() instanceof Request.Sync || call.request() instanceof Request.Refresh) {
-      catchingUp.start(call.id());
-    } else if (call.request() instanceof Request.Fetch || call.request() instanceof Request.Watch) {
-      fetching.start(call.id());
+      catchingUp.put(call.id(), ticksInState);
     }
     site.send(call);
   }
@@ -215,10 +179,6 @@ final class SiteLink implements Link {
       return;
     }
     ticksInState++;
-    int ticks = session.leases.hasReservations() ? LAG_TICKS / RESERVED_LAG_TICKS : 1;
-    catchingUp.clock += ticks;
-    fetching.clock += isReceiving ? 0 : ticks; // A gateway's bytes would come no faster.
-    isReceiving = false;
     silentTicks = unanswered > 0 ? silentTicks + 1 : 0;
     if (silentTicks > SILENT_TICKS) {
       giveUp("fell silent", false);
@@ -242,7 +202,7 @@ final class SiteLink implements Link {
   private boolean isBehind() {
     return state == State.JOINING
         ? ticksInState > JOINING_TICKS
-        : catchingUp.isOverdue() || fetching.isOverdue();
+        : !catchingUp.isEmpty() && ticksInState - catchingUp.firstEntry().getValue() > LAG_TICKS;
   }
 
   private void onGatewayAnswer(Answer answer) {
@@ -290,8 +250,7 @@ final class SiteLink implements Link {
       return;
     } else if (answer.id() != 0) {
       unanswered--;
-      catchingUp.since.remove(answer.id());
-      fetching.endInTurn(answer.id());
+      catchingUp.remove(answer.id());
       silentTicks = 0;
     }
     Answer.Changes changes = answer.changes();
@@ -353,8 +312,7 @@ final class SiteLink implements Link {
         List.copyOf(held.values()).forEach(listener::onAnswer);
       }
       case JOINED -> {
-        // Coming back at once would cut short the same fetch at the gateway.
-        finder.onFailed(why, fetching.isOverdue() ? 0 : ticksInState, mayServeAgain);
+        finder.onFailed(why, ticksInState, mayServeAgain);
         listener.onClosed("the site node " + address.name() + " " + why, false);
       }
       case WITHOUT_SITE, CLOSED -> {}
@@ -391,11 +349,7 @@ final class SiteLink implements Link {
 
     @Override
     public void onProgress() {
-      session.runInOrder(
-          () -> {
-            silentTicks = 0;
-            isReceiving = true;
-          });
+      session.runInOrder(() -> silentTicks = 0);
     }
 
     @Override
