@@ -15,3 +15,5 @@ The [bound of 1 s under a reservation](a-lagging-site-node-kept-a-reservation.md
 
 **Test.** `SitesTest.anOfficeThatOpensTheSameMeshesAtOnceStaysWithItsSiteNode` failed before the undo, with and without reservations. At 20 Mbit/s only the case with reservations failed, so it runs at 10.
 The simulation's connections do not share a link, so the test counts the fetches that go past the site node, and not timeouts.
+
+**Reruns.** The tester's program passed three times of three, in about 7 s and with 16 MiB on the link. Ten workstations that started 0.5 s apart passed once each at 20 and 10 Mbit/s, and with 8 MiB at 5.
