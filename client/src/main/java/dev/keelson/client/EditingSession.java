@@ -64,7 +64,8 @@ public interface EditingSession extends AutoCloseable {
      * The type of a clash over a new object's id, which a copy of the session's file has also given
      * out offline, and saved. {@link #keepMine} gives all such objects other ids, and changes the
      * references in the edits, which can then not be redone. It refuses if plain bytes may hold
-     * one, or if an edit may mean the copy's object by it.
+     * one. It also refuses if the session may have seen the copy's save or a later commit, in any
+     * display or by the last edit that mentions the id, or if the history is too short to tell.
      *
      * <p>After that, or a discard, the old id names the copy's object, so look yours up again.
      * Until the session is reopened, an edit that uses the id without having read it from an object

@@ -88,6 +88,35 @@ class SessionCopiesTest {
         .hasMessageContaining("cannot be told for certain");
   }
 
+  @Test
+  void aTakenIdIsNotMovedOnceADisplayHasShownTheCopysSave() throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    late.read(view -> view.get(deck));
+
+    assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
+        .hasMessageContaining("cannot be told for certain");
+  }
+
+  @Test
+  void aReferenceTakenFromTheDisplayIsNotMoved() throws IOException {
+    saveOneOfTwoCopiesThatShareAnId();
+    try (Keelson db = Keelson.connect(laptop())) {
+      db.read(view -> view.get(deck));
+    }
+    yard.stopNode(1);
+    try (Keelson db = Keelson.connect(laptop().withTimeout(Duration.ofMillis(200)))) {
+      ObjectEditingSession session = db.edit(folder.resolve("empty copy"));
+      List<Ref<Part>> shown = session.offline().get(deck).parts;
+      session.write("lower", tx -> tx.create(new Deck("lower", shown)));
+    }
+    yard.startNode(1);
+
+    ObjectEditingSession late = Keelson.of(yard.connect()).edit(folder.resolve("empty copy"));
+    assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
+        .hasMessageContaining("cannot be told for certain");
+    assertThat(late.edits()).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHeldReferenceDoesNotChangeOrLinkTheCopysObject(boolean discards) throws IOException {

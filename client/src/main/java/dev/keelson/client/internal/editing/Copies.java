@@ -70,7 +70,7 @@ final class Copies {
     }
     List<RecordedEdit> edits = state.log.edits();
     ObjectSet moved = ObjectSet.of(taken.stream().mapToLong(Clash::id).toArray());
-    if (!Renumbering.canMove(edits, moved) || new TakenIds(state, moved).mayMeanTheCopys()) {
+    if (!Renumbering.canMove(edits, moved) || TakenIds.mayMeanTheCopys(state, moved)) {
       throw new KeelsonException(
           "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
               .formatted(taken.getFirst().edit().label()));

@@ -3,7 +3,6 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
-import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -13,11 +12,8 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.txn.Footprint;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -31,21 +27,7 @@ import java.util.stream.Stream;
  * be changed only if the edits mean their own objects by them throughout.
  */
 final class TakenIds {
-  /** Where an edit's snapshot lies, relative to the first commit that used one of the ids. */
-  private enum Order {
-    BEFORE,
-    AFTER,
-    UNKNOWN
-  }
-
-  private final SessionState state;
-  private final ObjectSet ids;
-  private final Map<Long, Order> orders = new HashMap<>();
-
-  TakenIds(SessionState state, ObjectSet ids) {
-    this.state = state;
-    this.ids = ids;
-  }
+  private TakenIds() {}
 
   /**
    * Refuses a new edit that uses the copy's object under an id which the program may still hold for
@@ -86,75 +68,39 @@ final class TakenIds {
         .flatMap(Optional::stream);
   }
 
-  boolean mayMeanTheCopys() {
+  /**
+   * True unless all displays, and all edits that mention the ids, are certain to precede the copy's
+   * save. What an edit read does not tell, since it may have taken a reference from a display.
+   */
+  static boolean mayMeanTheCopys(SessionState state, ObjectSet ids) {
     PageMasks created = new PageMasks();
-    long firstSnapshot = Long.MAX_VALUE;
+    // Displays are not dated, and an offline edit's snapshot may be older than an earlier
+    // display's.
+    long seen = Math.max(state.shownVersions.newest(), state.shownEntries.newest());
+    long seenAtLastMention = 0;
     for (RecordedEdit edit : state.log.edits()) {
       Footprint objects = edit.objects;
-      boolean creates = objects.created().intersects(ids);
-      boolean uses = objects.readUnsaved().intersects(ids);
-      if (creates) {
-        created.addAll(objects.created());
-        firstSnapshot = Math.min(firstSnapshot, objects.snapshot());
-      }
-      if ((uses && mayFollowSave(objects.snapshot(), firstSnapshot))
-          || idsWrittenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))
-          || idsFoundBy(edit).anyMatch(ids::contains)
-          || ((creates || uses)
-              && state.shared.runner.read(state.log.cache, view -> mayHaveReadAny(edit, view)))) {
+      created.addAll(objects.created());
+      seen = Math.max(seen, Math.max(objects.snapshot(), objects.newestRead()));
+      if (idsFoundBy(edit).anyMatch(ids::contains)
+          || idsWrittenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))) {
         return true;
+      } else if (objects.created().intersects(ids)
+          || objects.readUnsaved().intersects(ids)
+          || idsWrittenBy(edit).anyMatch(ids::contains)) {
+        seenAtLastMention = seen;
       }
     }
-    return false;
+    return mayBeUsedAt(state, ids, Math.min(seenAtLastMention, state.readIndex()));
   }
 
-  /**
-   * Without the history, an edit that knew no more than the creating one is judged by its reads.
-   */
-  private boolean mayFollowSave(long snapshot, long snapshotOfCreation) {
-    return switch (orderOf(snapshot)) {
-      case BEFORE -> false;
-      case AFTER -> true;
-      case UNKNOWN -> snapshot > snapshotOfCreation;
-    };
-  }
-
-  private Order orderOf(long snapshot) {
-    return orders.computeIfAbsent(
-        snapshot,
-        commit -> {
-          try (Snapshot then = state.history.asOf(commit)) {
-            then.prefetch(ids.toArray());
-            return LongStream.of(ids.toArray()).allMatch(id -> then.version(id) == 0)
-                ? Order.BEFORE
-                : Order.AFTER;
-          } catch (SnapshotTooOldException expired) {
-            return Order.UNKNOWN;
-          }
-        });
-  }
-
-  /**
-   * Searches the committed values that an edit read. One that is gone counts if it may have any.
-   */
-  private boolean mayHaveReadAny(RecordedEdit edit, View present) {
-    present.prefetch(edit.reads.toArray());
-    long[] versions = edit.objects.versions();
-    for (int i = 0; i < versions.length; i += 2) {
-      long id = versions[i];
-      if (versions[i + 1] != 0
-          && BaseView.isObject(id)
-          && id != edit.evidence.seal()
-          && !edit.objects.created().contains(id)
-          && RecordedEdit.indexOf(edit.evidence.bases(), id) < 0
-          && (StoredVersions.of(present, id) > versions[i + 1]
-              ? orderOf(Math.max(edit.objects.snapshot(), versions[i + 1])) != Order.BEFORE
-              : present.get(id) instanceof byte[] value
-                  && Renumbering.referencesIn(value).anyMatch(ids::contains))) {
-        return true;
-      }
+  private static boolean mayBeUsedAt(SessionState state, ObjectSet ids, long commit) {
+    try (Snapshot then = state.history.asOf(commit)) {
+      then.prefetch(ids.toArray());
+      return LongStream.of(ids.toArray()).anyMatch(id -> StoredVersions.of(then, id) != 0);
+    } catch (SnapshotTooOldException expired) {
+      return true;
     }
-    return false;
   }
 
   /** Those in the committed entries that it read, and in the committed values that it replaced. */

@@ -103,6 +103,13 @@ public final class ShownEntries {
     this.mostBytes = mostBytes;
   }
 
+  /** No entry was shown as of a later commit than this. */
+  public synchronized long newest() {
+    return oldestFirst.stream()
+        .mapToLong(segment -> segment.asOf)
+        .reduce(forgotten.isEmpty() ? 0 : Long.MAX_VALUE, Math::max);
+  }
+
   public synchronized long bytes() {
     return bytes + (long) INDEX_BYTES * (segments.size() + forgotten.size());
   }

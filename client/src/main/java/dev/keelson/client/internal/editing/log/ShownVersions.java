@@ -64,6 +64,13 @@ public final class ShownVersions {
     this.mostBytes = mostBytes;
   }
 
+  /** No version that was shown is later than this. */
+  public synchronized long newest() {
+    return pages.values().stream()
+        .flatMapToLong(page -> LongStream.of(page.numbers))
+        .reduce(hasForgotten ? Long.MAX_VALUE : 0, Math::max);
+  }
+
   public synchronized long bytes() {
     return bytes;
   }
