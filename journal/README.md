@@ -650,6 +650,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A site node with a hung disk did not stop](a-site-node-with-a-hung-disk-did-not-stop.md)
 - [A site node's slow disk held its office](a-slow-disk-held-an-office.md)
 - [An idle laptop behind a site node stayed old](an-idle-laptop-behind-a-site-stayed-old.md)
+- [An office left a sound site node](an-office-left-a-sound-site-node.md)
 - [Distant writers of a hot object queued for many rounds](distant-writers-queued-for-rounds.md)
 - [Prefetched meshes killed a site node](prefetched-meshes-killed-a-site-node.md)
 - [Updates that queued for one object timed out as if the cluster were silent](queued-updates-timed-out-as-unavailable.md)
@@ -731,6 +732,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [`keepMine` brought back a root that a colleague had removed](keep-mine-brought-back-a-removed-root.md)
 - [`keepMine` left the clash of a dropped index](keep-mine-left-the-clash-of-a-dropped-index.md)
 - [Keeping a taken id redirected a committed reference](keep-mine-redirected-a-committed-reference.md)
+- [Keeping a taken id redirected a reference from the display](keep-mine-redirected-a-displayed-reference.md)
 - [`keepMine` reverted a root that the session never set](keep-mine-reverted-a-root-it-never-set.md)
 - [`keepMine` undid a colleague's other roots](keep-mine-undid-colleagues-roots.md)
 - [A merge's base was older than what the edit had read](merge-base-was-older-than-what-was-read.md)
@@ -799,8 +801,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A backup in parts left a baseline out silently](a-backup-in-parts-left-a-baseline-out-silently.md)
 - [A baseline just before a backup in parts stopped a restore](a-baseline-before-a-backup-in-parts-stopped-a-restore.md)
 - [A damaged retired run stopped merges](a-damaged-retired-run-stopped-merges.md)
+- [A revocation skipped a standby that awaited its restore](a-revocation-skipped-a-waiting-standby.md)
 - [A salvage of a restored baseline never restored](a-salvage-of-a-restored-baseline-never-restored.md)
 - [A baseline's second name stopped a restore](a-second-name-stopped-a-restore.md)
+- [An overtaken promotion resumed the original](an-overtaken-promotion-resumed-the-original.md)
 - [Another database erased a cache file](another-database-erased-a-cache-file.md)
 - [`backup begin` pinned nothing after one with a fast clock](backup-begin-pinned-nothing-after-a-fast-clock.md)
 - [A user's control characters reached another's terminal](control-characters-reached-the-terminal.md)

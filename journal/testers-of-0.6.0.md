@@ -24,10 +24,10 @@ Two fixes for hangs did more harm than their bugs, and were undone: slowing writ
 
 ## Changes that nobody has tried to break
 
-- The fixes for the finds of the last three rows.
+- The fixes for the finds of the last three rows, and those for redo.
 - The replay window (`KeepDecisions`), which no run on real processes is known to have opened, and a full leaver's baselines. Both were shown only in the simulation.
 - `getMany` on a tiny cache, the bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
-- Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
+- Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, `SessionModelTest`, which allows one seed one case of an open bug, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
 
 Most programs for promotion passed only once or twice, as did those for two outages, for dropping a baseline, and four for tables.
 
@@ -40,5 +40,6 @@ Most programs for promotion passed only once or twice, as did those for two outa
 - `connect`, `close` and reads of a large cache file's unloaded pages wait for a hung disk without a bound.
 - A shard has one replay window at a time. A drain that only lowers the number of replicas trusts those that stay.
 - Small answers and pushes for paused workstations are bounded only per workstation on a site node.
+- A long burst of changes on a full link may send a whole office away from its site node, since a sync waits only 4 s.
 - Four conflicts of `begin` in the record were not traced.
 - Not run: power cuts of a laptop or during moves, floods, cuts between a relay and its group, and the new `promote` against live 0.5.0 nodes.
