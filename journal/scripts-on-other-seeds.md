@@ -33,3 +33,12 @@ Most scripts were run on about ten others, and those below on as many as it says
 | `ScrubTest` | Failed once on busy cores: it demanded a node that waits for nothing, while that was still mending its history. It now waits for that one state to end |
 | The audit on overloaded cores | Not looked at here |
 | `MovingGatewaysTest`, `FlowControlTest`, `ContainmentTest`, `CertificatesTest` | All but `ContainmentTest` were run once on four cores beside simulations, and passed. They are unchanged, and still assume that nothing stalls for seconds |
+
+## Ten thousand new seeds
+
+Seeds 700,001 to 710,000 ran at `2acd9ce1`. None gave a wrong answer or lost data. Two failed, and neither is traced or kept as a script yet.
+
+| seed | failure |
+|---|---|
+| 701915 | Commit 70 is undated, though most clocks were heard to agree |
+| 708435 | The recovery took over a minute. The last fault was a drain, and one client had a round trip of about 160 ms |
