@@ -1,5 +1,7 @@
 # A merge by field undid a colleague's change
 
+The rule chosen here has since been [replaced](a-merge-was-given-a-guessed-base.md), which closed the cases that are open below.
+
 Found by an independent model tester, as a regression from [an earlier fix](merge-base-was-older-than-what-was-read.md). Ada displayed a length of 1, and Bo made it 3.
 Her edit checked that the pipe existed, and stored the displayed length plus 10. The base had length 3, so only she seemed to have changed it, and a merge by field saved 11 without a question.
 

@@ -1,7 +1,11 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.testkit.TestDatabase;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -16,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge's base is what the session's value was made from, so a merge by field loses nothing. */
 class MergeBaseTest {
@@ -42,31 +47,6 @@ class MergeBaseTest {
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
-
-  @Test
-  void aBodyThatOnlyChecksTheObjectStillWritesWhatWasShown() {
-    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
-    ObjectEditingSession session = ann.edit();
-    Pipe shown = session.read(view -> view.get(pipe));
-    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
-    session.write(
-        "widen", tx -> tx.find(pipe).ifPresent(_ -> tx.put(pipe, new Pipe(80, shown.length))));
-    session.resolve(session.clashes().getFirst(), Pipe.class, (base, _, _) -> base);
-    assertThat(session.<Pipe>read(view -> view.get(pipe))).isEqualTo(shown);
-  }
-
-  @Test
-  void aFieldComputedFromTheDisplayHasThatBaseThoughTheBodyChecksTheObject() {
-    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
-    ObjectEditingSession session = ann.edit();
-    Pipe shown = session.read(view -> view.get(pipe));
-    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
-    session.write(
-        "lengthen",
-        tx -> tx.find(pipe).ifPresent(_ -> tx.put(pipe, new Pipe(50, shown.length + 10))));
-    session.resolve(session.clashes().getFirst(), Pipe.class, (base, _, _) -> base);
-    assertThat(session.<Pipe>read(view -> view.get(pipe))).isEqualTo(shown);
-  }
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
@@ -96,15 +76,11 @@ class MergeBaseTest {
 
   @ParameterizedTest
   @EnumSource
-  void aFieldThatAColleagueChangedIsTheirsOrElseInConflict(Source source) {
+  void aFieldThatAnEditLeavesAloneHasItsSourceAsBaseOrNone(Source source) {
     for (int last = 1; last <= 3; last++) {
       var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, last));
       assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(80, old.length)))
-          .contains(versions.get(source == Source.BODY ? 1 : 0));
-      Optional<Pipe> base =
-          baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 10));
-      // A body that does not read cannot have seen the length that the colleague took back.
-      assertThat(base).contains(versions.get(last == 1 && source != Source.DISPLAY ? 1 : 0));
+          .isEqualTo(certainSource(versions, source));
     }
   }
 
@@ -118,54 +94,151 @@ class MergeBaseTest {
                 Map.of("a", new Pipe(80, old.legs.getFirst().length)),
                 Set.of(old.tags.iterator().next(), "wide"),
                 List.of(new Pipe(80, old.legs.getFirst().length)),
-                old.shape instanceof Round round ? new Round(80, round.wall) : new Square(80));
+                new Round(80, ((Round) old.shape).wall));
     assertThat(baseOf(Spool.class, versions, source, widen))
-        .contains(versions.get(source == Source.BODY ? 1 : 0));
+        .isEqualTo(certainSource(versions, source));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMergeThatAddsBothChangesCountsEachOnceOrHasNoBase(Source source) {
+    for (int last : new int[] {1, 3, 4}) {
+      var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(50, last));
+      assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 10)))
+          .isEqualTo(Optional.of(versions.getFirst()).filter(_ -> source == Source.DISPLAY));
+    }
   }
 
   @Test
-  void eachFieldHasItsOwnSource() {
-    var versions = List.of(new Pipe(50, 1), new Pipe(60, 2), new Pipe(70, 3));
-    assertThat(baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length)))
-        .contains(new Pipe(50, 2));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The only base that gives this sum would hide that both have changed the field",
-      withExceptions = AssertionError.class)
-  void aMergeThatAddsBothChangesCountsEachOnce() {
-    var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(50, 4));
-    Pipe base =
-        baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length + 10))
-            .orElseThrow();
-    assertThat(13 + 4 - base.length).isEqualTo(14);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aFieldThatAnEditSetsBackToItsDisplayedValueCountsAsChanged() {
+  void aFieldThatAnEditSetsBackToItsDisplayedValueDoesNotLookUnchanged() {
     var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(60, 3));
-    Optional<Pipe> base =
-        baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length - 2));
-    assertThat(base.map(Pipe::length)).isNotEqualTo(Optional.of(1));
+    assertThat(baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(50, old.length - 2)))
+        .isEmpty();
   }
 
-  @Test
-  void thereIsNoBaseWhereNoneIsSafe() {
-    record Legs(List<Pipe> all) {}
-    record Span(int from, int to) {
-      Span {
-        if (from > to) {
-          throw new IllegalArgumentException("It ends before it begins");
-        }
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 10})
+  void aMergeThatNeedsAnUncertainBaseIsRefusedAndARedoKeepsBothChanges(int longer) {
+    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
+    ObjectEditingSession session = ann.edit();
+    session.read(view -> view.get(pipe));
+    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
+    session.write("cut", tx -> tx.modify(pipe, old -> new Pipe(old.bore, old.length + longer)));
+    bob.write(tx -> tx.put(pipe, new Pipe(60, 4)));
+    List<Clash> clashes = session.clashes();
+
+    assertThatThrownBy(
+            () ->
+                session.resolve(
+                    clashes.getFirst(), Pipe.class, (base, _, _) -> Objects.requireNonNull(base)))
+        .isExactlyInstanceOf(KeelsonException.class)
+        .hasMessageContaining("Redo the edit");
+
+    assertThat(session.clashes()).isEqualTo(clashes);
+    session.redo(clashes);
+    session.save();
+    assertThat(bob.<Pipe>read(view -> view.get(pipe))).isEqualTo(new Pipe(60, 4 + longer));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a, ab, abc, true",
+    "ab, a, '', true",
+    "ab, xb, xy, true",
+    "a, ab, a, false",
+    "a, ab, ac, false",
+    "ab, a, ab, false",
+    "ab, a, ac, false",
+    "ac, bc, ba, false",
+    "ab, ba, abc, false",
+    "ab, bac, abc, false",
+    "a, aa, aaa, false"
+  })
+  void aListHasABaseOnlyIfMineKeepsTheColleaguesChanges(
+      String shown, String read, String mine, boolean isCertain) {
+    record Route(List<Integer> stops) {
+      Route(String letters) {
+        this(letters.chars().boxed().toList());
       }
     }
-    var lists = List.of(new Legs(spool(1).legs), new Legs(spool(2).legs), new Legs(spool(3).legs));
-    Legs longer = new Legs(List.of(new Pipe(1, 1), new Pipe(80, 2)));
-    assertThat(baseOf(Legs.class, lists, Source.BODY, _ -> longer)).isEmpty();
-    var spans = List.of(new Span(1, 2), new Span(5, 6), new Span(5, 7));
-    assertThat(baseOf(Span.class, spans, Source.BODY, old -> new Span(old.from, 9))).isEmpty();
+    var versions = List.of(new Route(shown), new Route(read), new Route("z"));
+    assertThat(baseOf(Route.class, versions, Source.BODY, _ -> new Route(mine)))
+        .isEqualTo(Optional.of(new Route(read)).filter(_ -> isCertain));
+  }
+
+  @Test
+  void aPartThatBothHaveReplacedHasNoBase() {
+    record Duct(Shape shape) {}
+    var versions =
+        List.of(new Duct(new Square(5)), new Duct(new Round(5, 1)), new Duct(new Round(5, 2)));
+    assertThat(baseOf(Duct.class, versions, Source.BODY, _ -> new Duct(new Round(8, 1)))).isEmpty();
+  }
+
+  @Test
+  void plainBytesCountAsOneField() {
+    long id = bob.update(tx -> tx.raw().create(new byte[] {1, 0}));
+    EditingSession session = ann.edit().raw();
+    session.read(view -> view.get(id));
+    bob.write(tx -> tx.raw().put(id, new byte[] {2, 0}));
+    session.write("set", tx -> tx.put(id, new byte[] {Objects.requireNonNull(tx.get(id))[0], 5}));
+    session.resolve(
+        session.clashes().getFirst(),
+        (base, mine, _) -> {
+          assertThat(base).isNull();
+          return mine;
+        });
+  }
+
+  @Test
+  void aDeletionOfAnUnseenVersionLooksChangedByBoth() {
+    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
+    ObjectEditingSession session = ann.edit();
+    session.read(view -> view.get(pipe));
+    bob.write(tx -> tx.put(pipe, new Pipe(50, 3)));
+    session.write("delete", tx -> tx.find(pipe).ifPresent(_ -> tx.delete(pipe)));
+    session.resolve(
+        session.clashes().getFirst(),
+        Pipe.class,
+        (base, mine, theirs) -> {
+          assertThat(base).isNotEqualTo(mine).isNotEqualTo(theirs);
+          return mine;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryThatAnEditSetsBackIsKeptOnlyOnPurpose(boolean wasEntered) {
+    Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
+    Index<String, Pipe> byTag = bob.update(tx -> tx.createIndex(String.class, Pipe.class));
+    Consumer<ObjectTransaction> toggle =
+        tx -> {
+          if (byTag.get(tx, "P").isPresent()) {
+            byTag.remove(tx, "P");
+          } else {
+            byTag.put(tx, "P", pipe);
+          }
+        };
+    if (wasEntered) {
+      bob.write(toggle);
+    }
+    ObjectEditingSession session = ann.edit();
+    session.read(view -> byTag.get(view, "P").isPresent());
+    bob.write(toggle);
+    session.write("toggle", toggle);
+    Clash clash = session.clashes().getFirst();
+
+    assertThatThrownBy(
+            () ->
+                session.resolveEntry(
+                    clash,
+                    Pipe.class,
+                    (base, mine, theirs) -> Objects.equals(base, mine) ? theirs : mine))
+        .hasMessageContaining("keepMine");
+
+    session.discard(session.resolveEntry(clash, Pipe.class, (_, _, theirs) -> theirs));
+    session.keepMine(clash);
+    session.save();
+    assertThat(bob.<Boolean>read(view -> byTag.get(view, "P").isPresent())).isEqualTo(wasEntered);
   }
 
   @Test
@@ -184,6 +257,15 @@ class MergeBaseTest {
         (base, mine, theirs) -> Objects.equals(base, mine) ? theirs : mine);
     session.save();
     assertThat(bob.<Ref<Pipe>>read(view -> view.root(main))).isEqualTo(first);
+  }
+
+  /** An edit that reads the second version and writes from the first may also have set it back. */
+  private static <T> Optional<T> certainSource(List<T> versions, Source source) {
+    return switch (source) {
+      case DISPLAY -> Optional.of(versions.getFirst());
+      case BODY -> Optional.of(versions.get(1));
+      default -> Optional.empty();
+    };
   }
 
   /** The colleague stores the second version before the edit, and the third after it. */
@@ -221,7 +303,6 @@ class MergeBaseTest {
 
   private static Spool spool(int n) {
     Pipe pipe = new Pipe(50, n);
-    Shape shape = n == 1 ? new Square(50) : new Round(50, n);
-    return new Spool(Map.of("a", pipe), Set.of("tag " + n), List.of(pipe), shape);
+    return new Spool(Map.of("a", pipe), Set.of("tag " + n), List.of(pipe), new Round(50, n));
   }
 }

@@ -31,13 +31,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs a session beside a colleague, against a plain map. Every display must show the map with the
@@ -88,10 +86,8 @@ class SessionModelTest {
   /** The items that others have changed since the session was last up to date with them. */
   private final Set<Item> contested = new HashSet<>();
 
+  /** Every committed value of each item, oldest first. */
   private final Map<Item, List<Object>> versions = new HashMap<>();
-
-  /** New values of fields that a base had too, so that a merge by field would drop them. */
-  private final List<Object> hiddenChanges = new ArrayList<>();
 
   private final List<Made> edits = new ArrayList<>();
   private ObjectEditingSession session = ann.edit();
@@ -124,23 +120,6 @@ class SessionModelTest {
   @ParameterizedTest
   @MethodSource("runs")
   void aSessionKeepsToTheModel(Home home, int seed, @TempDir Path folder) {
-    run(home, seed, folder);
-
-    boolean isTheRunBelow = home == Home.FILE && seed == 1 && !usesSums;
-    assertThat(hiddenChanges).hasSizeLessThanOrEqualTo(isTheRunBelow ? 1 : 0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A version that only discarded or saved edits read still counts as a source",
-      withExceptions = AssertionError.class)
-  void aFieldThatIsSetBackToAnEarlierValueCountsAsChanged(@TempDir Path folder) {
-    run(Home.FILE, 1, folder);
-
-    assertThat(hiddenChanges).isEmpty();
-  }
-
-  private void run(Home home, int seed, Path folder) {
     random.setSeed((home + " " + seed).hashCode());
     WRITABLE.forEach(kind -> SessionYard.itemsOf(kind).forEach(this::colleagueChanges));
     contested.clear();
@@ -347,8 +326,7 @@ class SessionModelTest {
       SessionYard.items().stream()
           .filter(item -> !Objects.equals(committed.get(item), beforeLastCommit.get(item)))
           .forEach(this::contest);
-      committed.putAll(beforeLastCommit);
-      lastCommit = 0;
+      onCommit(0, beforeLastCommit);
       assertDatabaseIsAsModelled();
     }
   }
@@ -388,7 +366,7 @@ class SessionModelTest {
           Part.class,
           (base, own, other) -> {
             assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
-            checkBase(item, base, (Part) mine, (Part) theirs);
+            checkBase(item, base, (Part) mine);
             return part;
           });
     } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {
@@ -469,10 +447,10 @@ class SessionModelTest {
   }
 
   /**
-   * Every body reads what it writes, so the base is what the first of them read, unless the session
-   * has also seen an earlier value.
+   * Every body reads what it writes, so the base is what the first of them read. There is none if
+   * mine has changed a field of which the session has also seen another value.
    */
-  private void checkBase(Item item, @Nullable Part base, Part mine, Part theirs) {
+  private void checkBase(Item item, @Nullable Part base, Part mine) {
     Made first =
         edits.stream()
             .filter(made -> made.writes.containsKey(item))
@@ -494,22 +472,21 @@ class SessionModelTest {
         seen.add(part);
       }
     }
-    for (var field : List.<Function<Part, Object>>of(Part::mark, Part::span)) {
-      Object value = field.apply(Objects.requireNonNull(base));
-      List<Object> sources =
-          Stream.concat(first.outdated.stream(), seen.stream()).map(field).distinct().toList();
-      if (sources.contains(field.apply(mine))) {
-        assertThat(value).isEqualTo(field.apply(mine));
-        continue;
-      }
-      assertThat(versions.get(item)).map(Part.class::cast).map(field).contains(value);
-      if (!sources.equals(List.of(field.apply(theirs)))) {
-        assertThat(value).isNotEqualTo(field.apply(theirs));
-      }
-      if (value.equals(field.apply(mine))) {
-        hiddenChanges.add(value);
-      }
+    seen.addAll(first.outdated);
+    if (base == null) {
+      List<Object> all = Objects.requireNonNull(versions.get(item));
+      assertThat(all.subList(0, all.lastIndexOf(read)))
+          .anyMatch(earlier -> isChangedTwice((Part) earlier, read, mine));
+    } else {
+      assertThat(base).isEqualTo(read);
+      assertThat(seen).noneMatch(earlier -> isChangedTwice(earlier, read, mine));
     }
+  }
+
+  private static boolean isChangedTwice(Part earlier, Part read, Part mine) {
+    return Stream.<Function<Part, Object>>of(Part::mark, Part::span)
+        .anyMatch(
+            field -> Stream.of(earlier, mine).map(field).noneMatch(field.apply(read)::equals));
   }
 
   /** The database with the first so many edits laid over it. */

@@ -213,12 +213,7 @@ public final class Editor implements EditingSession {
             return clash.edit();
           });
     }
-    return resolveWith(
-        clash,
-        resolver ->
-            resolver.isAboutIds()
-                ? resolver.mergeIds((base, mine, theirs) -> mine)
-                : resolver.mergeValues((base, mine, theirs) -> mine));
+    return resolveWith(clash, Resolver::keepMine);
   }
 
   @Override

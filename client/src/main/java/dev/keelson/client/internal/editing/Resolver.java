@@ -40,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -63,6 +64,7 @@ final class Resolver {
   private final Set<Long> restsOn = new HashSet<>();
   private final PageMasks readUnsaved = new PageMasks();
   private long snapshot;
+  private boolean keepsMine;
 
   /** Those of the sum that clashes, present and former. */
   private List<Long> parts = List.of();
@@ -82,7 +84,14 @@ final class Resolver {
     restsOn.add(edit.serial);
   }
 
-  boolean isAboutIds() {
+  RecordedEdit keepMine() {
+    keepsMine = true;
+    return isAboutIds()
+        ? mergeIds((base, mine, theirs) -> mine)
+        : mergeValues((base, mine, theirs) -> mine);
+  }
+
+  private boolean isAboutIds() {
     return clash.entry().isPresent() || !BaseView.isObject(id);
   }
 
@@ -147,8 +156,13 @@ final class Resolver {
     }
     UnsavedObjects.State unsaved = log.objects.latest(id);
     byte[] mine = unsaved == null ? theirs : log.objects.isDeleted(id) ? null : unsaved.value();
+    Merge<byte[]> onCopies =
+        (base, own, other) -> copy(merge.apply(copy(base), copy(own), copy(other)));
     byte[] base = unsaved == null ? replacedValue() : base(unsaved, mine, theirs);
-    byte[] merged = copy(apply(merge, copy(base), copy(mine), copy(theirs)));
+    byte[] merged =
+        base == null && unsaved != null && replacedValue() != null
+            ? applyWithoutBase(onCopies, mine, theirs)
+            : apply(onCopies, base, mine, theirs);
     List<Write> writes = List.of();
     if (unsaved != null || !Arrays.equals(merged, theirs)) {
       writes = List.of(write(merged));
@@ -186,11 +200,14 @@ final class Resolver {
     checkAsListed(leaf.target == entry.currentId(), leaf.version);
     UnsavedStructures.KeyState unsaved = log.soFar().find(index, key);
     long mine = unsaved == null ? leaf.target : unsaved.id();
-    long base =
+    Optional<Long> base =
         unsaved == null || unsaved.replaced() == EntryRead.UNKNOWN
-            ? entry.readId()
-            : MergeBase.ofAtom(sourcesOf(index, unsaved), mine, leaf.target);
-    Long merged = apply(merge, orNull(base), orNull(mine), orNull(leaf.target));
+            ? Optional.of(entry.readId())
+            : MergeBase.ofChoice(sourcesOf(index, unsaved), mine, leaf.target);
+    Long merged =
+        base.isEmpty()
+            ? applyWithoutBase(merge, orNull(mine), orNull(leaf.target))
+            : apply(merge, orNull(base.get()), orNull(mine), orNull(leaf.target));
     if (merged != null && index.type().equals(IndexId.SET) && !merged.equals(key)) {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
@@ -313,6 +330,34 @@ final class Resolver {
     return log.soFar().sum(id) != null
         || log.objects.ids().anyMatch(member -> log.objects.tableOf(member) == id)
         || log.structures.keys().keySet().stream().anyMatch(index -> index.root() == id);
+  }
+
+  /**
+   * Tells the application that no base is certain. Null says so, unless a side is absent: that side
+   * would then look unchanged. There the function may choose anything but mine.
+   */
+  private <T> @Nullable T applyWithoutBase(Merge<T> merge, @Nullable T mine, @Nullable T theirs) {
+    if (mine == null || theirs == null) {
+      T merged = apply(merge, theirs, mine, theirs);
+      if (!keepsMine && Objects.deepEquals(merged, mine) && !Objects.deepEquals(mine, theirs)) {
+        throw noCertainBase("take theirs and make the change again");
+      }
+      return merged;
+    }
+    try {
+      return apply(merge, null, mine, theirs);
+    } catch (NullPointerException needsBase) {
+      KeelsonException refusal = noCertainBase("merge without the base, which is null");
+      refusal.addSuppressed(needsBase);
+      throw refusal;
+    }
+  }
+
+  private KeelsonException noCertainBase(String otherWay) {
+    return new KeelsonException(
+        ("Nothing was resolved, because the merge has no certain base: \"%s\" may have been made"
+                + " from a colleague's version or from an earlier one. Redo the edit, %sor %s.")
+            .formatted(clashing.label(), isAboutIds() ? "call keepMine, " : "", otherWay));
   }
 
   /** Runs the application's function, which must leave the session alone. */

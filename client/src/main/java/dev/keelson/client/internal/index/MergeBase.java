@@ -1,66 +1,55 @@
 package dev.keelson.client.internal.index;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the base of a three-way merge when "mine" has several possible sources, such as the
- * version that was displayed and a later one that the edit read. Nobody can tell which it used.
+ * Finds the base of a three-way merge, if one is certain.
  *
- * <p>Where the sources differ, a colleague has made a change, so the base never says that only mine
- * has changed there. If mine equals a source, it is the base, and theirs wins. Otherwise the base
- * differs from both sides, and the application sees a conflict. Sources are given oldest first.
+ * <p>The sources are the versions that the display and the edits saw, oldest first. The last is
+ * what the edit read. It is the base if mine has everything in which it differs from the others.
+ * Otherwise mine may have been made from either, and the wrong one would make a merge drop a change
+ * or count it twice.
  */
 public final class MergeBase {
   private MergeBase() {}
 
-  /** For a value that has no parts. */
-  public static <T> T ofAtom(List<T> sources, T mine, T theirs) {
-    return sources.contains(mine)
-        ? mine
-        : sources.stream().filter(source -> !source.equals(theirs)).findFirst().orElse(theirs);
+  /**
+   * For a value that can only be chosen, and not added up. Any source that differs from both sides
+   * will then do, since it shows that both have changed the value.
+   */
+  public static <T> Optional<T> ofChoice(List<T> sources, @Nullable T mine, @Nullable T theirs) {
+    T read = sources.getLast();
+    return read.equals(mine) || sources.stream().allMatch(read::equals)
+        ? Optional.of(read)
+        : sources.reversed().stream()
+            .filter(source -> !source.equals(mine) && !source.equals(theirs))
+            .findFirst();
   }
 
-  /** A source that is safe however the application divides the value into parts, if any is. */
-  public static <T> Optional<T> ofWhole(List<T> sources, T mine, T theirs) {
-    return sources.contains(mine)
-            || sources.stream().filter(source -> !source.equals(theirs)).distinct().count() <= 1
-        ? Optional.of(ofAtom(sources, mine, theirs))
-        : Optional.empty();
-  }
-
-  /** For an object, which either side may have deleted. Empty if no base is safe. */
+  /** For an object, which either side may have deleted. Plain bytes count as one field. */
   public static Optional<byte[]> ofObject(
       List<byte[]> sources, byte @Nullable [] mine, byte @Nullable [] theirs) {
-    List<ByteBuffer> values = sources.stream().map(ByteBuffer::wrap).distinct().toList();
-    if (values.size() == 1) {
-      return Optional.of(sources.getFirst());
-    } else if (mine == null || theirs == null) {
-      return ofAtom(
-              values.stream().map(Optional::of).toList(),
-              Optional.ofNullable(mine).map(ByteBuffer::wrap),
-              Optional.ofNullable(theirs).map(ByteBuffer::wrap))
+    if (mine == null || theirs == null) {
+      return ofChoice(sources.stream().map(ByteBuffer::wrap).toList(), wrap(mine), wrap(theirs))
           .map(ByteBuffer::array);
-    } else if (StoredForms.ifInstalled().orElse(null) instanceof StoredForms forms
-        && !forms.typeOf(mine).isEmpty()) {
-      return forms.mergeBase(sources, mine, theirs);
     }
-    return sources.stream()
-        .filter(base -> sources.stream().allMatch(other -> sidesWith(mine, base, other)))
-        .findFirst()
-        .or(
-            () ->
-                ofWhole(values, ByteBuffer.wrap(mine), ByteBuffer.wrap(theirs))
-                    .map(ByteBuffer::array));
+    return Optional.of(sources.getLast())
+        .filter(read -> sources.stream().allMatch(earlier -> keepsChanges(earlier, read, mine)));
   }
 
-  /** Whether mine has the base's byte wherever another source differs from that. */
-  private static boolean sidesWith(byte[] mine, byte[] base, byte[] other) {
-    return base.length == mine.length
-        && other.length == mine.length
-        && IntStream.range(0, mine.length).allMatch(i -> base[i] == other[i] || base[i] == mine[i]);
+  private static boolean keepsChanges(byte[] earlier, byte[] read, byte[] mine) {
+    return Arrays.equals(earlier, read)
+        || Arrays.equals(mine, read)
+        || StoredForms.ifInstalled()
+            .filter(forms -> forms.keepsChanges(earlier, read, mine))
+            .isPresent();
+  }
+
+  private static @Nullable ByteBuffer wrap(byte @Nullable [] value) {
+    return value == null ? null : ByteBuffer.wrap(value);
   }
 }

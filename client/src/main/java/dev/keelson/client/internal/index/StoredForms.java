@@ -59,8 +59,8 @@ public interface StoredForms {
    */
   void forEachList(byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told);
 
-  /** Applies {@link MergeBase} to each field of typed values. Empty if no base is safe. */
-  Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs);
+  /** Whether a typed value is like {@code after} in each field that differs from {@code before}. */
+  boolean keepsChanges(byte[] before, byte[] after, byte[] value);
 
   /** For the stored type of an index's nodes. */
   Nodes nodes(String type);

@@ -14,7 +14,6 @@ import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -73,8 +72,8 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
-  public Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs) {
-    return DocumentBase.of(sources, mine, theirs);
+  public boolean keepsChanges(byte[] before, byte[] after, byte[] value) {
+    return DocumentChanges.areKept(before, after, value);
   }
 
   @Override

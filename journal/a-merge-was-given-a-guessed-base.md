@@ -1,0 +1,24 @@
+# A merge was given a guessed base
+
+**Found by** an independent model tester and `SessionModelTest`, after [the last fix](a-merge-by-field-undid-a-colleagues-change.md).
+
+**How it showed.** Ada displayed a length of 1, and Bo made it 3. If her edit read 3 and stored 1, the base had 1, so a merge by field dropped her change.
+If it stored 13, the base had 1 too, so a merge that adds both sides' changes counted Bo's twice.
+
+**Cause.** The base was put together from several versions, field by field. But the library sees the same calls whether a value is computed from the display or from the read, and the two need different bases.
+
+**Fix** (`MergeBase`). The base is always a stored version: the latest that the edit can have used. It is given only if mine has everything in which that differs from the session's earlier versions. Otherwise it is null.
+
+Release 0.5.0 documented a null base, but its manual never showed one. So:
+- A merge that ignores the base, or handles null, works as before.
+- One that dereferences it is refused with advice, and the session is unchanged.
+- Null also means "absent", so beside an absent side it would make that side look unchanged. Deletions and entries cannot be added up, so any source that differs from both sides serves as their base.
+  If there is none, the function is given theirs as the base, and is refused if it returns mine. `keepMine` still keeps an entry.
+
+**Turned down.** Refusing before the merge is called: a reopened edit cannot be redone, so it could only be discarded, even by a program that asks its user.
+Always giving what was read: that undoes a colleague's change if the body only checked the object. Comparing plain bytes by position: "25" would seem made from "20" rather than from "10".
+
+**Cost.** More bases are null, all for edits over a version that was not displayed. That includes a body that reads the object and then stores a value from the display, since it cannot be told from one that sets a field back.
+A value computed from the display that happens to equal the one that was read counts as made from that.
+
+**Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`, which no longer excuses any seed.
