@@ -1,17 +1,24 @@
-# A constructor changes a key (open)
+# A constructor changes a key (partly open)
 
 **Found by:** A model review of the code. A record's constructor turns its key to upper case, and another program stores `d-1`. The first reads `D-1`, does not find the member under that, and can store a twin.
 
 **Cause:** Every commit derives the entries from the stored bytes. The constructor is code that only one program has.
 
-**Why it is open.** This is an argument on paper, and no fix was built.
+**Fixed** where that program itself enters bytes that it did not write. It reads them through the record and compares the keys (`ObjectCodec.asRead`).
+- `Table.add` stores the constructor's result, as a `put` would. An object that it reads only in part stays as it is.
+- `addIndex` refuses to build over such a member, and names it. A build does not rewrite members, which may be locked or in somebody's session.
 
-- The unique key: a program that stores `d-1` beside `D-1` cannot know that they are twins. Only refusing the writes of every other program would prevent it, and tables promise that any program can write.
-- The query: nothing tells which stored values a constructor turns into a given key, so it would have to construct every member. Nor can reflection tell such a constructor from one that only checks its arguments, so every look-up of every record would have to.
-- Trying the constructor on sample keys is a guess, and refusing the index would break programs that are their table's only writer.
+**Why the rest is open.** It is a write by a program without the constructor, to a table that has the index. This is an argument on paper.
 
-An independent model tester agreed about look-ups that miss, but found a partial refusal, which is untried: a program that decodes a member has both keys, and could throw if they differ.
+- The writer has only bytes and the definition, so it cannot know that `d-1` and `D-1` are twins. It could only refuse every write, and tables promise that any program can write.
+- The reader would need all stored values that its constructor turns into `D-1`. A constructor is any code, and may use other fields, so only constructing every member finds them.
+- It cannot limit that to constructors that change keys. A write shows only a result, which the constructor leaves unchanged. Reflection does not tell a change from a check, and sample keys are a guess. So every look-up and every unique check of every record would read the whole table.
+
+**Turned down:** Throwing when a member is decoded with another key than is stored, which an independent model tester proposed. A look-up that misses decodes nothing, nor does the creation of a twin, so neither is stopped.
+And one foreign write would make the member unreadable, even to the `modify` that mends it. That includes members that 0.5.0 stored and read, whose constructor supplies a default.
 
 What would work is a feature: a declared collation, such as ignoring case, that the index stores and every writer applies.
 
-**Test:** `TableKeysTest.aKeyIsFoundAsAConstructorChangesIt` is expected to fail.
+**Cost:** `add`, and the build of an index, decode and encode each member once more. Speed was not measured.
+
+**Tests:** `TableKeysTest.anObjectJoinsWithTheKeyThatItsConstructorGivesIt` and `anIndexIsNotBuiltOverKeysThatItsRecordChanges`. `aKeyIsFoundAsAConstructorChangesIt` is expected to fail.

@@ -272,11 +272,13 @@ public final class Keelson implements AutoCloseable {
    * queries can use the index. If it is cut short, call it again.
    *
    * @throws dev.keelson.client.ConstraintException if the members break it. It is then not added
+   * @throws IllegalArgumentException if the record's constructor changes a member's stored key. Put
+   *     that member again first
    * @throws dev.keelson.client.DatabaseReplacedException if the database is restored meanwhile. So
    *     do {@link #dropIndex}, {@link #copy} and {@link #discardCopy}
    */
   public <T> void addIndex(Table<T> table, TableIndex<T> index) {
-    IndexBuilder.add(database, table.id(), index.spec);
+    IndexBuilder.add(database, table.id(), index.spec, table.members()::asRead);
   }
 
   /** Drops an index, and tells whether the table had it. If it is cut short, call it again. */

@@ -1,17 +1,21 @@
 package dev.keelson.objects;
 
 import dev.keelson.client.DuplicateKeyException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -64,13 +68,19 @@ public final class Table<T> implements Handle {
     return members;
   }
 
-  /** Stores a record as a new member. */
+  /**
+   * Stores a record as a new member.
+   *
+   * @throws WrongTypeException if {@code T} has none of the records that the table was created for
+   */
   public Ref<T> create(ObjectTransaction tx, T value) {
+    definitionToJoin(tx);
     return tx.create(members, Marks.with(members.encode(value), id), tx.view()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
   public Ref<T> create(ObjectTransaction tx, T value, Handle near) {
+    definitionToJoin(tx);
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
@@ -78,12 +88,55 @@ public final class Table<T> implements Handle {
   }
 
   /**
-   * Makes an existing object a member, unless it is one.
+   * Makes an existing object a member, unless it is one. If the record's constructor changes one of
+   * its keys, the result is stored, as by a {@code put}.
    *
    * @throws IllegalArgumentException if it is in another table
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
-    move(tx, object, id, members::isTypeOf);
+    try (var held = tx.guard.lock()) {
+      List<IndexSpec> indexes = definitionToJoin(tx).map(TableDefinition::ready).orElse(List.of());
+      byte[] stored = tx.view().get(object.id());
+      move(tx, object, id, members::isTypeOf);
+      if (Membership.tableOf(stored) == 0) {
+        storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+      }
+    }
+  }
+
+  private void storeKeysAsRead(ObjectTransaction tx, Ref<T> member, List<IndexSpec> indexes) {
+    byte[] stored = Objects.requireNonNull(tx.view().get(member.id()));
+    byte[] read = members.asRead(stored);
+    if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, read))) {
+      try {
+        tx.put(member, tx.get(member));
+      } catch (WrongTypeException readInPart) {
+        // The keys may differ just because this program lacks their fields.
+      }
+    }
+  }
+
+  /**
+   * Refuses a table that was created for unrelated records. Empty in an offline edit that lacks the
+   * definition.
+   */
+  private Optional<TableDefinition> definitionToJoin(ObjectTransaction tx) {
+    try (var held = tx.guard.lock()) {
+      TableDefinition table = TableReader.of(tx.view()).definitionFor(id, IndexSpec.MEMBERS);
+      if (!table.records().isEmpty()
+          && Collections.disjoint(table.records(), members.storedNames())) {
+        throw new WrongTypeException(
+            "%s was created for %s, and takes no %s. Check the type in its Root or field"
+                .formatted(
+                    this, String.join(" or ", table.records()), members.type().getSimpleName()));
+      }
+      return Optional.of(table);
+    } catch (UnavailableException notCached) {
+      if (tx.view() instanceof Draft edit && edit.isOffline()) {
+        return Optional.empty();
+      }
+      throw notCached;
+    }
   }
 
   /** Takes a member out, if it is one. The object itself stays. */

@@ -38,6 +38,7 @@ class TableFormatTest {
   /** A change to these layouts needs a new format. */
   @Test
   void bothLayoutsArePinned() {
+    assertThat(layout()).startsWith("{\"format\":2,\"records\":[\"Drawing\"],\"indexes\":");
     rewriteInFormat1(db, drawings.id());
     db.addIndex(drawings, SHEET);
     assertThat(layout())
@@ -190,7 +191,7 @@ class TableFormatTest {
         db,
         table,
         fields -> {
-          fields.remove("format");
+          fields.remove(List.of("format", "records"));
           fields.withArrayProperty("indexes").removeIf(index -> !index.has("roots"));
           fields
               .findParents("path")

@@ -256,6 +256,32 @@ class TableKeysTest {
   }
 
   @Test
+  void anObjectJoinsWithTheKeyThatItsConstructorGivesIt() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class).unique();
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<CapitalDrawing> loose =
+        db.update(tx -> tx.create(new OlderDrawing("d-1"))).as(CapitalDrawing.class);
+    db.write(tx -> drawings.add(tx, loose));
+    assertThat(found(view -> drawings.where(view, byNumber, "D-1"))).containsExactly(loose);
+    assertThatThrownBy(() -> store(drawings, new CapitalDrawing("D-1")))
+        .isInstanceOf(DuplicateKeyException.class);
+  }
+
+  @Test
+  void anIndexIsNotBuiltOverKeysThatItsRecordChanges() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings = db.update(tx -> tx.createTable(CapitalDrawing.class));
+    store(drawings, new OlderDrawing("d-1"));
+    assertThatThrownBy(() -> db.addIndex(drawings, byNumber)).hasMessageContaining("constructor");
+    assertThat(db.<Boolean>read(view -> drawings.has(view, byNumber))).isFalse();
+
+    db.write(tx -> drawings.all(tx).forEach(member -> tx.put(member, tx.get(member))));
+    db.addIndex(drawings, byNumber);
+    assertThat(found(view -> drawings.where(view, byNumber, "D-1"))).hasSize(1);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aKeyIsFoundAsAConstructorChangesIt() {
     var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which objects a table, its streams and its followers have. */
 @Timeout(60)
@@ -191,12 +190,38 @@ class TableMembersTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRootOfAnotherTypeAddsNoMember() {
     db.write(tx -> tx.setRoot(CURRENT, cables));
     var mistaken = Root.ofTable(CURRENT.name(), Tray.class);
     assertThatThrownBy(() -> db.write(tx -> tx.root(mistaken).create(tx, new Tray(riser))))
         .isInstanceOf(WrongTypeException.class);
+  }
+
+  @Test
+  void aCopyWithOtherIndexesTakesNoOtherTypeEither() {
+    db.copy(cables, CURRENT, Shared.of());
+    db.dropIndex(db.read(view -> view.root(CURRENT)), DECK);
+    Table<Tray> mistaken = db.read(view -> view.root(Root.ofTable(CURRENT.name(), Tray.class)));
+    Tray tray = new Tray(riser);
+    assertThatThrownBy(() -> db.write(tx -> mistaken.add(tx, tx.create(tray))))
+        .isInstanceOf(WrongTypeException.class);
+    assertThatThrownBy(() -> db.edit().write("add", tx -> mistaken.create(tx, tray, riser)))
+        .isInstanceOf(WrongTypeException.class);
+  }
+
+  sealed interface Line {}
+
+  @StoredAs("Cable")
+  record Copper(List<Integer> decks) implements Line {}
+
+  record Fibre() implements Line {}
+
+  @Test
+  void aLaterProgramAddsMembersOfANewSubtype() {
+    Table<Line> lines = Root.ofTable("any", Line.class).handle(cables.id());
+    db.write(tx -> lines.create(tx, new Fibre()));
+    assertThat(db.<List<Line>>read(view -> lines.all(view).map(view::get).toList()))
+        .containsExactlyInAnyOrder(new Copper(RISER.decks), new Fibre());
   }
 
   record Area(double x0, double y0, double x1, double y1) {}

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.table;
 import dev.keelson.client.ConstraintException;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Snapshot;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Entries;
@@ -33,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -62,6 +64,9 @@ public final class IndexBuilder {
   private final Job job;
   private final int entriesACommit;
 
+  /** Is given each member, and throws if that does not fit. */
+  private final Snapshot.Visitor checker;
+
   /** Is given each batch in its transaction. */
   private final BiConsumer<Transaction, List<Added>> committer;
 
@@ -69,9 +74,13 @@ public final class IndexBuilder {
   private long waitingBytes;
 
   private IndexBuilder(
-      Job job, int entriesACommit, BiConsumer<Transaction, List<Added>> committer) {
+      Job job,
+      int entriesACommit,
+      Snapshot.Visitor checker,
+      BiConsumer<Transaction, List<Added>> committer) {
     this.job = job;
     this.entriesACommit = entriesACommit;
+    this.checker = checker;
     this.committer = committer;
   }
 
@@ -80,16 +89,30 @@ public final class IndexBuilder {
    * member does not fit, it is dropped again. Once complete, it replaces its untyped forerunner.
    */
   public static void add(Database database, long table, IndexSpec spec) {
+    add(database, table, spec, UnaryOperator.identity());
+  }
+
+  /**
+   * The same, but a member does not fit if the program would see it with other keys.
+   *
+   * @param asRead gives a stored member as the program's constructors leave it
+   */
+  public static void add(
+      Database database, long table, IndexSpec spec, UnaryOperator<byte[]> asRead) {
     Job job = new Job(database);
     StoredIndex index = job.update(tx -> begin(tx, table, spec));
     if (index.state() == State.DROPPING) {
       Dropper.drop(job, table, index::isAsFarAs);
-      add(database, table, spec);
+      add(database, table, spec, asRead);
       return;
     } else if (index.state() != State.READY) {
       try {
         if (index.state() == State.BUILDING) {
-          fill(job, table, index);
+          fill(
+              job,
+              table,
+              index,
+              (id, value) -> checkReadsAsStored(spec, id, value, asRead.apply(value)));
         }
       } catch (ConstraintException | IllegalArgumentException e) {
         // Unless a colleague has mended the member since, and finished the index.
@@ -137,6 +160,7 @@ public final class IndexBuilder {
         new IndexBuilder(
             job,
             ENTRIES_A_COMMIT,
+            (id, value) -> {},
             (tx, batch) -> {
               guard.accept(tx);
               List<Added> references =
@@ -188,7 +212,10 @@ public final class IndexBuilder {
   private static List<StoredIndex> attach(Transaction tx, long table) {
     Upkeep.bypass(tx);
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
-      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready()).encode());
+      tx.put(
+          table,
+          TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.records(), loaded.ready())
+              .encode());
       Upkeep.noteTable(tx);
     }
     return TableDefinition.read(tx, table).maintained();
@@ -226,11 +253,12 @@ public final class IndexBuilder {
    * A key that a member had when it was read still stands, unless a writer has left a tombstone for
    * it. So a batch reads no member again.
    */
-  private static void fill(Job job, long table, StoredIndex index) {
+  private static void fill(Job job, long table, StoredIndex index, Snapshot.Visitor checker) {
     IndexBuilder builder =
         new IndexBuilder(
             job,
             ENTRIES_A_LIVE_COMMIT,
+            checker,
             (tx, batch) -> {
               if (TableDefinition.read(tx, table).current(index).isEmpty()) {
                 return; // Another builder has finished, and writers leave no more tombstones.
@@ -267,6 +295,15 @@ public final class IndexBuilder {
                 some.stream().mapToLong(Entry::id).toArray(),
                 its -> its == table ? List.of(index) : List.of()));
     builder.flush();
+  }
+
+  private static void checkReadsAsStored(IndexSpec spec, long member, byte[] stored, byte[] read) {
+    if (!spec.hasSameKeysIn(stored, read)) {
+      throw new IllegalArgumentException(
+          ("Object %d does not fit the %s: its record's constructor changes the stored key. Read and"
+                  + " put each member, which stores the constructor's result, and call addIndex again.")
+              .formatted(member, spec));
+    }
   }
 
   private static void sweep(Job job, long table, IndexId tree) {
@@ -350,6 +387,7 @@ public final class IndexBuilder {
         long table = Membership.tableOf(value);
         TableForms.Fields fields = TableForms.installed().fieldsOf(value);
         for (StoredIndex index : indexesOfTable.apply(table)) {
+          checker.visit(id, value);
           for (TableKey key : index.spec().keysOf(id, fields)) {
             entries.add(new Added(table, index, key, id));
             bytes += ENTRY_BYTES + key.bytes().length;

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.table;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -172,6 +173,13 @@ public record IndexSpec(Kind kind, List<KeyField> fields, boolean restricts) {
       }
     }
     return true;
+  }
+
+  /** Whether two versions of a member have the same keys, however those are spelled. */
+  public boolean hasSameKeysIn(byte[] one, byte[] other) {
+    TableForms forms = TableForms.installed();
+    return Arrays.equals(one, other)
+        || enteredKeysOf(0, forms.fieldsOf(one)).equals(enteredKeysOf(0, forms.fieldsOf(other)));
   }
 
   private List<TableKey> valuesOf(TableForms.Fields stored) {

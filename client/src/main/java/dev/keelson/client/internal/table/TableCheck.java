@@ -15,7 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -37,7 +37,7 @@ public final class TableCheck {
   private final Consumer<String> told;
   private final TableReader reader;
   private final Constraints constraints;
-  private final Map<Long, List<StoredIndex>> tables = new TreeMap<>();
+  private final Set<Long> tables = new TreeSet<>();
 
   /** By the id of an index. */
   private final Map<Long, Long> balances = new HashMap<>();
@@ -53,7 +53,14 @@ public final class TableCheck {
     this.view = view;
     this.objects = objects;
     this.told = told;
-    reader = TableReader.of(view);
+    // There may be millions of trees, so it keeps none, nor the definitions that list them.
+    reader =
+        new TableReader(
+            view::get,
+            view,
+            TableReader.Scanner.of(tree -> new Tree(view, tree)),
+            id -> false,
+            List.of());
     constraints = new Constraints(reader);
   }
 
@@ -84,7 +91,7 @@ public final class TableCheck {
               });
         });
     tables.forEach(
-        (table, indexes) -> indexes.forEach(index -> noting(() -> checkEntries(table, index))));
+        table -> indexesOf(table).forEach(index -> noting(() -> checkEntries(table, index))));
     balances.values().removeIf(balance -> balance == 0);
     if (!balances.isEmpty()) {
       objects.accept(
@@ -159,12 +166,9 @@ public final class TableCheck {
   }
 
   private List<StoredIndex> indexesOf(long table) {
-    return tables.computeIfAbsent(
-        table,
-        unused ->
-            TableDefinition.read(view, table).indexes().stream()
-                .filter(index -> index.state() == State.READY)
-                .toList());
+    List<StoredIndex> indexes = TableDefinition.read(view, table).indexes();
+    tables.add(table);
+    return indexes.stream().filter(index -> index.state() == State.READY).toList();
   }
 
   private void checkEntries(long table, StoredIndex index) {

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The object that a table's id names. Every commit that writes a member reads it.
  *
+ * @param records the stored names of the records that it was created for, or none if those are not
+ *     known. A later program may have more
  * @param users the object that lists the tables with declared references to its members, or 0 if
  *     the definition is {@linkplain #detached detached}
  */
-public record TableDefinition(TableFormat format, List<StoredIndex> indexes, long users) {
+public record TableDefinition(
+    TableFormat format, List<String> records, List<StoredIndex> indexes, long users) {
   /** Writers maintain an index unless it is being dropped. Queries use it only when it is ready. */
   public enum State {
     /**
@@ -77,18 +80,21 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
   }
 
   /** Creates an empty table, and returns its id. */
-  public static long create(Transaction tx, List<IndexSpec> specs) {
+  public static long create(Transaction tx, List<String> records, List<IndexSpec> specs) {
     TableDefinition table =
         withEmptyTrees(
             tx,
             TableFormat.ofNewTable(tx),
+            records,
             Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
     return tx.create(table.encode(), table.users);
   }
 
-  static TableDefinition withEmptyTrees(Transaction tx, TableFormat format, List<IndexSpec> specs) {
+  static TableDefinition withEmptyTrees(
+      Transaction tx, TableFormat format, List<String> records, List<IndexSpec> specs) {
     return new TableDefinition(
         format,
+        records,
         specs.stream()
             .map(spec -> spec.storedIn(format))
             .distinct()
@@ -113,6 +119,7 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
   public TableDefinition detached() {
     return new TableDefinition(
         format,
+        records,
         ready().stream().map(spec -> new StoredIndex(spec, State.READY, List.of())).toList(),
         0);
   }
@@ -170,16 +177,16 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
   }
 
   TableDefinition in(TableFormat other) {
-    return new TableDefinition(other, indexes, users);
+    return new TableDefinition(other, records, indexes, users);
   }
 
   TableDefinition with(StoredIndex index) {
     return new TableDefinition(
-        format, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
+        format, records, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
   }
 
   TableDefinition without(StoredIndex index) {
     return new TableDefinition(
-        format, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
+        format, records, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -248,6 +249,32 @@ public final class ObjectCodec<T> implements Decoder<T> {
                 + " reads back in its natural order")
             .formatted(record.name()),
         cause);
+  }
+
+  /**
+   * A stored object as its records' constructors leave it, only to be compared. One that cannot be
+   * read, or only with a fallback, stays as it is.
+   */
+  public byte[] asRead(byte[] stored) {
+    try {
+      T value = decode(stored);
+      return DeepStack.call(
+          () -> {
+            Encoding out = new Encoding(stored.length);
+            out.object(family().of(value), value);
+            return out.fallback == null ? out.toArray() : stored;
+          });
+    } catch (WrongTypeException | IllegalArgumentException unreadable) {
+      return stored;
+    }
+  }
+
+  /** The stored names of the records that this type can write. */
+  public List<String> storedNames() {
+    return family().members().stream()
+        .filter(record -> !record.isFallback())
+        .map(RecordBinding::name)
+        .toList();
   }
 
   /** Encodes a new object. */
