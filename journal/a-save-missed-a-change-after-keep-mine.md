@@ -12,6 +12,6 @@
 
 **Cost.** No format changes: the note is a look-up, with an unknown result, of a key that no entry has. Any change to an accepted candidate clashes. A client of 0.5.0 that saves such an alternative does not make the check.
 
-**Left.** A candidate outside the result still clashes, and a new one that is not cached makes the query unavailable offline. The first needs the query itself in the stored edit. Neither was attempted, and both have tests that are expected to fail.
+**Left.** A candidate outside the result still clashed, which has [since been fixed](a-query-rested-on-all-its-candidates.md). A new one that is not cached makes the query unavailable offline.
 
 **Test.** `QueryCandidatesTest`. The rule for restores, and boxes of integers beyond 2^53, have none.

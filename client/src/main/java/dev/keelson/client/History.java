@@ -175,7 +175,9 @@ public interface History {
    * <p>Indexes and sets are undone by entry, so only a later change of the same key is in the way.
    * A sum loses what the commit added, and keeps later additions, even one that was meant as a
    * correction. The sum records the undo, and refuses a second one unless the first has been
-   * undone. It keeps the newest 1,000 undone commits, and then refuses to undo any older one.
+   * undone. It keeps the newest 1,000 undone commits. For an older addition, the history since then
+   * is searched, and one that was ever undone is refused. So is an undo of an undo that the sum has
+   * forgotten.
    *
    * <p>A program without {@code keelson-objects} cannot undo an addition to a sum.
    *

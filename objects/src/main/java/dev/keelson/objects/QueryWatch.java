@@ -7,6 +7,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
 import dev.keelson.client.internal.txn.Attempt;
+import dev.keelson.client.internal.txn.VersionPoller;
 import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryWatch<T> {
   private static final System.Logger LOG = System.getLogger(QueryWatch.class.getName());
+
+  /**
+   * A query with a default that its index lacks reads a whole table. Past so many objects it is
+   * polled, since it would use up what a client may watch.
+   */
+  private static final int MOST_WATCHED_OF_A_TABLE = 2000;
 
   private record Answer<T>(
       Map<Ref<T>, Long> versions, List<Change<T>> changed, Attempt view, ObjectSet read) {}
@@ -98,13 +105,18 @@ final class QueryWatch<T> {
   /** Runs the query, and watches what it read from its snapshot on, so that no change is missed. */
   private Answer<T> answer() {
     Answer<T> answer = database.read(this::ask);
-    if (answer.read.without(watched).pageCount() > 0) {
+    boolean polls = answer.view.hasReadWholeTable() && answer.read.size() > MOST_WATCHED_OF_A_TABLE;
+    if (polls || answer.read.without(watched).pageCount() > 0) {
       // The old watch ends first, since both together may pass the limit.
       current.get().close();
       watched = ObjectSet.EMPTY;
-      current.set(
-          ((Attempt.Watching) database).watchSince(answer.view, answer.read, this::onChanged));
-      watched = answer.read;
+      if (polls) {
+        current.set(new VersionPoller(database, answer.view, answer.read).start(this::onChanged));
+      } else {
+        current.set(
+            ((Attempt.Watching) database).watchSince(answer.view, answer.read, this::onChanged));
+        watched = answer.read;
+      }
       if (closed) {
         close();
       }

@@ -30,25 +30,52 @@ class IndexBuildHeapTest {
             IntStream.range(0, 300)
                 .forEach(i -> cables.create(tx, new Cable(i + "x".repeat(1000), trays)));
           });
-      String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-      Process tool =
-          new ProcessBuilder(
-                  java,
-                  "-Xmx128m",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  Tool.class.getName(),
-                  database.addresses().getFirst())
-              .redirectErrorStream(true)
-              .start();
-      try {
-        String output = new String(tool.getInputStream().readAllBytes(), UTF_8);
-        assertThat(tool.waitFor()).as(output).isZero();
-      } finally {
-        tool.destroyForcibly();
-      }
+      runInASmallHeap(Tool.class, 128, database);
       assertThat(db.<Long>read(view -> view.root(CABLES).range(view, INDEX, null, null).count()))
           .isEqualTo(300 * 500);
+    }
+  }
+
+  @Test
+  void moreTreesThanFitTheHeapAreChecked() throws Exception {
+    try (TestDatabase database = TestDatabase.start();
+        Keelson db = Keelson.of(database.connect())) {
+      for (int i = 0; i < 20; i++) {
+        db.write(tx -> IntStream.range(0, 100).forEach(_ -> tx.createTable(Cable.class, INDEX)));
+      }
+      runInASmallHeap(Check.class, 48, database);
+    }
+  }
+
+  private static void runInASmallHeap(Class<?> program, int megabytes, TestDatabase database)
+      throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process tool =
+        new ProcessBuilder(
+                java,
+                "-Xmx" + megabytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.getName(),
+                database.addresses().getFirst())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String output = new String(tool.getInputStream().readAllBytes(), UTF_8);
+      assertThat(tool.waitFor()).as(output).isZero();
+    } finally {
+      tool.destroyForcibly();
+    }
+  }
+
+  static final class Check {
+    private Check() {}
+
+    public static void main(String[] addresses) {
+      try (Keelson db = Keelson.connect(addresses[0])) {
+        assertThat(Yard.faults(db)).isEmpty();
+      }
     }
   }
 

@@ -93,6 +93,20 @@ class QueryCandidatesTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aCandidateThatIsListedBesideAChangeOfTheResultIsAcceptedAsItWas(Query query) {
+    try (var session = db.edit()) {
+      storeCount(session, query);
+      Ref<Pipe> candidate = add(OUTSIDE);
+      moveInside(add(OUTSIDE));
+      var listed = session.clashes();
+      moveInside(candidate);
+      listed.forEach(session::keepMine);
+      assertThat(session.clashes()).singleElement().matches(clash -> clash.id() == candidate.id());
+    }
+  }
+
   @Test
   void aMemberThatHasLostItsEntryClashesWhenItTakesTheDefault() {
     Ref<Pipe> member = add(rated(1));
@@ -119,7 +133,6 @@ class QueryCandidatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aCandidateOutsideTheResultIsNoClash() {
     try (var session = db.edit()) {
       storeCount(session, Query.ROUNDED_KEY);

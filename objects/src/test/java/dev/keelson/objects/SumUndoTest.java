@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.UndoRefusedException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,13 +25,45 @@ class SumUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UndoRefusedException.class)
-  void anAdditionIsTakenBackAfterAThousandLaterOnes() {
+  void anAdditionIsTakenBackOnceAfterAThousandLaterOnes() {
+    long forgotten = db.write(tx -> grams.add(tx, 70));
+    db.history().undo(forgotten);
     long first = db.write(tx -> grams.add(tx, 5));
+    List<Long> raced =
+        IntStream.range(0, 20).mapToObj(_ -> db.write(tx -> grams.add(tx, 300))).toList();
     for (int i = 0; i < 1000; i++) {
       db.history().undo(db.write(tx -> grams.add(tx, 1)));
     }
-    db.history().undo(first);
+    long undo = db.history().undo(first);
+    assertThat(List.of(first, forgotten)).noneMatch(commit -> undoes(db, commit));
+    try (Keelson other = Keelson.of(DATABASE.connect())) {
+      ShipModel.spread(grams, db, other);
+      for (long commit : raced) {
+        var theirs = CompletableFuture.supplyAsync(() -> undoes(other, commit));
+        assertThat(undoes(db, commit)).isNotEqualTo(theirs.join());
+      }
+    }
     assertThat(db.<Long>read(grams::get)).isZero();
+    db.history().undo(undo);
+    assertThat(db.<Long>read(grams::get)).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = UndoRefusedException.class)
+  void anUndoIsTakenBackAfterAThousandLaterOnes() {
+    long undo = db.history().undo(db.write(tx -> grams.add(tx, 5)));
+    for (int i = 0; i < 1000; i++) {
+      db.history().undo(db.write(tx -> grams.add(tx, 1)));
+    }
+    db.history().undo(undo);
+    assertThat(db.<Long>read(grams::get)).isEqualTo(5);
+  }
+
+  private static boolean undoes(Keelson client, long commit) {
+    try {
+      return client.history().undo(commit) > 0;
+    } catch (UndoRefusedException refused) {
+      return false;
+    }
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which objects a table, its streams and its followers have. */
 @Timeout(60)
@@ -206,6 +207,17 @@ class TableMembersTest {
     assertThatThrownBy(() -> db.write(tx -> mistaken.add(tx, tx.create(tray))))
         .isInstanceOf(WrongTypeException.class);
     assertThatThrownBy(() -> db.edit().write("add", tx -> mistaken.create(tx, tray, riser)))
+        .isInstanceOf(WrongTypeException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Format 1 does not name the records",
+      withExceptions = AssertionError.class)
+  void aTableOfFormat1TakesNoOtherType() {
+    TableFormatTest.rewriteInFormat1(db, cables.id());
+    Table<Tray> mistaken = Root.ofTable("any", Tray.class).handle(cables.id());
+    assertThatThrownBy(() -> db.write(tx -> mistaken.create(tx, new Tray(riser))))
         .isInstanceOf(WrongTypeException.class);
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.SealFormat;
+import dev.keelson.client.internal.table.UndoCommits;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.txn.Undo;
 import dev.keelson.client.internal.view.BaseView;
@@ -154,7 +155,8 @@ final class ClientHistory implements History {
             changesToUndo(reads, commit, changedBy(record)),
             bookkeepingAt(reads, commit),
             new Alternatives(client.transactions, reads.cache()),
-            later -> new CommitLogReader(reads).record(later).message());
+            later -> new CommitLogReader(reads).record(later).message(),
+            UndoCommits.search(commit, after -> new CommitLogReader(reads).after(after)));
     return client.runner.update(reads.cache(), undo).commitNumber();
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.editing.log.CommittedIndex;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.editing.log.QueryResult;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.Seals;
@@ -127,6 +128,7 @@ final class ClashFinder {
 
   private void check(RecordedEdit edit, EditLog.Prefix earlier) {
     PageMasks stale = new PageMasks();
+    UnchangedQueries queries = new UnchangedQueries(edit, earlier, now);
     long[] versions = edit.objects.versions();
     // A sum clashes as one object, whose version is the newest of its root and its parts.
     Map<Long, Long> sumsOfParts = new HashMap<>();
@@ -136,7 +138,7 @@ final class ClashFinder {
         .sorted()
         .forEach(sum -> partsOf(now, sum).forEach(part -> sumsOfParts.put(part, sum)));
     for (int i = 0; i < versions.length; i += 2) {
-      if (now.committedVersion(versions[i]) > versions[i + 1]) {
+      if (now.committedVersion(versions[i]) > versions[i + 1] && !queries.explain(versions[i])) {
         long id = sumsOfParts.getOrDefault(versions[i], versions[i]);
         if (!stale.contains(id) && (!log.isResolved(edit, id) || isOutdatedBucket(id))) {
           stale.add(id);
@@ -168,7 +170,7 @@ final class ClashFinder {
         (index, use) -> {
           if (use.canClash()
               && (index.equals(RootIndex.ID) || checkStands(edit, index.root(), stale))) {
-            checkEntries(edit, earlier, index, use, stale);
+            checkEntries(edit, earlier, index, use, stale, queries);
           }
         });
     tablesJoinedBy(edit).forEach(table -> checkStands(edit, table, stale));
@@ -209,7 +211,12 @@ final class ClashFinder {
   }
 
   private void checkEntries(
-      RecordedEdit edit, EditLog.Prefix earlier, IndexId index, IndexUse use, PageMasks stale) {
+      RecordedEdit edit,
+      EditLog.Prefix earlier,
+      IndexId index,
+      IndexUse use,
+      PageMasks stale,
+      UnchangedQueries queries) {
     CommittedIndex tree = tree(index);
     // What each key that has changed is taken to have held.
     NavigableMap<Object, Long> changed = new TreeMap<>();
@@ -220,7 +227,9 @@ final class ClashFinder {
                 changed.put(key, id);
               }
             });
-    for (EntryRead read : use.scanned()) {
+    for (int i = 0; i < use.scanned().size(); i++) {
+      EntryRead read = use.scanned().get(i);
+      var scan = new QueryResult.Scan(index.root(), i);
       compare(
           read,
           tree.scan(read.range(), true).entries(),
@@ -229,7 +238,7 @@ final class ClashFinder {
                 id == Entry.NONE
                     && earlier.find(index, key) instanceof UnsavedStructures.KeyState unsaved
                     && unsaved.isCheckedRemoval();
-            if (!wasLeftOut && Grid.matters(read.range(), key)) {
+            if (!wasLeftOut && Grid.matters(read.range(), key) && !queries.explain(scan)) {
               changed.put(key, id);
             }
           });
@@ -246,6 +255,9 @@ final class ClashFinder {
               use.unseen().get(key) instanceof ShownEntries.Sight sight
                   ? sight.asOf()
                   : edit.objects.snapshot();
+          // To resolve the clash is to accept a candidate as it is now.
+          long memberVersion =
+              use.gaveCandidates() ? now.committedVersion(((TableKey) key).member()) : 0;
           var entry = new EditingSession.EntryChange(key, id, leaf.node().idOf(key));
           found.add(
               new Clash(
@@ -254,7 +266,7 @@ final class ClashFinder {
                   index.type(),
                   Optional.of(entry),
                   readAt,
-                  tree.version(leaf.id()),
+                  memberVersion > 0 ? memberVersion : tree.version(leaf.id()),
                   Optional.empty()));
         });
   }

@@ -9,6 +9,8 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.editing.log.IndexUse;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.StoredForms;
@@ -98,7 +100,9 @@ public final class Culprits implements AutoCloseable {
     String type = clash.type();
     long commit = clash.currentVersion();
     Optional<String> author;
-    if (search != null) {
+    if (search != null && isOverCandidate(clash)) {
+      author = authorOf(commit);
+    } else if (search != null) {
       commit = search.found() == 0 ? commit : search.found();
       author = search.found() == 0 ? Optional.empty() : authorOf(commit);
     } else if (type.equals(Clash.UNVERIFIED)) {
@@ -111,6 +115,12 @@ public final class Culprits implements AutoCloseable {
     }
     return new Clash(
         clash.edit(), clash.id(), type, clash.entry(), clash.versionRead(), commit, author);
+  }
+
+  /** Such a clash names the last change of the member, and not of its entry. */
+  private static boolean isOverCandidate(Clash clash) {
+    return IndexUse.gaveCandidates(
+        new IndexId(clash.id(), clash.type()), List.of((RecordedEdit) clash.edit()));
   }
 
   /** The stored type of each of these objects that still exists. */

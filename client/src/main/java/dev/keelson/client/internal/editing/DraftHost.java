@@ -18,6 +18,7 @@ import dev.keelson.client.internal.index.StoredSums;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.client.internal.table.TableQuery;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
@@ -58,6 +59,7 @@ final class DraftHost implements Draft.Host, Structures {
 
   private final List<NestedStructures> nested = new ArrayList<>();
   private final List<QueryScan> queries = new ArrayList<>();
+  private final List<RecordedQuery> withCandidates = new ArrayList<>();
   private final DraftEntries roots;
 
   DraftHost(SessionState state, EditLog earlier, long present, NewIds ids, UnseenEntries unseen) {
@@ -80,6 +82,7 @@ final class DraftHost implements Draft.Host, Structures {
     draft.run(
         tx -> {
           body.accept(tx);
+          withCandidates.forEach(RecordedQuery::onBodyEnded);
           made.add(ids.recorder.finish(draft.writesInOrder(), this::readAgain));
           prepareUpkeep(checksConstraints);
         });
@@ -98,6 +101,7 @@ final class DraftHost implements Draft.Host, Structures {
     Map<IndexId, IndexUse> uses = new LinkedHashMap<>();
     nested.forEach(NestedStructures::endScans);
     queries.forEach(QueryScan::report);
+    withCandidates.forEach(RecordedQuery::report);
     for (DraftEntries entries : indexes.values()) {
       entries.endScans();
       IndexUse use = entries.use;
@@ -148,6 +152,20 @@ final class DraftHost implements Draft.Host, Structures {
         List<DraftEntries> trees = stripes.stream().map(DraftHost.this::entries).toList();
         queries.add(new QueryScan(nodes, trees, unsaved, range, ascending));
         return queries.getLast();
+      }
+
+      @Override
+      public Entries.Scan answer(TableQuery query, TableReader reader) {
+        if (reader.writes().isEmpty()) {
+          return query.run(
+              reader); // A nested read, which sees no edits, rests on all that it reads.
+        }
+        RecordedQuery recorded = new RecordedQuery(DraftHost.this, query, reader);
+        Entries.Scan result = recorded.run();
+        if (recorded.hasCandidates()) {
+          withCandidates.add(recorded);
+        }
+        return result;
       }
 
       @Override

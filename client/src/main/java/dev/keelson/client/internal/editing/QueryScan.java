@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.editing.log.EntryRead;
+import dev.keelson.client.internal.editing.log.QueryResult;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.KeyRange;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * see {@code Grid.matters}.
  */
 final class QueryScan implements Entries.Scan {
+  /** Where {@link #report} has recorded it. */
+  final List<QueryResult.Scan> reported = new ArrayList<>();
+
   private final Map<DraftEntries, List<Entry>> fetched = new LinkedHashMap<>();
   private final BaseView nodes;
   private final Entries.Scan union;
@@ -78,6 +82,7 @@ final class QueryScan implements Entries.Scan {
                 .stream()
                     .filter(entry -> read.contains(entry.key()))
                     .forEach(entry -> found.add(entry.key(), entry.id()));
+            reported.add(new QueryResult.Scan(stripe.index.root(), stripe.use.scanned().size()));
             stripe.use.scanned().add(new EntryRead(read, found.build()));
             stripe.count(EntryRead.READ_BYTES);
           });

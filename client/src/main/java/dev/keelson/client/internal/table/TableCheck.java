@@ -210,7 +210,7 @@ public final class TableCheck {
     }
   }
 
-  private static long digest(TableKey key, long member) {
+  static long digest(TableKey key, long member) {
     long hash = member;
     for (byte next : key.bytes()) {
       hash = (hash + next + 1) * 0xD6E8FEB86659FD93L;

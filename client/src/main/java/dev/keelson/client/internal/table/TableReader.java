@@ -74,6 +74,11 @@ public record TableReader(
       return this;
     }
 
+    /** Lets a view see a query as a whole. */
+    default Entries.Scan answer(TableQuery query, TableReader reader) {
+      return query.run(reader);
+    }
+
     static Scanner of(Function<IndexId, Entries> trees) {
       return (stripes, candidates, range, ascending) -> {
         List<Entries.Scan> sources = new ArrayList<>();
@@ -95,6 +100,11 @@ public record TableReader(
     TableDefinition definitionFor(long table, IndexSpec spec);
   }
 
+  /** A view that is told when a query must go through a whole table. */
+  public interface Scanning {
+    void onWholeTableRead();
+  }
+
   public static TableReader of(View view) {
     return view instanceof Holder holder
         ? holder.tables()
@@ -107,7 +117,15 @@ public record TableReader(
 
   /** See {@link Scanner#ofCandidates}. */
   TableReader ofCandidates() {
-    return new TableReader(members, internals, trees.ofCandidates(), isWritten, writes, knownKeys);
+    return with(members, trees.ofCandidates());
+  }
+
+  public TableReader with(Values values, Scanner scanner) {
+    return new TableReader(values, internals, scanner, isWritten, writes, knownKeys);
+  }
+
+  private Entries.Scan answer(long table, IndexSpec spec, TableQuery.Condition condition) {
+    return trees.answer(new TableQuery(table, spec, condition), this);
   }
 
   /** Tells of each member of a table. */
@@ -120,6 +138,9 @@ public record TableReader(
 
   /** Fetches the members that have no entry in an index, or given null all, and tells of each. */
   void forEachMemberNotIn(long table, @Nullable StoredIndex index, LongConsumer told) {
+    if (internals instanceof Scanning view) {
+      view.onWholeTableRead();
+    }
     PageMasks rest = new PageMasks();
     forEachMember(table, rest::add);
     if (index != null) {
@@ -142,7 +163,7 @@ public record TableReader(
   public Entries.Scan startingWith(long table, IndexSpec spec, List<Object> values) {
     return values.isEmpty()
         ? range(table, spec, null, null, true)
-        : KeyQuery.startingWith(this, table, ready(table, spec), spec, spec.keyOf(values));
+        : answer(table, spec, new TableQuery.Prefix(spec.keyOf(values)));
   }
 
   Entries.Scan startingWith(long table, StoredIndex index, TableKey values) {
@@ -162,14 +183,11 @@ public record TableReader(
       @Nullable List<Object> from,
       @Nullable List<Object> to,
       boolean ascending) {
-    return KeyQuery.between(
-        this,
+    return answer(
         table,
-        ready(table, spec),
         spec,
-        from == null ? null : spec.keyOf(from),
-        to == null ? null : spec.keyOf(to),
-        ascending);
+        new TableQuery.Range(
+            from == null ? null : spec.keyOf(from), to == null ? null : spec.keyOf(to), ascending));
   }
 
   TableForms.Fields fieldsOf(long member) {
@@ -195,7 +213,7 @@ public record TableReader(
 
   /** The entries whose boxes meet the one with these {@linkplain Grid#box corners}. */
   public Entries.Scan meeting(long table, IndexSpec spec, List<? extends Number> numbers) {
-    return new BoxQuery(this, table, ready(table, spec), spec, numbers).scan();
+    return answer(table, spec, new TableQuery.Box(numbers));
   }
 
   /** See {@link ByIndex}. */
@@ -205,7 +223,7 @@ public record TableReader(
         : TableDefinition.read(internals, table);
   }
 
-  private StoredIndex ready(long table, IndexSpec spec) {
+  StoredIndex ready(long table, IndexSpec spec) {
     TableDefinition definition = definitionFor(table, spec);
     if (definition.serving(spec).orElse(null) instanceof StoredIndex index) {
       return index;

@@ -1,7 +1,12 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.Commit;
 import dev.keelson.client.Database;
 import dev.keelson.client.SnapshotTooOldException;
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Recognises the commits of undos. Release 0.5.0 lets one put the journal of a finished import or
@@ -12,6 +17,21 @@ public final class UndoCommits {
   public static final String MESSAGE = "Undo commit ";
 
   private UndoCommits() {}
+
+  /** Tells whether the history has an undo of a commit. Each call goes on where the last ended. */
+  public static BooleanSupplier search(long commit, LongFunction<Stream<Commit>> commitsAfter) {
+    long[] searched = {commit};
+    return () -> {
+      for (Iterator<Commit> later = commitsAfter.apply(searched[0]).iterator(); later.hasNext(); ) {
+        Commit next = later.next();
+        if (next.message().equals(MESSAGE + commit)) {
+          return true;
+        }
+        searched[0] = next.number();
+      }
+      return false;
+    };
+  }
 
   /** False for a commit that has left the history. */
   public static boolean includes(Database database, long commit) {

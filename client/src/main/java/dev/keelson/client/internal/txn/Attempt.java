@@ -11,6 +11,7 @@ import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.table.Job;
+import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.view.Fetcher;
 import dev.keelson.client.internal.view.OnlineView;
 import dev.keelson.protocol.Ids;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * for any other. So the check depends on no record of changes, and eviction, a gap or an hour's
  * pause cannot make it miss one (I5, I6).
  */
-public class Attempt extends OnlineView implements Job.InHistory {
+public class Attempt extends OnlineView implements Job.InHistory, TableReader.Scanning {
   /** A connection that can watch objects from the snapshot of an attempt that has ended. */
   public interface Watching {
     Watch watchSince(Attempt ended, ObjectSet objects, Runnable onChanged);
@@ -51,6 +52,8 @@ public class Attempt extends OnlineView implements Job.InHistory {
   private static final int MAX_CONFLICTS = 4096;
 
   final PageMasks reads = cache.takeReadSet();
+
+  private boolean hasReadWholeTable;
 
   /** Its call's place among those that run, if it has one of its own. */
   ConcurrencyLimiter.@Nullable Permit permit;
@@ -272,6 +275,15 @@ public class Attempt extends OnlineView implements Job.InHistory {
   @Override
   public final Cache history() {
     return cache;
+  }
+
+  @Override
+  public final void onWholeTableRead() {
+    hasReadWholeTable = true;
+  }
+
+  public final boolean hasReadWholeTable() {
+    return hasReadWholeTable;
   }
 
   public final boolean isInHistoryOf(Attempt other) {

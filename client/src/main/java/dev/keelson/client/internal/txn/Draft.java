@@ -112,6 +112,11 @@ public final class Draft extends Tx {
 
   private boolean readsUnseen;
 
+  /** The committed objects that only {@link #readCandidate} has read. */
+  private final PageMasks onlyCandidates = new PageMasks();
+
+  private boolean readsCandidate;
+
   private long newestRead;
 
   public Draft(Transactions shared, Cache cache, long present, Host host) {
@@ -152,6 +157,26 @@ public final class Draft extends Tx {
    */
   public boolean wasReadByBody(long id) {
     return readByBody.contains(id);
+  }
+
+  /** Reads a member only for a query to decide whether it is in the result. */
+  public byte @Nullable [] readCandidate(TableReader.Values members, long id) {
+    long outer = viewLock.acquire();
+    try {
+      if (!hasRead(id) && !readApart.containsKey(id) && host.unsaved(id) == null) {
+        onlyCandidates.add(id);
+      }
+      readsCandidate = true;
+      return members.get(id);
+    } finally {
+      readsCandidate = false;
+      viewLock.holder = outer;
+    }
+  }
+
+  /** Whether the body, which has ended, used an object in no other way. */
+  public boolean isOnlyCandidate(long id) {
+    return onlyCandidates.contains(id) && !hasWritten(id);
   }
 
   /** Runs the body, and ends the reading. */
@@ -481,8 +506,11 @@ public final class Draft extends Tx {
     }
   }
 
-  /** A node that is read as an object counts like any other. */
+  /** A node or a candidate that is read as an object counts like any other. */
   private void restOnNode(long id) {
+    if (!readsCandidate) {
+      onlyCandidates.remove(id);
+    }
     if (!nodes.isEmpty() && nodes.remove(id) instanceof Long version) {
       versions.add(id).add(version);
     }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a commit did to the objects of one sum, and how an {@link Undo} takes that back. */
@@ -62,11 +63,21 @@ final class SumChange {
 
   /**
    * Takes back what the commit added, and leaves later additions. No value shows whether that has
-   * been done before, so the sum keeps a note of it.
+   * been done before, so the sum keeps a note of it. Where the notes cannot tell, the history does.
    */
-  void revertAddition(Tx tx, long commit) {
+  void revertAddition(Tx tx, long commit, BooleanSupplier wasEverUndone) {
     StoredSums sums = new StoredSums(tx);
-    sums.setUndone(id, notesAfterUndo(sums.load(id).undone(), commit));
+    List<Long> notes = sums.load(id).undone();
+    // A note that is older than its commit came with an import.
+    boolean notesTell = commit > horizon(notes) && !notesBefore().contains(commit);
+    if (notesTell || !notesBefore().equals(notesAfter())) {
+      sums.setUndone(id, notesAfterUndo(notes, commit));
+    } else {
+      checkNeverUndone(commit, wasEverUndone);
+      // Any undo that the second, short search misses changes the total, and so conflicts.
+      long unused = sums.total(id);
+      checkNeverUndone(commit, wasEverUndone);
+    }
     long added = added();
     if (added == Long.MIN_VALUE) { // Its opposite is one more than a long holds.
       sums.add(id, 1);
@@ -75,10 +86,24 @@ final class SumChange {
     sums.add(id, -added);
   }
 
+  private void checkNeverUndone(long commit, BooleanSupplier wasEverUndone) {
+    if (wasEverUndone.getAsBoolean()) {
+      throw refusal(commit, "has had this change undone already");
+    }
+  }
+
+  private List<Long> notesBefore() {
+    return decode(root == null ? null : root.before()).undone();
+  }
+
+  private List<Long> notesAfter() {
+    return decode(root == null ? null : root.after()).undone();
+  }
+
   /** If the commit is an undo itself, its own notes are reversed too. */
   private List<Long> notesAfterUndo(List<Long> now, long commit) {
-    List<Long> before = decode(root == null ? null : root.before()).undone();
-    List<Long> after = decode(root == null ? null : root.after()).undone();
+    List<Long> before = notesBefore();
+    List<Long> after = notesAfter();
     TreeSet<Long> toNote = new TreeSet<>(before);
     after.forEach(toNote::remove);
     toNote.remove(horizon(before));

@@ -656,6 +656,10 @@ public sealed class Tx extends Attempt
     return changing(() -> writes.ids().contains(id));
   }
 
+  public final boolean hasCreated(long id) {
+    return changing(() -> created.contains(id));
+  }
+
   public final List<MemberWrites> memberWrites() {
     return changing(() -> tableWrites == null ? List.of() : List.of(tableWrites.members));
   }

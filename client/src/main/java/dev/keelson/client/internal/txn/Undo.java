@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class Undo implements Function<Tx, Boolean> {
   private record RootChange(String name, @Nullable Long before, @Nullable Long after) {}
 
   private final long commit;
+  private final BooleanSupplier wasEverUndone;
   private final long[] ids;
   private final List<RootChange> roots = new ArrayList<>();
   private final TableChanges tables;
@@ -69,8 +71,11 @@ public final class Undo implements Function<Tx, Boolean> {
   /**
    * @param changes also those to the objects that hold the roots. Each has a {@link #fingerprint}
    *     in place of its later value.
+   * @param wasEverUndone searches the history, up to the present, for an undo of the commit
    */
-  public Undo(long commit, String message, List<History.Change> changes) {
+  public Undo(
+      long commit, String message, List<History.Change> changes, BooleanSupplier wasEverUndone) {
+    this.wasEverUndone = wasEverUndone;
     this.commit = commit;
     wasUndo = message.startsWith(UndoCommits.MESSAGE);
     List<History.Change> nodes = new ArrayList<>();
@@ -208,7 +213,7 @@ public final class Undo implements Function<Tx, Boolean> {
     if (isRefused()) {
       throw new UndoRefusedException(commit, changedObjects, changedRoots, changedEntries);
     }
-    additions.forEach(sum -> sum.revertAddition(tx, commit));
+    additions.forEach(sum -> sum.revertAddition(tx, commit, wasEverUndone));
     try {
       tx.keepTables(true);
     } catch (ConstraintException e) {

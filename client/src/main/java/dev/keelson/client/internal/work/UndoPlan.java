@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
@@ -43,12 +44,13 @@ public final class UndoPlan {
       List<Change> changes,
       Bookkeeping books,
       Alternatives all,
-      LongFunction<String> messages) {
+      LongFunction<String> messages,
+      BooleanSupplier wasEverUndone) {
     for (Change change : changes) {
       if (books.loadRecordedIn(change.id()) instanceof String load) {
         List<Change> buckets =
             changes.stream().filter(each -> !BaseView.isObject(each.id())).toList();
-        Undo roots = new Undo(commit, message, buckets);
+        Undo roots = new Undo(commit, message, buckets, wasEverUndone);
         if (roots.wasUndo() || !roots.changesRoots()) {
           throw stepOf(load, commit, change.id());
         }
@@ -56,7 +58,12 @@ public final class UndoPlan {
       }
     }
     Map<String, Long> returning = new TreeMap<>();
-    Undo undo = new Undo(commit, message, withWholeAlternatives(commit, changes, books, returning));
+    Undo undo =
+        new Undo(
+            commit,
+            message,
+            withWholeAlternatives(commit, changes, books, returning),
+            wasEverUndone);
     undo.written()
         .forEach(
             id -> {

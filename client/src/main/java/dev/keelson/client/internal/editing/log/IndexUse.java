@@ -3,6 +3,8 @@ package dev.keelson.client.internal.editing.log;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.protocol.Input;
+import dev.keelson.protocol.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +66,26 @@ public record IndexUse(
   public static boolean gaveCandidates(IndexId index, List<RecordedEdit> edits) {
     return edits.stream()
         .anyMatch(edit -> edit.indexes.get(index) instanceof IndexUse use && use.gaveCandidates());
+  }
+
+  /** Keeps it in {@link #looked}, as a key that begins with {@link #CANDIDATES}. */
+  public void noteResult(QueryResult result) {
+    Output out = new Output();
+    out.append(CANDIDATES.bytes(), 0, CANDIDATES.bytes().length);
+    result.write(out);
+    looked.put(new TableKey(out.toArray()), EntryRead.UNKNOWN);
+  }
+
+  /** Those of the queries whose first scan was of this tree. */
+  public List<QueryResult> results() {
+    int start = CANDIDATES.bytes().length;
+    return !gaveCandidates()
+        ? List.of()
+        : looked.tailMap(CANDIDATES, false).keySet().stream()
+            .map(key -> ((TableKey) key).bytes())
+            .takeWhile(key -> key[0] == CANDIDATES.bytes()[0])
+            .map(key -> QueryResult.read(Input.ofOwn(key, start, key.length - start)))
+            .toList();
   }
 
   /** False if it only notes the leaves that the upkeep of a table will change. */
