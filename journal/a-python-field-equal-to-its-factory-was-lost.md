@@ -10,4 +10,6 @@
 
 **Cost.** Once such a class has written an object, an older class without `UnknownFields` is refused a change of it. That is a refusal, where the other choice loses a value silently.
 
+**Since then** only the program's own values are stored, because this rule [broke a promise](a-default-was-stored-though-nobody-set-it.md).
+
 **Test.** `test_an_object_keeps_a_value_that_its_factory_also_gives`, which failed before the fix.

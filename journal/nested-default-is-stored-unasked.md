@@ -8,7 +8,7 @@
 
 **Fix.** A default stays absent if every stored record lacks it that the written one may replace. A field or a map's key says which that is. In a collection an unchanged element answers to its equal, and any other to those that are gone, or to all if none is. Where they disagree the default is stored, since that is the value which the program gave. Unlike the merge of 0.4.0, this moves no stored value between records. The code is `NestedAbsences` and `_replacement.py`.
 
-**Taken back for collections.** That pairing was a guess, and it [did move a stored field](stored-nested-field-moves-to-a-neighbour.md) and [lose a new one](new-element-loses-its-factory-value.md). A new or changed element now stores its defaults, so that part of this bug is open.
+**Taken back for collections.** That pairing was a guess, and it [did move a stored field](stored-nested-field-moves-to-a-neighbour.md) and [lose a new one](new-element-loses-its-factory-value.md). [A narrower rule](a-default-was-stored-though-nobody-set-it.md) came later.
 
 **Left as it is.** A Python default reads in place of an absent field: declaring one asks for that, as `@MayBeAbsent` does. Any object with a `@Fallback` record's fields reads as that record, because an object does not name its interface. It cannot be changed that way. A nested record that is copied into a new object stores its defaults.
 

@@ -98,6 +98,7 @@ def read_object(ref: Ref[Any], stored: Json, made: Made | None = None) -> Any:
     try:
         if "value" not in stored:
             raise WrongTypeError(stored["why"])
-        return objects_of(ref.target).read_object(stored["type"], stored["value"], Reading(made))
+        reading = Reading(ref, stored["value"], made)
+        return objects_of(ref.target).read_object(stored["type"], stored["value"], reading)
     except WrongTypeError as error:
         raise WrongTypeError(f"Cannot read object {ref.id}: {error}") from None

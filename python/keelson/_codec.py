@@ -1,42 +1,70 @@
 """What turns the bridge's JSON into values of one declared type, and back."""
 
-import copy
 import reprlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
+from functools import cached_property
 from typing import Any
 
 from ._errors import WrongTypeError
+from ._identity import IdentityTable, distinct_copy
 
 Json = Any
 
 Made = dict[tuple[int, int], object]
 """What default factories have given, by the id of each and the number of its call."""
 
+FROM_FACTORIES: IdentityTable[Hashable] = IdentityTable()
+"""The values that reads took from factories, each with its object's id and its description."""
+
+WITH_DEFAULTS: IdentityTable[tuple[int, int]] = IdentityTable()
+"""The nested records that lacked a field, each with its `Reading.origin` and its number there."""
+
 
 class Reading:
     """One decoding of stored JSON."""
 
-    def __init__(self, made: Made | None = None) -> None:
-        """Decodings of one value as one class that share `made` get equal values from factories."""
+    def __init__(self, ref: Any = None, whole: Json = None, made: Made | None = None) -> None:
+        """Is given an object's `Ref` and fields, unless nobody will see what it decodes.
+
+        Decodings of one value as one class that share `made` get equal values from factories.
+        """
         self.losses: list[str] = []
         """What the decoded value does not hold of the stored one, in words."""
-        self._made = made
+        self._ref = ref
+        self._id: int | None = None if ref is None else ref.id
+        self._whole = whole
+        self._made = {} if made is None else made
         self._calls: dict[int, int] = {}
+        self._lacking: list[Json] = []
+        """The stored fields of the nested records that lack one, in the order of decoding."""
 
-    def make_default(self, factory: Callable[[], object]) -> object:
-        if self._made is None or factory in (list, set, dict, tuple, frozenset):
+    @cached_property
+    def origin(self) -> int:
+        """Equal for readings of one stored value as one class."""
+        return hash((self._ref.target, repr(self._whole)))
+
+    def make_default(
+        self, factory: Callable[[], object], describe: Callable[[object], Hashable]
+    ) -> object:
+        if self._id is None or factory in (list, set, dict, tuple, frozenset):
             return factory()
         self._calls[id(factory)] = count = self._calls.get(id(factory), 0) + 1
         if (call := (id(factory), count)) not in self._made:
             self._made[call] = factory()
         try:
-            return copy.deepcopy(self._made[call])
+            value = distinct_copy(self._made[call])
         except TypeError:
             return factory()
+        if value is not self._made[call]:
+            FROM_FACTORIES.add(value, (self._id, describe(value)))
+        return value
 
-    def note_record(self, record: object, stored: Json) -> None:
+    def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
         """Is told of each dataclass instance, and of the fields that it was made from."""
+        if lacks_field and self._id is not None and stored is not self._whole:
+            WITH_DEFAULTS.add(record, (self.origin, len(self._lacking)))
+            self._lacking.append(stored)
 
 
 class Codec(ABC):

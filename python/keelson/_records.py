@@ -4,7 +4,7 @@ import dataclasses
 import json
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NamedTuple, get_type_hints
 
 from ._codec import Codec, Json, Reading, escape, fields_of, unescape, unwritable
@@ -106,10 +106,12 @@ class RecordCodec(Codec):
         losses = reading.losses
         earlier_losses = len(losses)
         values = {}
+        lacks_field = False
         for key, (name, codec) in self._fields.items():
             try:
                 if key not in stored:
-                    values[name] = self._default(name, codec, reading)
+                    values[name] = self._default(key, reading)
+                    lacks_field = True
                 elif type(found := stored[key]) is codec.plain:
                     values[name] = found
                 else:
@@ -123,18 +125,22 @@ class RecordCodec(Codec):
             if not hasattr(record, "__dict__"):
                 raise WrongTypeError(f"{losses[-1]}, and a class with slots must read all")
             vars(record)[_LOSS] = losses[-1]
-        reading.note_record(record, stored)
+        reading.note_record(record, stored, lacks_field=lacks_field)
         return record
 
     def is_default(self, key: str, encoded: Json) -> bool:
         """Whether this is what the constructor is given if the field is not stored."""
-        name, codec = self._fields[key]
+        return self.describe(key, self._default(key, Reading())) == (self, key, content(encoded))
+
+    def describe(self, key: str, value: object) -> Hashable:
+        """A field, with the content of a value for it."""
         try:
-            return content(_encode_field(codec, self._default(name, codec, Reading()))) == content(
-                encoded
-            )
-        except TypeError:
-            return False  # The default is a placeholder, which the constructor replaces.
+            return self, key, content(_encode_field(self._fields[key].codec, value))
+        except (TypeError, ValueError, WrongTypeError):
+            return None  # It is a placeholder, which the constructor replaces.
+
+    def value_in(self, record: object, key: str) -> object:
+        return getattr(record, self._fields[key].name)
 
     def default_may_vary(self, key: str) -> bool:
         """Whether a factory makes the default, unless it makes an empty collection."""
@@ -150,12 +156,13 @@ class RecordCodec(Codec):
         """Whether this reads as `None`, as both a null and an empty number can."""
         return isinstance(self._fields[key].codec, OptionalCodec) and encoded in (None, EMPTY)
 
-    def _default(self, name: str, codec: Codec, reading: Reading) -> Any:
+    def _default(self, key: str, reading: Reading) -> Any:
+        name, codec = self._fields[key]
         declared = self._declared[name]
         if declared.default is not dataclasses.MISSING:
             return declared.default
         if declared.default_factory is not dataclasses.MISSING:
-            return reading.make_default(declared.default_factory)
+            return reading.make_default(declared.default_factory, partial(self.describe, key))
         if isinstance(codec, OptionalCodec):
             return None
         raise WrongTypeError("the stored object has no such field. Give it a default")

@@ -1,17 +1,19 @@
 """Judges a write against the stored object that it replaces, at every depth.
 
-Only the two values count. Where the program got the new one, or any part of it, does not.
 Java has the same rules in `NestedAbsences` and `Carriers`.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from typing import NamedTuple
+from functools import cached_property
+from typing import Any, NamedTuple
 
-from ._codec import Json, Made, Reading, marked, unescape
-from ._containers import TextMap, TextPairs, as_pairs
+from ._binding import objects_of
+from ._codec import FROM_FACTORIES, WITH_DEFAULTS, Json, Made, Reading, marked, unescape
+from ._containers import EMPTY, TextMap, TextPairs, as_pairs
 from ._errors import WrongTypeError
-from ._records import Documents, Family, Fields, content
+from ._handles import Ref
+from ._records import Fields, content
 
 _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 """New and old values that have something in common."""
@@ -20,25 +22,29 @@ _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 class Original(Reading):
     """A stored object, and what the program's class makes of it."""
 
-    def __init__(self, objects: Family | Documents, name: str, stored: Json, made: Made) -> None:
-        super().__init__(made)
-        self._stored = stored
+    def __init__(self, ref: Ref[Any], stored: Json, made: Made) -> None:
+        super().__init__(ref, stored["value"], made)
+        objects = objects_of(ref.target)
+        self._was_handed_out = bool(made)
         self._sources: dict[int, tuple[object, Json]] = {}
-        self._seen = objects.encode_object(objects.read_object(name, stored, self))[1]
+        self._seen = objects.encode_object(objects.read_object(stored["type"], self._whole, self))[
+            1
+        ]
         self._trace_copies()
 
-    def note_record(self, record: object, stored: Json) -> None:
+    def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
+        super().note_record(record, stored, lacks_field=lacks_field)
         self._sources[id(record)] = record, stored  # Holding the record keeps its id taken.
 
     def fit(self, successor: dict[str, Json]) -> None:
         """Takes out the defaults that nobody stored, or refuses to drop unknown fields."""
         if isinstance(successor, Fields):
             _check_unknown_fields(successor, self._seen)
-            for record, seen in list(_counterparts(successor, self._seen)):
-                _keep_blanks(record, seen, self._source(seen), is_nested=record is not successor)
+            for record, sources in list(self._with_sources(successor)):
+                self._keep_blanks(record, sources)
             _keep_pairs([successor], [self._seen])
         # In the stored order, which keeps the difference that travels to other caches small.
-        for key in {**self._stored, **successor}:
+        for key in {**self._whole, **successor}:
             if key in successor:
                 successor[key] = successor.pop(key)
 
@@ -52,6 +58,91 @@ class Original(Reading):
                 elif all(record.codec.is_none(key, each[key]) for each in (record, source)):
                     record[key] = source[key]
         return self._seen
+
+    def _with_sources(self, successor: Fields) -> Iterator[tuple[Fields, list[Json]]]:
+        """Each written record that may be a stored one, with the fields of all that it may be."""
+        pairs = self._certain_pairs(successor)
+        replaced = {id(new): [self._source(old)] for new, old in pairs}
+        paired = {id(each) for pair in pairs for each in pair}
+        for came, went in _grouped(
+            _by_path(successor, paired), _by_path(self._seen, paired)
+        ).values():
+            if len(came) <= len(went):  # Otherwise some are certainly new.
+                replaced.update(dict.fromkeys(map(id, came), self._distinct_sources(went)))
+        kept = {id(each) for pair in pairs if len(set(map(content, pair))) == 1 for each in pair}
+        left = ((content(old), old) for old in _records(self._seen) if id(old) not in kept)
+        moved = {key: self._distinct_sources(old) for key, (_, old) in _grouped([], left).items()}
+        for record in _records(successor):
+            if id(record) in kept:
+                yield record, replaced[id(record)]
+            elif id(record) in replaced:
+                yield record, replaced[id(record)] + moved.get(content(record), [])
+
+    def _certain_pairs(self, successor: Fields) -> list[tuple[Fields, Fields]]:
+        """Written and stored records. An instance that is passed on overrules places and values."""
+        by_source = {id(self._source(old)): old for old in _records(self._seen)}
+        known = [
+            (new, by_source[id(self._read_from(new))])
+            for new in _records(successor)
+            if new is not successor and id(self._read_from(new)) in by_source
+        ]
+        taken = {id(each) for pair in known for each in pair}
+        others = _counterparts(successor, self._seen)
+        return known + [pair for pair in others if taken.isdisjoint(map(id, pair))]
+
+    def _distinct_sources(self, records: list[Fields]) -> list[Json]:
+        """Their stored fields, but only once for those that have the same blanks."""
+        by_blanks = {
+            frozenset((key, value is None, value == EMPTY) for key, value in source.items()): source
+            for source in map(self._source, records)
+        }
+        return list(by_blanks.values())
+
+    def _read_from(self, record: Fields) -> Json:
+        """Its stored fields, if this very instance was read from this stored value."""
+        note = WITH_DEFAULTS.find(record.record)
+        return self._lacking[note[1]] if note and note[0] == self.origin else None
+
+    def _keep_blanks(self, record: Fields, sources: list[Json]) -> None:
+        """A default stays absent, and a `None` keeps its form, if all the sources have it so."""
+        codec = record.codec
+        for key in codec.keys:
+            stored = [source[key] for source in sources if key in source]
+            if not stored:
+                if self._is_filled_in(record, key):
+                    del record[key]
+            elif codec.is_none(key, record[key]) and all(codec.is_none(key, it) for it in stored):
+                record[key] = record[key] if record[key] in stored else stored[0]
+
+    def _is_filled_in(self, record: Fields, key: str) -> bool:
+        """Whether a field holds what a read gave for it, and not a value of the program's own.
+
+        It is not enough to equal what a factory gives, since the next reader's may differ.
+        """
+        codec = record.codec
+        if not codec.default_may_vary(key):
+            return codec.is_default(key, record[key])
+        if self._is_from_factory(record, key):
+            return True
+        seen = self._defaults.get((codec, key, content(record[key])))
+        if seen is None or not (self._was_handed_out or self._read_from(record) is not None):
+            return False
+        # An equal value will do if identity cannot tell, or the factory does not repeat itself.
+        return not (self._is_from_factory(seen, key) and codec.is_default(key, record[key]))
+
+    def _is_from_factory(self, record: Fields, key: str) -> bool:
+        note = FROM_FACTORIES.find(record.codec.value_in(record.record, key))
+        return note == (self._id, (record.codec, key, content(record[key])))
+
+    @cached_property
+    def _defaults(self) -> dict[Hashable, Fields]:
+        """The records that lack a field, by that field and what this transaction reads for it."""
+        return {
+            (seen.codec, key, content(seen[key])): seen
+            for seen in _records(self._seen)
+            for key in seen.codec.keys
+            if key not in self._source(seen)
+        }
 
     def _source(self, seen: Fields) -> Json:
         """The stored fields of a record. One that a constructor made has only its own."""
@@ -109,23 +200,6 @@ def _unchanged(new: list[Json], old: list[Json], *, is_set: bool) -> Iterator[tu
             for now, was in zip(after, before, strict=True):
                 if now == was or is_set or not (gains and loses):
                     yield new[now], old[was]
-
-
-def _keep_blanks(record: Fields, seen: Fields, source: Json, *, is_nested: bool) -> None:
-    """A default stays absent, and a `None` keeps its form, if the source has it so.
-
-    Another reader's factory may give another value, such as a date. So a value that a factory
-    also gives is stored, except in a nested record that is unchanged.
-    """
-    codec = record.codec
-    absent = [key for key in codec.keys if key not in source]
-    is_written = not is_nested or (bool(absent) and content(record) != content(seen))
-    for key in codec.keys:
-        if key in source:
-            if codec.is_none(key, source[key]) and codec.is_none(key, record[key]):
-                record[key] = source[key]
-        elif not is_written if codec.default_may_vary(key) else codec.is_default(key, record[key]):
-            del record[key]
 
 
 def _keep_pairs(new: list[Json], old: list[Json]) -> None:
@@ -275,6 +349,16 @@ def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
             pending += _parts([value])
         else:
             pending += (((place, key), part) for key, part in _parts([value]))
+
+
+def _by_path(value: Json, skipped: set[int]) -> Iterator[tuple[Hashable, Fields]]:
+    """The records but those with these ids, by their class and the fields that lead to them."""
+    pending: list[tuple[tuple[Hashable, ...], Json]] = [((), value)]
+    while pending:
+        path, value = pending.pop()
+        if isinstance(value, Fields) and id(value) not in skipped:
+            yield (path, value.codec), value
+        pending += (((*path, place), part) for place, part in _by_field([value]))
 
 
 def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:

@@ -189,12 +189,7 @@ class Transaction(View):
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
-            original = Original(
-                objects_of(ref.target),
-                stored["type"],
-                stored["value"],
-                self._made.get((ref.id, ref.target), {}),
-            )
+            original = Original(ref, stored, self._made.get((ref.id, ref.target), {}))
             if successor is not None:
                 original.fit(successor)
             return original.as_read()

@@ -113,8 +113,8 @@ class DefaultsTest(unittest.TestCase):
         survey = self.store(Survey, result="failed")
         self.db.read(lambda view: view.get(survey))
         user = "bob"
-        self.db.write(lambda tx: tx.modify(survey, lambda old: replace(old, result="passed")))
-        self.assertEqual(self.stored(survey)["by"], "bob")
+        new = self.db.update(lambda tx: tx.modify(survey, lambda s: replace(s, result="passed")))
+        self.assertEqual((new.by, self.stored(survey)), ("bob", {"result": "passed"}))
 
     def test_a_stored_field_stays_when_its_record_comes_to_equal_a_neighbours(self):
         inlet = {"name": "inlet", "flange": {"bore": 50, "rating": 16}}

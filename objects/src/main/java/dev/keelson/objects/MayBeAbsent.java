@@ -10,9 +10,9 @@ import java.lang.annotation.Target;
  * collection, or else null. Without the mark they are refused, unless the field is an {@code
  * Optional}.
  *
- * <p>The field stays absent for as long as it is written as its default. In a nested record, it
- * does so under the same field or key, and in an unchanged element of a collection. A new or
- * changed element stores every field.
+ * <p>The field stays absent for as long as it is written as its default. That holds in nested
+ * records too. But a rebuilt element stores it if the element may be new, or may replace one that
+ * has the field.
  *
  * <p>To store the default, use {@link ObjectTransaction#forcePut}. Whatever a constructor changes,
  * such as supplying another default, counts as an edit and is stored.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,42 @@ class AbsentFieldsTest extends SharedObjects {
     assertRefused(tx -> tx.put(route, moved), "field points", "no field z");
     modify(route.as(MarkedRoute.class), same -> same);
     assertThat(json(route)).isEqualTo("{'points':[{'x':1},{'x':2,'z':0}]}");
+  }
+
+  record Mark(float x, @MayBeAbsent int z) {}
+
+  record Plate(List<Mark> marks, Map<String, Mark> named) {}
+
+  @Test
+  void aRecordThatIsPassedOnKeepsItsOwnFieldsWhereverItMoves() {
+    Ref<Plate> plate =
+        imported(
+            Plate.class,
+            "{'marks':[{'x':0.1,'z':0},{'x':0.1},{'x':0.3},{'x':0.4,'z':1}],'named':{}}");
+    modify(
+        plate,
+        p ->
+            new Plate(
+                List.of(p.marks().get(1), new Mark(9, 0), p.marks().get(0)),
+                Map.of("a", p.marks().get(2))));
+    assertThat(json(plate))
+        .isEqualTo("{'marks':[{'x':0.1},{'x':9.0,'z':0},{'x':0.1,'z':0}],'named':{'a':{'x':0.3}}}");
+  }
+
+  @Test
+  void equalRecordsThatChangePlacesKeepTheirOwnFields() {
+    Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':0.5,'z':0},{'x':0.5}],'named':{}}");
+    modify(plate, p -> new Plate(p.marks().reversed(), p.named()));
+    assertThat(json(plate)).isEqualTo("{'marks':[{'x':0.5},{'x':0.5,'z':0}],'named':{}}");
+  }
+
+  @Test
+  void aRecordFromAnEarlierVersionRemovesNoStoredField() {
+    Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':0.5}],'named':{}}");
+    Plate earlier = read(plate);
+    db.write(tx -> tx.forcePut(plate, earlier));
+    db.write(tx -> tx.put(plate, earlier));
+    assertThat(json(plate)).isEqualTo("{'marks':[{'x':0.5,'z':0}],'named':{}}");
   }
 
   @Test

@@ -18,6 +18,7 @@ final class Decoding extends CborInput {
   int entriesLeft;
   int @Nullable [] places;
   boolean hasUnknownFields;
+  boolean lacksField;
   boolean isNamed;
   @Nullable RecordField holder;
   @Nullable RecordField field;
@@ -131,7 +132,7 @@ final class Decoding extends CborInput {
       remember(
           GapTable.SETS,
           set,
-          new Gaps(origin(), lacking, oldSetsFrom(firstOldSet), List.of(), null));
+          new Gaps(origin(), lacking, oldSetsFrom(firstOldSet), List.of(), null, 0));
     }
   }
 
@@ -140,6 +141,11 @@ final class Decoding extends CborInput {
   }
 
   void noteAbsence(Absence absence) {
+    lacksField = true;
+    if (!isInObjectItself()) {
+      hasNestedAbsences = true;
+      return;
+    }
     if (absences.isEmpty()) {
       absences = new ArrayList<>();
     }
@@ -158,7 +164,8 @@ final class Decoding extends CborInput {
         loss,
         oldSetsFrom(firstOldSet),
         isInObjectItself() ? absences : List.of(),
-        respelled > respelledBefore ? sourceOf(record) : null);
+        respelled > respelledBefore ? sourceOf(record) : null,
+        lacksField && !isInObjectItself() ? recordStart : 0);
   }
 
   /**

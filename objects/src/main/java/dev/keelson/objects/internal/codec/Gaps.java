@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param oldSets the arrays in it that were read as sets and may be lists
  * @param absences the object's own fields that are not stored
  * @param spellings where it was read from, if it would write some number with other digits
+ * @param lackingAt its offset in the object, if it is a nested record that lacks a field, or else 0
  */
 record Gaps(
     long origin,
     @Nullable Loss loss,
     List<OldSets.Read> oldSets,
     List<Absence> absences,
-    Spellings.@Nullable Source spellings) {
-  static final Gaps NONE = new Gaps(0, null, List.of(), List.of(), null);
+    Spellings.@Nullable Source spellings,
+    int lackingAt) {
+  static final Gaps NONE = new Gaps(0, null, List.of(), List.of(), null, 0);
 
   /**
    * Whether they matter wherever the value is stored. An empty {@code Optional} says by itself that
@@ -30,6 +32,7 @@ record Gaps(
     return loss != null
         || !oldSets.isEmpty()
         || spellings != null
+        || lackingAt != 0
         || absences.stream()
             .anyMatch(absence -> !(absence.field().binding() instanceof OptionalBinding));
   }

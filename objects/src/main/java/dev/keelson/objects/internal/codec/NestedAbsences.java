@@ -2,17 +2,23 @@ package dev.keelson.objects.internal.codec;
 
 import dev.keelson.objects.internal.cbor.Cbor;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Finds the fields of nested records that a write leaves absent: those that the stored record lacks
- * which the written one certainly replaces. A field or a map's key says which that is, and an
- * element of a collection must be unchanged. Only the two values count, and not where the program
- * got its records. The Python package has the same rule.
+ * Finds the fields of nested records that a write leaves absent: those that every stored record
+ * lacks which the written one may be. The Python package has the same rule.
+ *
+ * <p>An instance that was read from the stored value is known. Otherwise a field, a map's key or an
+ * unchanged element says which record is replaced. The remaining records of a collection may each
+ * be any that left it, unless they outnumber those, so that some are certainly new. A changed
+ * record may also be an equal one that left another place.
  */
 final class NestedAbsences {
   /** A record or a collection in some bytes. */
@@ -43,26 +49,131 @@ final class NestedAbsences {
   /** The place that all the elements of a collection share. */
   private static final Object ELEMENTS = new Object();
 
-  private final Map<Integer, List<Absence>> found = new HashMap<>();
+  /** The fields that lead to some items, whatever their indexes and keys. Compared by identity. */
+  private static final class Path {
+    private final Map<Object, Path> steps = new HashMap<>();
+
+    Path then(Object step) {
+      return steps.computeIfAbsent(step instanceof MapKey ? ELEMENTS : step, absent -> new Path());
+    }
+  }
+
+  /** The written records that certainly replace a stored one, each with that one. */
+  private final Map<Item, Item> counterparts = new HashMap<>();
+
   private int depth;
 
   private NestedAbsences() {}
 
-  /** The fields that may stay absent, by the offsets of their records in the write. */
-  static Map<Integer, List<Absence>> find(Item written, Item stored) {
-    NestedAbsences absences = new NestedAbsences();
-    absences.fitParts(written, stored);
-    return absences.found;
+  /**
+   * The fields that may stay absent, by the offsets of their records in the write.
+   *
+   * @param readFrom by the same offsets, where in the stored value an instance was read
+   */
+  static Map<Integer, List<Absence>> find(
+      Item written, Item stored, Map<Integer, Integer> readFrom) {
+    return new NestedAbsences().compare(written, stored, readFrom);
+  }
+
+  private Map<Integer, List<Absence>> compare(
+      Item written, Item stored, Map<Integer, Integer> readFrom) {
+    fitParts(written, stored);
+    Path root = new Path();
+    Map<Object, Group<Item>> paths = new HashMap<>();
+    forEachRecord(written, root, (path, record) -> Group.in(paths, path).after.add(record));
+    forEachRecord(stored, root, (path, record) -> Group.in(paths, path).before.add(record));
+    pairInstances(paths.values(), stored.bytes, readFrom);
+    Set<Item> replaced = new HashSet<>(counterparts.values());
+    Set<Item> unchanged = unchanged();
+    Map<Object, List<Absence>> ofMoved = new HashMap<>();
+    for (Group<Item> records : paths.values()) {
+      for (Item old : records.before) {
+        if (!unchanged.contains(old)) {
+          ofMoved.merge(old.content(), absencesOf(old), NestedAbsences::common);
+        }
+      }
+    }
+    Map<Integer, List<Absence>> found = new HashMap<>();
+    for (Group<Item> records : paths.values()) {
+      List<Item> leavers = records.before.stream().filter(old -> !replaced.contains(old)).toList();
+      long arrivals =
+          records.after.stream().filter(record -> !counterparts.containsKey(record)).count();
+      List<Absence> ofLeavers =
+          arrivals > leavers.size()
+              ? List.of()
+              : leavers.stream()
+                  .map(NestedAbsences::absencesOf)
+                  .reduce(NestedAbsences::common)
+                  .orElse(List.of());
+      for (Item record : records.after) {
+        List<Absence> absences =
+            counterparts.get(record) instanceof Item old ? absencesOf(old) : ofLeavers;
+        if (!absences.isEmpty() && !unchanged.contains(record)) {
+          absences = common(absences, ofMoved.getOrDefault(record.content(), absences));
+        }
+        if (!absences.isEmpty()) {
+          found.put(record.at, absences);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** An instance that is passed on overrules places and values. */
+  private void pairInstances(
+      Collection<Group<Item>> groups, byte[] stored, Map<Integer, Integer> readFrom) {
+    Set<Item> sources = new HashSet<>();
+    groups.forEach(records -> sources.addAll(records.before));
+    Map<Item, Item> known = new HashMap<>();
+    for (Group<Item> records : groups) {
+      for (Item record : records.after) {
+        Item source = new Item(record.binding, stored, readFrom.getOrDefault(record.at, 0));
+        if (sources.contains(source)) {
+          known.put(record, source);
+        }
+      }
+    }
+    counterparts.values().removeAll(new HashSet<>(known.values()));
+    counterparts.putAll(known);
+  }
+
+  /** The written and stored records that equal their counterparts. */
+  private Set<Item> unchanged() {
+    Set<Item> unchanged = new HashSet<>();
+    counterparts.forEach(
+        (after, before) -> {
+          if (after.content().equals(before.content())) {
+            unchanged.add(after);
+            unchanged.add(before);
+          }
+        });
+    return unchanged;
+  }
+
+  private static List<Absence> common(List<Absence> some, List<Absence> others) {
+    return some.stream().filter(others::contains).toList();
+  }
+
+  private void forEachRecord(Item item, Path path, BiConsumer<Path, Item> records) {
+    DeepStack.check(++depth);
+    forEachPart(
+        item,
+        (place, part) -> {
+          Path inner = path.then(place).then(part.binding);
+          if (part.binding instanceof RecordBinding) {
+            records.accept(inner, part);
+          }
+          forEachRecord(part, inner, records);
+        });
+    depth--;
   }
 
   private void fit(Item after, Item before) {
-    if (!after.binding.equals(before.binding)) {
-      return;
-    }
-    fitParts(after, before);
-    List<Absence> absences = absencesOf(before);
-    if (!absences.isEmpty()) {
-      found.put(after.at, absences);
+    if (after.binding.equals(before.binding)) {
+      fitParts(after, before);
+      if (after.binding instanceof RecordBinding) {
+        counterparts.put(after, before);
+      }
     }
   }
 

@@ -265,7 +265,7 @@ public final class ObjectCodec<T> implements Decoder<T> {
     } catch (WrongTypeException e) {
       throw unreadable(e, "forcePut");
     }
-    return DeepStack.call(() -> written.over(reading));
+    return DeepStack.call(() -> written.over(reading, Gaps.originOf(stored)));
   }
 
   /** Encodes the next version of an object, whatever the program reads of this one. */

@@ -179,6 +179,7 @@ public final class RecordBinding implements Binding {
     int outerLeft = in.entriesLeft;
     int[] outerPlaces = in.places;
     boolean outerHasUnknownFields = in.hasUnknownFields;
+    boolean outerLacksField = in.lacksField;
     boolean outerIsNamed = in.isNamed;
     RecordField outerHolder = in.holder;
     Loss outerLoss = in.loss;
@@ -190,6 +191,7 @@ public final class RecordBinding implements Binding {
     in.entriesLeft = in.length();
     in.places = null;
     in.hasUnknownFields = false;
+    in.lacksField = false;
     in.isNamed = named;
     in.holder = in.field;
     in.loss = in.earlierLoss;
@@ -203,7 +205,7 @@ public final class RecordBinding implements Binding {
     if (in.loss != null
         || in.oldSets.size() > firstOldSet
         || in.respelled > respelledBefore
-        || (in.isInObjectItself() && !in.absences.isEmpty())) {
+        || in.lacksField) {
       noteGaps(record, in, firstOldSet, respelledBefore);
     }
     in.ascend();
@@ -212,6 +214,7 @@ public final class RecordBinding implements Binding {
     in.entriesLeft = outerLeft;
     in.places = outerPlaces;
     in.hasUnknownFields = outerHasUnknownFields;
+    in.lacksField = outerLacksField;
     in.isNamed = outerIsNamed;
     in.field = in.holder;
     in.holder = outerHolder;

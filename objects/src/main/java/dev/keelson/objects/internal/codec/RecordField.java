@@ -49,11 +49,8 @@ public record RecordField(
       return true;
     } else if (!mayBeAbsent) {
       throw missing();
-    } else if (in.isInObjectItself()) {
-      in.noteAbsence(new Absence(this, found));
-    } else {
-      in.hasNestedAbsences = true;
     }
+    in.noteAbsence(new Absence(this, found));
     return false;
   }
 

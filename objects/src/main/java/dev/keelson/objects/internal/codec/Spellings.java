@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +146,9 @@ public final class Spellings {
 
   /** Those of them that are in {@link #edits}. */
   private final BitSet respelled = new BitSet();
+
+  /** How far the edits have moved the write's bytes, from each offset on. */
+  private final TreeMap<Integer, Integer> shifts = new TreeMap<>();
 
   private final List<Edit> edits = new ArrayList<>();
 
@@ -305,8 +309,15 @@ public final class Spellings {
       out.put(next, done, edit.write.from);
       out.node(new CborInput(edit.source, edit.form.from).node());
       done = edit.write.to;
+      shifts.put(done, out.size() - done);
     }
     out.put(next, done, next.length);
     return out.toArray();
+  }
+
+  /** Where an offset in the write is after {@link #applyTo}. */
+  int shifted(int offset) {
+    var shift = shifts.floorEntry(offset);
+    return shift == null ? offset : offset + shift.getValue();
   }
 }

@@ -36,11 +36,11 @@ public final class Written {
 
   /** The bytes of a new object. */
   byte[] asNew() {
-    return portable(checked(notes.parts, null));
+    return portable(checked(notes.parts, null, 0));
   }
 
-  /** The bytes that replace an object, of which this is the program's reading. */
-  byte[] over(Decoding stored) {
+  /** The bytes that replace an object, of which these are a reading and the fingerprint. */
+  byte[] over(Decoding stored, long origin) {
     if (stored.loss != null) {
       throw new WrongTypeException(stored.loss.explain() + ". To discard it, use forcePut");
     }
@@ -58,7 +58,7 @@ public final class Written {
       Carriers.of(record, stored.again())
           .checkKeptIn(Carriers.of(record, Decoding.from(bytes, objectStart())));
     }
-    byte[] next = checked(notes.parts, stored);
+    byte[] next = checked(notes.parts, stored, origin);
     if (widest(next) > Limits.OBJECT_BYTES && stored.bareArray == ArrayKind.UNSTATED) {
       // The tags of sets must not make an object of an earlier format too large to write.
       Document document = Document.decode(next);
@@ -73,7 +73,7 @@ public final class Written {
     long origin = Gaps.originOf(stored);
     List<Encoding.Part> fromElsewhere =
         notes.parts.stream().filter(part -> part.gaps().origin() != origin).toList();
-    return portable(checked(fromElsewhere, null));
+    return portable(checked(fromElsewhere, null, 0));
   }
 
   private int widest(byte[] object) {
@@ -94,7 +94,7 @@ public final class Written {
             .formatted(type, widestBytes, Limits.OBJECT_BYTES));
   }
 
-  private byte[] checked(List<Encoding.Part> parts, @Nullable Decoding stored) {
+  private byte[] checked(List<Encoding.Part> parts, @Nullable Decoding stored, long origin) {
     for (Encoding.Part part : parts) {
       if (part.gaps().loss() instanceof Loss loss) {
         throw new WrongTypeException(
@@ -109,17 +109,18 @@ public final class Written {
     }
     if (!parts.isEmpty()
         || (stored != null && (stored.hasNestedAbsences || !stored.gaps.equals(Gaps.NONE)))) {
-      return DocumentFormat.stamp(withGaps(parts, stored));
+      return DocumentFormat.stamp(withGaps(parts, stored, origin));
     }
     return notes.hasArray ? bytes : DocumentFormat.stamp(bytes);
   }
 
   /** The bytes, with what the values that were read do not say left as it was stored. */
-  private byte[] withGaps(List<Encoding.Part> parts, @Nullable Decoding stored) {
+  private byte[] withGaps(List<Encoding.Part> parts, @Nullable Decoding stored, long origin) {
     byte[] next = bytes.clone();
     OldSets oldSets = new OldSets(next, notes.sets);
     Spellings spellings = new Spellings(bytes);
     List<Absence> absences = new ArrayList<>();
+    Map<Integer, Integer> passedOn = new HashMap<>();
     List<Encoding.Part> all = new ArrayList<>(parts);
     if (stored != null) {
       all.add(new Encoding.Part(stored.gaps, objectStart(), 0, notes.sets.size(), true));
@@ -132,14 +133,19 @@ public final class Written {
       }
       if (part.isObjectItself()) {
         absences.addAll(gaps.absences());
+      } else if (gaps.lackingAt() != 0 && gaps.origin() == origin) {
+        passedOn.put(part.start(), gaps.lackingAt());
       }
     }
     byte[] spelled = spellings.applyTo(next);
+    Map<Integer, Integer> readFrom = new HashMap<>();
+    passedOn.forEach((start, source) -> readFrom.put(spellings.shifted(start), source));
     Map<Integer, List<Absence>> byRecord =
         stored != null && stored.hasNestedAbsences
             ? NestedAbsences.find(
                 new NestedAbsences.Item(record, spelled, objectStart()),
-                new NestedAbsences.Item(record, stored.bytes, stored.objectStart))
+                new NestedAbsences.Item(record, stored.bytes, stored.objectStart),
+                readFrom)
             : new HashMap<>();
     if (!absences.isEmpty()) {
       byRecord.put(objectStart(), absences);

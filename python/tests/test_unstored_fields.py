@@ -1,0 +1,137 @@
+"""What a read filled in stays unstored, and what the program set is stored."""
+
+import copy
+import itertools
+import unittest
+import weakref
+from dataclasses import dataclass, field, make_dataclass, replace
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from uuid import UUID, uuid4
+
+from keelson import Document, Ref
+from keelson._identity import IdentityTable
+
+from .cluster import connection
+
+VARYING = ((UUID, uuid4), (datetime, lambda: datetime.now(UTC)), (int, itertools.count().__next__))
+REPEATING = (
+    (str, lambda: "ann"),
+    (date, lambda: date(2027, 1, 1)),
+    (int, lambda: 2027),
+    (float, lambda: 1.5),
+    (bytes, lambda: b"ann"),
+    (Decimal, lambda: Decimal("1.50")),
+    (tuple[str, ...], lambda: ("ann",)),
+    (list[str], lambda: ["ann"]),
+)
+
+
+@dataclass
+class Flange:
+    bolts: int
+    grade: str = "A"
+
+
+@dataclass(frozen=True, slots=True)
+class SlottedFlange:
+    bolts: int
+    grade: str = "A"
+
+
+class UnstoredFieldsTest(unittest.TestCase):
+    def setUp(self):
+        self.db = connection("ann")
+
+    def store(self, declared, **fields):
+        id = self.db.update(lambda tx: tx.create(Document("Survey", fields))).id
+        return Ref(make_dataclass("Survey", declared), id)
+
+    def lacking(self, hint, factory):
+        return self.store([("n", int), ("mark", hint, field(default_factory=factory))], n=1)
+
+    def get(self, ref):
+        return self.db.read(lambda view: view.get(ref))
+
+    def stored_after(self, ref, change):
+        self.db.write(lambda tx: tx.modify(ref, change))
+        return self.get(Ref(Document, ref.id)).fields
+
+    def test_a_factorys_value_that_is_passed_on_is_not_stored(self):
+        for hint, factory in (*VARYING, *REPEATING, (bool, lambda: True), (str, str)):
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                self.assertEqual(self.stored_after(ref, lambda old: replace(old, n=2)), {"n": 2})
+
+    def test_nor_is_one_from_an_earlier_transaction(self):
+        for hint, factory in VARYING[:2] + REPEATING:
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                new = replace(self.get(ref), n=2)
+                self.assertEqual(self.stored_after(ref, lambda _, new=new: new), {"n": 2})
+
+    def test_nor_is_a_copy_of_one_that_the_factory_does_not_repeat(self):
+        for hint, factory in VARYING:
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                self.assertEqual(self.stored_after(ref, copy.deepcopy), {"n": 1})
+
+    def test_the_programs_own_value_is_stored_even_if_the_factory_gives_it_too(self):
+        for hint, factory in VARYING + REPEATING:
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                stored = self.stored_after(ref, lambda old, make=factory: replace(old, mark=make()))
+                self.assertIn("mark", stored)
+
+    def test_a_factorys_value_is_stored_once_it_is_changed_in_place(self):
+        ref = self.lacking(list[str], lambda: ["ann"])
+        stored = self.stored_after(ref, lambda old: old.mark.append("bob") or old)
+        self.assertEqual(stored["mark"], ("ann", "bob"))
+
+    def test_a_factorys_value_for_another_object_is_stored(self):
+        ref = self.lacking(UUID, uuid4)
+        mark = self.get(Ref(ref.target, self.lacking(UUID, uuid4).id)).mark
+        self.stored_after(ref, lambda old: replace(old, mark=mark))
+        self.assertEqual(self.get(ref).mark, mark)
+
+    def mixed(self, cls):
+        parts = [{"bolts": 4, "grade": "A"}, {"bolts": 4}, {"bolts": 6}]
+        return self.store([("parts", list[cls]), ("named", dict[str, cls])], parts=parts, named={})
+
+    def test_a_record_that_is_passed_on_keeps_its_own_fields_wherever_it_moves(self):
+        def moved(old):
+            return replace(old, parts=old.parts[1::-1], named={"a": old.parts[2]})
+
+        for cls in Flange, SlottedFlange:
+            with self.subTest(cls):
+                stored = self.stored_after(self.mixed(cls), moved)
+                self.assertEqual(stored["parts"], ({"bolts": 4}, {"bolts": 4, "grade": "A"}))
+                self.assertEqual(stored["named"], {"a": {"bolts": 6}})
+
+    def test_so_does_one_that_is_changed_in_place(self):
+        def doubled(old):
+            for part in old.parts:
+                part.bolts *= 2
+            return old
+
+        self.assert_doubles_the_bolts(doubled)
+
+    @unittest.expectedFailure
+    def test_so_does_one_that_is_rebuilt_with_a_neighbour_that_has_the_field(self):
+        self.assert_doubles_the_bolts(
+            lambda old: replace(old, parts=[replace(p, bolts=p.bolts * 2) for p in old.parts])
+        )
+
+    def assert_doubles_the_bolts(self, change):
+        parts = self.stored_after(self.mixed(Flange), change)["parts"]
+        self.assertEqual(parts, ({"bolts": 8, "grade": "A"}, {"bolts": 8}, {"bolts": 12}))
+
+    def test_a_value_is_remembered_only_while_the_program_holds_it(self):
+        for make in uuid4, datetime.now:
+            table, held, notes = IdentityTable(), make(), weakref.WeakSet()
+            table.add(held, "held")
+            for _ in range(10_000):
+                notes.add(note := uuid4())
+                table.add(make(), note)
+            self.assertEqual(table.find(held), "held")
+            self.assertLess(len(notes), 1000)
