@@ -16,4 +16,14 @@ A close that leaves the commit in the cache file deletes the note. The cache fil
 
 **Since then** the note is only a fallback for [a save at each commit](a-crash-left-nothing-readable-offline.md).
 
+**Still open: a disk that takes no write at all.** It is then the same after a crash whether the client committed or not, so the next run cannot tell. One of three things must go. These were reasoned about, and none was built.
+
+| option | what goes |
+|---|---|
+| Mark the file as untrusted while it is open | Offline reading after every plain crash, which is promised |
+| Mark it before each commit is sent, or report a commit as in doubt until the disk has it | Committing while the cache's disk hangs, which [was a bug](a-hung-cache-disk-froze-its-client.md) and has a test. A commit that goes on without its mark gains nothing |
+| As now | The own commit, if the disk took nothing from then until the program ended, and works again for an offline run |
+
+A second note on another disk would make it rarer, and not impossible.
+
 **Test.** `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit` failed before the fix.

@@ -20,7 +20,10 @@ Periodic saves stay whole, and so is the first after a start, a failure, a compa
 The median of 3,000 commits to a local node went from 1.3 ms in 0.5.0 to 2.6 ms with 10 cached pages, and from 1.2 to 1.4 ms with 40,000. Those are single runs on a busy machine. The slowest took 251 ms.
 After a crash, `connect` skims the whole file.
 
-**Left.** A save can be late, behind a compaction or on a slow or full disk. A crash before it ends still leaves a refusal: `aCrashBeforeALateSaveLeavesTheRestReadable`.
+**A late save.** Behind a compaction, or on a slow or full disk, a crash still left a refusal of everything. So the note now also lists the objects that the unsaved commits wrote, in 16 KB that are reserved at the start.
+The next run shows the last save, and refuses only those. That is one moment, and shows nothing that an own commit has replaced. The list counts only if its checksum fits and the file still has the save that it follows.
+
+**Left.** All is still refused if the unsaved commits wrote over 1,000 pages, or one was a session's save whose outcome came later.
 A save has the gaps that the running client's view has: see [the objects that stay unreadable](what-stays-unreadable-offline.md).
 
 **Tests.** `CrashAfterCommitTest`, `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit`, and a crash after each commit in `OfflineModelTest`.

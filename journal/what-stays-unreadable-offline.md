@@ -14,7 +14,7 @@ No moment has both the old mesh and the laptop's commit, so a view must refuse o
 | Show the old mesh | It mixes two commits |
 
 A cache file is saved with such gaps too. In 1 of 10 kills of a laptop that committed without pause beside a busy colleague, the next run had all 9,944 objects that it had made, but refused one that the colleague kept changing.
-That laptop had four writers. The likely cause, which was not traced, is a save for one thread just after another's commit had ended the last whole picture.
+That laptop had four writers, and [it is fixed](another-threads-commit-left-a-gap-in-a-save.md).
 
 ## An index that outgrows its share
 

@@ -201,7 +201,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
       }
     }
 
-    void serve() {
+    public void serve() {
       synchronized (ScriptedCluster.this) {
         answer(carryOut());
       }

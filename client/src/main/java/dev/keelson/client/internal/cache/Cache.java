@@ -640,7 +640,9 @@ public final class Cache {
    * @param wasEmpty tells the pages that held nothing before this commit
    */
   public void committed(long number, List<Write> writes, LongPredicate wasEmpty) {
-    picture.onOwnCommit(number);
+    picture.onOwnCommit(
+        number,
+        picture.isKept() ? ObjectSet.of(writes.stream().mapToLong(Write::id).toArray()) : null);
     for (int from = 0, to = 0; from < writes.size() && number <= through; from = to) {
       long pageId = Ids.page(writes.get(from).id());
       long slots = 0;
@@ -661,7 +663,7 @@ public final class Cache {
 
   /** Like {@link #committed}, for one that was in doubt. Its values are fetched like any others. */
   public void committedWithoutValues(long number, ObjectSet written) {
-    picture.onOwnCommit(number);
+    picture.onOwnCommit(number, written);
     for (int i = 0; i < written.pageCount() && picture.isKept() && number <= through; i++) {
       long pageId = written.page(i);
       Page page = pages.get(pageId);

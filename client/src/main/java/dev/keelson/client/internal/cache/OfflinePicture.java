@@ -1,11 +1,13 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For a client with a cache file, the last commit at which the cache is <i>whole</i>: it has the
@@ -24,6 +26,7 @@ public final class OfflinePicture {
 
   public final ChangedIndexes indexes;
   public final TouchedPages touched = new TouchedPages();
+  public final UnsavedWrites unsaved = new UnsavedWrites();
 
   private final Cache cache;
   private final SequencedSet<Long> toReview = new LinkedHashSet<>();
@@ -45,6 +48,23 @@ public final class OfflinePicture {
   private long building = NONE;
   private long saving = NONE;
 
+  /**
+   * The last commit at which all was cached that was wanted by then. Its versions are kept too,
+   * since one thread's work may end the picture just before another's is saved.
+   */
+  private long lastFilled = NONE;
+
+  /** The work of the calls that have asked for a save rests on this. At most {@link #ownWork}. */
+  private long required;
+
+  /** An own commit that an earlier run could not save, and what its unsaved commits wrote. */
+  private long lostCommit;
+
+  private ObjectSet lostWrites = ObjectSet.EMPTY;
+
+  /** The commit as of which the file was saved, until a session opens. */
+  private long loaded = NONE;
+
   /** A picture from before this would hide the workstation's own work, so it counts for nothing. */
   private long ownWork;
 
@@ -64,6 +84,7 @@ public final class OfflinePicture {
   /** Begins to keep a picture, at first that of this commit. No page goes cold from now on. */
   public void keepFrom(long number) {
     isKept = true;
+    loaded = number > 0 ? number : NONE;
     whole = number;
   }
 
@@ -82,9 +103,23 @@ public final class OfflinePicture {
     return reaches(number) && indexes.areFollowedTo(whole);
   }
 
-  /** The picture's commit, or the present if there is no picture. */
+  /** The picture's commit. Without a picture it is the file's, or once online the present. */
   public long number() {
-    return reaches(0) ? whole : cache.through();
+    return reaches(0) ? whole : loaded >= ownWork ? loaded : cache.through();
+  }
+
+  /** The commit to save. One from before the latest own work will do from {@code earliest} on. */
+  public long numberForSave(long earliest) {
+    return !reaches(0) && lastFilled >= Math.max(earliest, required) ? lastFilled : number();
+  }
+
+  /** Every save from now on must have this commit. */
+  public void require(long number) {
+    required = Math.max(required, number);
+  }
+
+  public long required() {
+    return required;
   }
 
   /** Where an offline view starts. A listener that redraws must find the change it was told of. */
@@ -98,6 +133,11 @@ public final class OfflinePicture {
    */
   public long earliestView() {
     return isKept ? ownCommit : 0;
+  }
+
+  /** The earliest commit as of which any view may show this object. */
+  public long earliestViewOf(long id) {
+    return lostWrites.contains(id) ? lostCommit : 0;
   }
 
   /** The wanted objects of a page whose values as of this commit are not cached. */
@@ -132,7 +172,10 @@ public final class OfflinePicture {
   }
 
   /** Takes what was built as the picture, if it is whole. */
-  public void endBuilding() {
+  public void endBuilding(boolean hasFetchedAll) {
+    if (hasFetchedAll && !cache.unloaded.isLoading()) {
+      lastFilled = Math.max(lastFilled, building);
+    }
     review();
     moveIfWhole(building);
     building = NONE;
@@ -149,10 +192,25 @@ public final class OfflinePicture {
     saving = NONE;
   }
 
-  /** The workstation has made this commit, however it has learnt that. */
+  /** The workstation has made this commit, and does not know what it wrote. */
   public void onOwnCommit(long number) {
+    onOwnCommit(number, null);
+  }
+
+  void onOwnCommit(long number, @Nullable ObjectSet written) {
+    unsaved.add(number, written);
     ownCommit = Math.max(ownCommit, number);
     onOwnWork(number);
+  }
+
+  /**
+   * The file lacks own commits up to this one, which wrote these objects. Views may show the others
+   * as they were saved, until there is a picture with those commits.
+   */
+  public void onLostCommits(long number, ObjectSet written) {
+    unsaved.add(number, written);
+    lostCommit = number;
+    lostWrites = written;
   }
 
   /** The last commit that the workstation's own commits and edits rest on. */
@@ -169,6 +227,7 @@ public final class OfflinePicture {
   /** A picture of this commit should be there by now. */
   public void expect(long number) {
     overdue = number;
+    loaded = NONE;
     lacksRoom = false;
   }
 
@@ -217,6 +276,7 @@ public final class OfflinePicture {
   }
 
   void onOutOfRoom(long id, long from, long to) {
+    lastFilled = from <= lastFilled && lastFilled <= to ? NONE : lastFilled;
     lacksRoom |= anyIn(from, to);
     onChanged(Ids.page(id));
   }
@@ -256,6 +316,7 @@ public final class OfflinePicture {
   boolean anyIn(long from, long to) {
     return (from <= whole && whole <= to)
         || (from <= building && building <= to)
+        || (from <= lastFilled && lastFilled <= to)
         || (from <= saving && saving <= to);
   }
 
@@ -270,7 +331,11 @@ public final class OfflinePicture {
     }
     if (indexes.areFollowedTo(number)) {
       whole = number;
+      lastFilled = Math.max(lastFilled, number);
       laterNodes.clear();
+      if (ownCommit < lostCommit && lostCommit <= number) {
+        onOwnCommit(lostCommit, ObjectSet.EMPTY);
+      }
     }
   }
 

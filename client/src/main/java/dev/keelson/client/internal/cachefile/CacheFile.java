@@ -4,11 +4,13 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.ChangedIndexes;
 import dev.keelson.client.internal.cache.Page;
+import dev.keelson.client.internal.cache.UnsavedWrites;
 import dev.keelson.client.internal.session.ClientLock;
 import dev.keelson.client.internal.session.Deadline;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import java.io.Closeable;
 import java.io.IOException;
@@ -79,6 +81,10 @@ public final class CacheFile implements Session.Participant {
   private boolean loadedAtOnce;
   private volatile boolean holdsWholePicture;
   private volatile long periodNanos = PERIOD_NANOS;
+
+  /** A save may be as old as this commit, at which the cache stood in the last round. */
+  private long oldestToSave;
+
   private int rounds;
   private int roundsSinceSave;
   private int clearingsSeen;
@@ -132,7 +138,7 @@ public final class CacheFile implements Session.Participant {
   /** Follows a commit or an edit. Waits until the disk has it, unless the disk hangs. */
   public void awaitSaved(Deadline deadline) {
     Cache cache = session.cache();
-    long commit = lastCommitIn(cache);
+    long commit = Math.min(lastCommitIn(cache), session.callInOrder(cache.picture::required));
     ownWorkSaver.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos() / 2));
     if (lacks(cache, commit)) {
       noteWriter.runAndAwait(Math.max(LEAST_WAIT_NANOS, deadline.remainingNanos()));
@@ -218,8 +224,15 @@ public final class CacheFile implements Session.Participant {
   private boolean noteLastCommit() {
     try (var held = noteLock.acquire()) {
       Cache cache = session.cache();
+      UnsavedWrites unsaved = cache.picture.unsaved;
       return ownCommit.write(
-          cache.identity(), cache == saving ? lastCommitIn(cache) : OwnCommitNote.OTHER_HISTORY);
+          session.callInOrder(
+              () ->
+                  new OwnCommitNote.Commits(
+                      cache.identity(),
+                      cache == saving ? cache.picture.earliestView() : OwnCommitNote.OTHER_HISTORY,
+                      unsaved.lastSaved(),
+                      unsaved.objects())));
     }
   }
 
@@ -247,6 +260,7 @@ public final class CacheFile implements Session.Participant {
 
   /** A file that lacks a commit of this client's must go, or the next run would hide that. */
   private void saveLast() {
+    oldestToSave = Long.MAX_VALUE;
     try {
       save(Occasion.FORCED);
     } catch (IOException | MalformedException e) {
@@ -290,8 +304,15 @@ public final class CacheFile implements Session.Participant {
       startAfresh(saving);
     }
     saving.picture.keepFrom(log.picture());
-    saving.picture.onOwnCommit(
-        Math.max(log.earliestView(), ownCommit.numberIn(log.stamp().identity())));
+    saving.picture.onOwnCommit(log.earliestView());
+    saving.picture.unsaved.onSaved(log.earliestView());
+    long noted = ownCommit.numberIn(log.stamp().identity());
+    if (noted > log.picture()
+        && ownCommit.writtenAfter(log.earliestView()) instanceof ObjectSet written) {
+      saving.picture.onLostCommits(noted, written);
+    } else {
+      saving.picture.onOwnCommit(noted);
+    }
     for (SavedPages.Branch branch : log.branches()) {
       List<Long> children = Arrays.stream(branch.children()).boxed().toList();
       saving.picture.indexes.compareLater(
@@ -372,6 +393,7 @@ public final class CacheFile implements Session.Participant {
         boolean isForced = ++rounds % ROUNDS_A_FORCED_SAVE == 0 || isFailing;
         tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
+        oldestToSave = session.cache().through();
         schedule(this::round);
       }
     }
@@ -447,7 +469,10 @@ public final class CacheFile implements Session.Participant {
   private @Nullable Save beginSave(Cache cache, Occasion occasion) {
     boolean mayBeIncremental =
         occasion == Occasion.OWN_WORK && wasLastSaveComplete && log.takesIncrement();
-    Save save = new Save(cache, log.picture(), mayBeIncremental);
+    long picture =
+        cache.picture.numberForSave(
+            Math.max(log.picture(), occasion == Occasion.OWN_WORK ? 0 : oldestToSave));
+    Save save = new Save(cache, picture, log.picture(), mayBeIncremental);
     // A whole picture stays in the file for a while, if all that could replace it has gaps.
     boolean mayWait = (roundsSinceSave + 1) * periodNanos <= LONGEST_PERIOD_NANOS;
     boolean isDue =
@@ -491,6 +516,7 @@ public final class CacheFile implements Session.Participant {
     wasLastSaveComplete = true;
     holdsWholePicture = save.isWhole;
     savedEarliestView = save.earliestView;
+    session.runInOrder(() -> saving.picture.unsaved.onSaved(save.earliestView));
     roundsSinceSave = 0;
   }
 

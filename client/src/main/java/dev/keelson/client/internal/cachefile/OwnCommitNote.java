@@ -1,17 +1,21 @@
 package dev.keelson.client.internal.cachefile;
 
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.cache.UnsavedWrites;
 import dev.keelson.protocol.Folders;
+import dev.keelson.protocol.ObjectSet;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The number of a commit of the client's that the cache file could not take in time, in a small
- * file beside it. After a crash only this tells that the cache file lacks that commit.
+ * The client's commits that the cache file could not take in time, in a small file beside it. After
+ * a crash only this tells that the cache file lacks them.
  *
  * <p>It is overwritten in place, so a disk that fills up does not stop it. Not thread-safe.
  */
@@ -21,14 +25,24 @@ final class OwnCommitNote {
   /** In place of a number: the commit is in another history than the one in the cache file. */
   static final long OTHER_HISTORY = Long.MAX_VALUE;
 
-  /** "KEELOWN1". The database's identity and the number follow. */
+  /**
+   * Own commits in a database, up to the one with this number.
+   *
+   * @param written what those after the commit {@code after} wrote, or null if that is unknown
+   */
+  record Commits(long identity, long number, long after, @Nullable ObjectSet written) {}
+
+  /** The magic, those three numbers, a count of pages or -1, each page and mask, and a checksum. */
+  private static final int BYTES = (6 + 2 * UnsavedWrites.MOST_PAGES) * Long.BYTES;
+
+  private static final int CHECKSUM_AT = BYTES - Long.BYTES;
+
+  /** "KEELOWN1". */
   private static final long MAGIC = 0x4B45454C4F574E31L;
 
   private final Path path;
-  private final ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES);
   private @Nullable RandomAccessFile file;
-  private long identity;
-  private long number;
+  private Commits noted = new Commits(0, 0, 0, null);
 
   /** The client does without a note that it cannot open. Another program's file stays as it is. */
   OwnCommitNote(Path cacheFile) {
@@ -37,7 +51,7 @@ final class OwnCommitNote {
       RecordFile.createPrivate(path);
       read();
       file = new RandomAccessFile(path.toFile(), "rw");
-      overwrite(file, identity, number);
+      overwrite(file);
     } catch (IOException e) {
       LOG.log(Level.WARNING, "Cannot note this client's commits in " + path, e);
     }
@@ -45,20 +59,24 @@ final class OwnCommitNote {
 
   /** The last commit that was noted for this database, or 0. */
   long numberIn(long database) {
-    return database == identity ? number : 0;
+    return database == noted.identity ? noted.number : 0;
+  }
+
+  /** All that the noted commits after this one wrote, or null if that is unknown. */
+  @Nullable ObjectSet writtenAfter(long commit) {
+    return noted.after <= commit ? noted.written : null;
   }
 
   boolean isOfOtherHistory() {
-    return number == OTHER_HISTORY;
+    return noted.number == OTHER_HISTORY;
   }
 
   /** Tells whether the disk has it. */
-  boolean write(long database, long commit) {
-    identity = database;
-    number = commit;
+  boolean write(Commits commits) {
+    noted = commits;
     try {
       if (file != null) {
-        overwrite(file, database, commit);
+        overwrite(file);
         file.getFD().sync();
         Folders.sync(path.toAbsolutePath().resolveSibling("."));
         return true;
@@ -84,20 +102,52 @@ final class OwnCommitNote {
     }
   }
 
-  private void overwrite(RandomAccessFile open, long database, long commit) throws IOException {
+  private void overwrite(RandomAccessFile open) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(BYTES).putLong(MAGIC);
+    content.putLong(noted.identity).putLong(noted.number).putLong(noted.after);
+    ObjectSet written = noted.written;
+    content.putLong(written == null ? -1 : written.pageCount());
+    for (int i = 0; written != null && i < written.pageCount(); i++) {
+      content.putLong(written.page(i)).putLong(written.mask(i));
+    }
     open.seek(0);
-    open.write(content.clear().putLong(MAGIC).putLong(database).putLong(commit).array());
+    open.write(content.putLong(CHECKSUM_AT, checksum(content)).array());
+  }
+
+  private static long checksum(ByteBuffer content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.slice(0, CHECKSUM_AT));
+    return checksum.getValue();
+  }
+
+  /** A write that was torn or cut short leaves the numbers, which lie in the first sector. */
+  private static @Nullable ObjectSet readWritten(ByteBuffer content) {
+    long count = content.getLong();
+    if (count < 0
+        || content.capacity() < BYTES
+        || content.getLong(CHECKSUM_AT) != checksum(content)) {
+      return null;
+    }
+    PageMasks written = new PageMasks();
+    for (long left = count; left > 0; left--) {
+      written.addAt(written.indexOf(content.getLong()), content.getLong());
+    }
+    return written.toSet();
   }
 
   private void read() throws IOException {
     if (Files.isRegularFile(path) && Files.size(path) == 0) {
       return;
     }
-    boolean fits = Files.size(path) == content.capacity();
-    if (!fits || content.put(Files.readAllBytes(path)).flip().getLong() != MAGIC) {
+    ByteBuffer content =
+        ByteBuffer.wrap(
+            Files.isRegularFile(path) && Files.size(path) <= BYTES
+                ? Files.readAllBytes(path)
+                : new byte[0]);
+    if (content.capacity() < 5 * Long.BYTES || content.getLong() != MAGIC) {
       throw new IOException("another file is in the way");
     }
-    identity = content.getLong();
-    number = content.getLong();
+    noted =
+        new Commits(content.getLong(), content.getLong(), content.getLong(), readWritten(content));
   }
 }

@@ -40,12 +40,12 @@ final class Save {
    * @param lastPicture the number of the last save, which left out all later versions
    * @param mayBeIncremental only if the last save was of this cache, and succeeded
    */
-  Save(Cache cache, long lastPicture, boolean mayBeIncremental) {
+  Save(Cache cache, long picture, long lastPicture, boolean mayBeIncremental) {
     this.cache = cache;
     stamp = new PageLog.Stamp(cache.identity(), cache.epoch(), cache.through());
-    picture = cache.picture.number();
+    this.picture = picture;
     earliestView = Math.min(cache.picture.earliestView(), picture);
-    isWhole = cache.picture.reaches(picture);
+    isWhole = cache.picture.reaches(picture) || picture < cache.picture.number();
     long agreed = picture == lastPicture ? Long.MAX_VALUE : Math.min(picture, lastPicture);
     isIncremental =
         mayBeIncremental && picture >= lastPicture && cache.picture.touched.areAllKnown();

@@ -85,7 +85,10 @@ public final class OfflineView extends BaseView {
     session.checkNotClosed();
     page = cache.page(Ids.page(id));
     long number = page == null ? latest : Math.min(latest, page.verified());
-    Copy copy = number < earliest ? null : cache.find(id, number);
+    Copy copy =
+        number < Math.max(earliest, cache.picture.earliestViewOf(id))
+            ? null
+            : cache.find(id, number);
     if (copy == null || (need == Need.VALUE && copy.isWithheld())) {
       throw new UnavailableException(
           "Object " + id + " is not cached as of commit " + latest + ". Read it when connected.");

@@ -44,6 +44,7 @@ final class Refill {
 
   private Step step = Step.VERSIONS;
   private boolean wasRefused;
+  private boolean hasFetchedAll;
 
   Refill(Cache cache) {
     this.cache = cache;
@@ -63,6 +64,7 @@ final class Refill {
         }
       }
     }
+    hasFetchedAll = !wasRefused;
     return List.of();
   }
 
@@ -92,7 +94,7 @@ final class Refill {
   }
 
   void end() {
-    cache.picture.endBuilding();
+    cache.picture.endBuilding(hasFetchedAll);
   }
 
   private List<Ask> plan() {

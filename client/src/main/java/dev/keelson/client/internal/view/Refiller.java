@@ -71,7 +71,12 @@ public final class Refiller implements Session.Participant {
    * Follows a commit or an edit: waits for a picture with it, and for the cache file to have that.
    */
   public void awaitOwnWork(Deadline deadline) {
-    awaitPicture(deadline);
+    OfflinePicture picture = session.cache().picture;
+    if (picture.isKept()) {
+      long ownWork = session.callInOrder(picture::ownWork);
+      awaitPicture(deadline);
+      session.runInOrder(() -> picture.require(ownWork));
+    }
     awaitSaved.accept(deadline);
   }
 

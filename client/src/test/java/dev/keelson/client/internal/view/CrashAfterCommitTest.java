@@ -7,11 +7,13 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ModelDatabase;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +107,6 @@ class CrashAfterCommitTest extends LaptopTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aCrashBeforeALateSaveLeavesTheRestReadable() throws IOException {
     Database laptop = returningLaptop();
     byte[] unsaved = file();
@@ -114,6 +115,84 @@ class CrashAfterCommitTest extends LaptopTest {
 
     byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
     assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  @Test
+  void aViewRefusesJustWhatTheUnsavedCommitsWrote() throws IOException {
+    long[] ids = onePerPage(3);
+    Database laptop = returningLaptop();
+    laptop.read(view -> view.getMany(ids));
+    increment(laptop, ids[0]);
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(1);
+    laptop.write(
+        tx -> {
+          tx.delete(ids[1]);
+          tx.put(X, bytes(1));
+        });
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, ids[0], ids[2], Y)))
+        .isTrue();
+    assertThat(afterCrash(unsaved, note, view -> view.get(ids[1]) != null)).isFalse();
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+    Arrays.fill(note, 40, note.length, (byte) 0);
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+  }
+
+  @Test
+  void aNoteHidesNoCommitWhoseSaveWasLostLater() throws IOException {
+    Database laptop = returningLaptop();
+    byte[] older = file();
+    increment(laptop, Y);
+    cluster.threadsToHang.set(1);
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(older, note, view -> value(view, Y) == 0)).isFalse();
+  }
+
+  /** While one commit waits for a colleague's value, the colleague and another thread commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherThreadsCommitLeavesNoGapInASave(boolean creates) throws InterruptedException {
+    long mesh = Ids.of(50, 0);
+    change(LARGE, mesh);
+    Database laptop = returningLaptop();
+    laptop.read(view -> view.get(mesh));
+    laptop.write(tx -> tx.createApart(bytes(1)));
+    Thread other =
+        new Thread(
+            () -> laptop.write(tx -> tx.put(Y, bytes(creates ? tx.createApart(bytes(1)) : 1))));
+    AtomicReference<Runnable> firstFetch = new AtomicReference<>();
+    cluster.always(
+        Request.Fetch.class,
+        fetch -> {
+          if (firstFetch.compareAndSet(null, fetch::serve)) {
+            change(LARGE, mesh);
+            other.start();
+          }
+          return true;
+        });
+    cluster.always(
+        Request.Commit.class,
+        commit -> {
+          if (firstFetch.get() != null) {
+            cluster.schedule(Duration.ofMillis(100).toNanos(), firstFetch.get());
+          }
+          return false;
+        });
+    change(LARGE, mesh);
+    long commit = increment(laptop, X);
+    byte[] saved = file();
+    other.join();
+
+    assertThat(
+            afterCrash(
+                saved,
+                view -> view.commitNumber() >= commit && showsCommitFrom(commit, view, X, Y, mesh)))
+        .isTrue();
+    assertThat(afterCrash(file(), view -> showsThePresent(view, X, Y))).isTrue();
   }
 
   /** The cache overflows and the link breaks, so pages stop being tracked between two saves. */
