@@ -8,6 +8,6 @@
 
 **Fix.** A rehearsal's ledger keeps the entries that it drops, until its promotion.
 
-**Cost and limits.** One field of the ledger and of `Described`, from cluster version 0.6. Before `upgrade finish`, a rehearsal of 0.5.0 notes no drop: with the original gone, a plain `promote` accepts it.
+**Cost and limits.** One field of the ledger and of `Described`, from cluster version 0.6. For a rehearsal of 0.5.0, see [the later fix](promotion-trusted-what-it-could-not-check.md).
 
 **Test.** `PromotionGapsTest.keepChangesCoversABaselineThatTheRehearsalHasDropped`.

@@ -10,6 +10,6 @@
 
 Not built: a mark in memory, which a restart loses in mid-run; a lock, whose lease a paused command outlives; and retiring a marked sibling as a rival, with which two runs could retire each other.
 
-**Cost and limits.** One request, `AmendSource`, and a field of `Promote`. The mark is a note in the source, so no stored format changes. Two runs at once may both refuse. A killed run's mark stays until `promote` is run there again. A rehearsal whose cluster version is 0.5 takes no mark, and the tool of 0.5.0 heeds none. A search that reaches only a lagging node of the sibling may miss its mark.
+**Cost and limits.** One request, `AmendSource`, and a field of `Promote`. The mark is a note in the source, so no stored format changes. Two runs at once may both refuse. A killed run's mark stays until `promote` is run there again. A rehearsal whose cluster version is 0.5 takes no mark, so [it counts as marked](promotion-trusted-what-it-could-not-check.md). The tool of 0.5.0 heeds none. A search that reaches only a lagging node of the sibling may miss its mark.
 
 **Test.** In `PromotionGapsTest`: `ofTwoPromotionsAtOnce...`, `aKilledPromotionsMark...` and `aRepeatedPromotionFails...`.

@@ -428,12 +428,13 @@ class PromotionTest extends RestoreFixture {
 
   @Test
   void commitsThatRepeatTheBackupsNumbersAreNotGivenUpUnasked() throws IOException {
-    assertRepeatedNumbersAreNoticed(this::backup);
+    assertRepeatedNumbersAreNoticed("commits that the backup lacks", this::backup);
   }
 
   @Test
   void commitsThatRepeatASalvagesNumbersAreNotGivenUpUnasked() throws IOException {
     assertRepeatedNumbersAreNoticed(
+        "commits that the backup lacks",
         old -> {
           Path file = scratch.resolve("salvaged");
           old.stop();
@@ -443,11 +444,9 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup of 0.4.0 names no epochs",
-      withExceptions = AssertionError.class)
   void commitsThatRepeatAnOldBackupsNumbersAreNotGivenUpUnasked() throws IOException {
     assertRepeatedNumbersAreNoticed(
+        "numbers repeat after a vouch",
         old -> {
           Path file = scratch.resolve("backup");
           var header = new Section.Header(old.folder().database(), 5, 0, List.of(2L));
@@ -462,7 +461,8 @@ class PromotionTest extends RestoreFixture {
     Path make(Cluster of) throws IOException;
   }
 
-  private void assertRepeatedNumbersAreNoticed(BackupMaker backup) throws IOException {
+  private void assertRepeatedNumbersAreNoticed(String refusal, BackupMaker backup)
+      throws IOException {
     Cluster old = cluster(1);
     Path data = old.folder().config(1).data();
     Path earlier = scratch.resolve("earlier");
@@ -482,8 +482,8 @@ class PromotionTest extends RestoreFixture {
     Files.move(earlier, data);
     restart(old);
     connect(old.options()).write(tx -> tx.create(VALUE));
-    keelson("promote", "--folder", old.folder().path(), target.at())
-        .failsWith("commits that the backup lacks");
+    keelson("promote", "--folder", old.folder().path(), target.at()).failsWith(refusal);
+    keelson("promote", ABANDON, "--folder", old.folder().path(), target.at()).succeeds();
   }
 
   @Test

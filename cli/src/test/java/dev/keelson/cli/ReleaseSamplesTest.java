@@ -27,6 +27,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole. The README beside the samples describes them. */
 class ReleaseSamplesTest extends SamplesFixture {
@@ -111,8 +112,9 @@ class ReleaseSamplesTest extends SamplesFixture {
     assertLoadedWhole(Release.FOURTH, List.of("restore", "--promote", GONE), List.of(backup));
   }
 
-  @Test
-  void rehearsalStaysOneUntilItIsPromoted() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rehearsalStaysOneUntilItIsPromoted(boolean upgraded) throws IOException {
     Release release = Release.THIRD;
     unpack(release.sample("rehearsal.zip"));
     runCluster(
@@ -120,7 +122,12 @@ class ReleaseSamplesTest extends SamplesFixture {
           try (Keelson db = Keelson.connect(options.withRehearsal(true))) {
             db.write(tx -> assertWhole(release, tx));
           }
-          keelson("promote", GONE, "--cluster=" + options.addresses().getFirst()).succeeds();
+          String at = "--cluster=" + options.addresses().getFirst();
+          keelson("promote", GONE, at).failsWith("upgrade finish");
+          if (upgraded) {
+            keelson("upgrade", "finish", "--rehearsal", at).succeeds();
+          }
+          keelson("promote", GONE, upgraded ? List.of() : List.of("--keep-changes"), at).succeeds();
           try (Keelson db = Keelson.connect(options)) {
             assertWholeAndWritable(release, db);
           }

@@ -153,6 +153,14 @@ public final class KeptHistory {
     return lastSerial;
   }
 
+  /**
+   * Whether every baseline that it ever had is still there, and came from a restore. Serials count
+   * from 1, and only a restore gives negative ranks.
+   */
+  boolean hasJustRestoredBaselines() {
+    return baselines.values().stream().filter(each -> each.rank() < 0).count() == lastSerial;
+  }
+
   void apply(Command.OfHistory command, long nowMillis) {
     switch (command) {
       case Command.Horizon(long commit, long millis) -> {

@@ -540,7 +540,7 @@ public final class Ledger {
       }
       case Command.Writes _, Command.Message _ -> {}
       case Command.OfHistory change -> {
-        if (unpromoted && !restoring && version().includes(FormatVersion.V0_6)) {
+        if (notesBaselineChanges()) {
           rehearsalChangedBaselines |= namesOrDropsBaseline(change);
           if (change instanceof Command.DropBaseline(String name)) {
             history.baselines().stream()
@@ -624,7 +624,10 @@ public final class Ledger {
           shards.add(ShardNotes.NEW);
         }
       }
-      case Command.Upgrade(int format) -> releases = new Releases(format, releases.oldestClient());
+      case Command.Upgrade(int format) -> {
+        releases = new Releases(format, releases.oldestClient());
+        rehearsalChangedBaselines |= notesBaselineChanges() && !history.hasJustRestoredBaselines();
+      }
       case Command.OldestClient(ReleaseNumber oldest) ->
           releases = new Releases(releases.folderFormat(), oldest);
       case Command.FixCopies _ -> topology = topology.withFixedCopies();
@@ -666,6 +669,10 @@ public final class Ledger {
       case Command.ReleaseClaim release -> claims.remove(release.claim());
       case Command.BreakClaim(long claim, String admin) -> claims.breakOne(claim, admin);
     }
+  }
+
+  private boolean notesBaselineChanges() {
+    return unpromoted && !restoring && version().includes(FormatVersion.V0_6);
   }
 
   private boolean namesOrDropsBaseline(Command.OfHistory change) {

@@ -59,13 +59,28 @@ class LedgerTest {
     assertIsTrustedAfterEpochs(1_000_000, 120_000);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aRehearsalNotesADroppedBaselineBeforeItsUpgradeIsFinished() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void anUpgradedRehearsalKnowsWhetherItsBaselinesChangedBefore(boolean drops, boolean names) {
     ledger.apply(new Command.Upgrade(FormatVersion.V0_5.folderFormat()));
+    ledger.apply(new Command.Restoring(true));
     ledger.apply(new Command.RestoreFrom("a backup"));
-    ledger.apply(new Command.DropBaseline("approved"));
-    assertThat(ledger.rehearsalChangedBaselines()).isTrue();
+    keepBaseline(1, "approved", -7);
+    ledger.apply(new Command.Restoring(false));
+    if (drops) {
+      ledger.apply(new Command.DropBaseline("approved"));
+    }
+    if (names) {
+      keepBaseline(2, "tried", 2);
+    }
+    Ledger restarted = new Ledger(ledger.image());
+    restarted.apply(new Command.Upgrade(FormatVersion.V0_6.folderFormat()));
+    assertThat(restarted.rehearsalChangedBaselines()).isEqualTo(drops || names);
+  }
+
+  private void keepBaseline(long serial, String name, long rank) {
+    ledger.apply(
+        new Command.KeepBaseline(new Reply.Baselines.Entry(serial, name, 0, "ann", 0, rank, 0)));
   }
 
   private void assertIsTrustedAfterEpochs(long apart, int count) {

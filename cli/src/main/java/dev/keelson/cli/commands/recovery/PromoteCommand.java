@@ -48,6 +48,9 @@ import picocli.CommandLine.Option;
         finish it or stop its nodes. Repeated after a success, it retires nothing, and fails if
         it finds the original running.
 
+        Until its `upgrade finish`, a rehearsal from 0.5.0 needs --keep-changes, and counts for
+        other restores as being promoted.
+
         It takes over the names that the nodes reached have revoked, and revokes the original's
         nodes.
 
@@ -119,6 +122,12 @@ public final class PromoteCommand extends Subcommand {
           throw new CommandException(
               "The rehearsal has changed since its restore. Restore into a new cluster, or run"
                   + " `keelson promote --keep-changes` while nothing writes.");
+        } else if (!keepChanges && !admin.canAmendSource()) {
+          throw new CommandException(
+              "The rehearsal has no commits since its restore, but at cluster version 0.5 it cannot"
+                  + " tell whether a baseline was named or dropped. Upgrade its nodes and run"
+                  + " `keelson upgrade finish --rehearsal`, or take its baselines as they are with"
+                  + " `keelson promote --keep-changes`.");
         }
         try (PromotionMark mark = new PromotionMark(admin)) {
           new Retirement(cluster, admin, mark, declared, out)

@@ -129,7 +129,7 @@ final class Retirement {
     List<String> objections = new ArrayList<>();
     if (!rivals.beingPromoted().isEmpty()) {
       objections.add(
-          "Another restore is being promoted at %s. If that promotion was interrupted, finish it or stop those nodes."
+          "Another restore is being promoted at %s, or has cluster version 0.5 and cannot tell. Stop those nodes, or finish their interrupted promotion or their upgrade."
               .formatted(String.join(", ", rivals.beingPromoted())));
     }
     if (!running.isEmpty()) {
@@ -141,6 +141,12 @@ final class Retirement {
       objections.add(
           "The original, or a promoted restore of it, still runs at %s, with commits that the backup lacks. Restore a newer backup, or give --abandon-later-commits to stop it for good."
               .formatted(String.join(", ", ahead)));
+    }
+    if (ahead.isEmpty() && !rivals.incomparable().isEmpty() && !declared.abandonLaterCommits) {
+      objections.add(
+          ("The original at %s has no higher commit number than the backup. But numbers repeat after a vouch or a rollback, and an earlier release has left too little to rule that out."
+                  + " Upgrade the original and restore a new backup of it, or give --abandon-later-commits, which loses nothing if neither has happened since the backup.")
+              .formatted(String.join(", ", rivals.incomparable())));
     }
     if (!baselines.isEmpty() && !declared.abandonLaterCommits) {
       objections.add(

@@ -86,6 +86,25 @@ final class Rivals {
     return rivals.stream().filter(this::isAhead).map(Reached::address).toList();
   }
 
+  /**
+   * The addresses of the nodes whose commits only numbers can compare with the backup's. That
+   * proves nothing, since numbers are used again after a vouch or a rollback.
+   */
+  List<String> incomparable() {
+    return rivals.stream()
+        .filter(node -> node.log().commitNumber() > 0)
+        .filter(
+            node ->
+                detailsOf(node).isEmpty()
+                    || originalsOf(node).anyMatch(original -> original.epochEnds().isEmpty()))
+        .map(Reached::address)
+        .toList();
+  }
+
+  private Stream<Original> originalsOf(Reached node) {
+    return originals.stream().filter(original -> original.database() == node.log().identity());
+  }
+
   /** The names of their baselines that are not among these. */
   List<String> baselinesBeyond(List<Reply.Baselines.Entry> restored) {
     // What a restore leaves unchanged.
@@ -207,7 +226,10 @@ final class Rivals {
         && itsOriginals.stream().anyMatch(this::isOriginal);
   }
 
-  /** The addresses of related rehearsals that bear a {@link PromotionMark}. */
+  /**
+   * The addresses of related rehearsals that bear a {@link PromotionMark}, and of siblings whose
+   * cluster version is too old to show one.
+   */
   List<String> beingPromoted() {
     return findings.values().stream()
         .filter(
@@ -215,7 +237,8 @@ final class Rivals {
                 finding instanceof Reached(_, Reply.OwnLog log)
                     && log.rehearsal()
                     && (isOriginal(log.identity()) || isSibling(log))
-                    && Original.promotionNotesIn(log.source()).run() != 0)
+                    && (Original.promotionNotesIn(log.source()).run() != 0
+                        || (log.details() == null && isSibling(log))))
         .map(Finding::address)
         .toList();
   }
@@ -268,18 +291,13 @@ final class Rivals {
   private boolean isAhead(Reached node) {
     List<Reply.Described.Epoch> epochs =
         detailsOf(node).map(Reply.OwnLog.Details::epochs).orElse(List.of());
-    return originals.stream()
-        .filter(original -> original.database() == node.log().identity())
+    return originalsOf(node)
         .noneMatch(original -> original.covers(node.log().commitNumber(), epochs));
   }
 
   /** The last commit of the node's database that came down to the backup, or -1 for a sibling. */
   long lastCommitKept(Reached node) {
-    return originals.stream()
-        .filter(original -> original.database() == node.log().identity())
-        .mapToLong(Original::commitNumber)
-        .max()
-        .orElse(-1);
+    return originalsOf(node).mapToLong(Original::commitNumber).max().orElse(-1);
   }
 
   /** The nodes that were not reached, in words. A database's own nodes know its members best. */
