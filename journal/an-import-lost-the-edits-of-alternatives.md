@@ -11,8 +11,8 @@ A query of a table or of part of a set is a range of keys that hold ids, and has
 
 **Wrong guess.** The copier's `relink` was taken to change every reference. It skipped a table's own objects, so a table that an edit created could not be merged.
 
-**Cost.** Exports have format 4, since 0.5.0 would import these objects as ordinary ones. The directory now has only the names of those that are left out. Both commands hold the alternatives in memory.
+**Cost.** Exports have format 4, since 0.5.0 would import these objects as ordinary ones. The directory now has only the names of those that are left out.
 
-**Left.** One of over 16 MiB, or past 48 MiB in all, is named and left out, as is one whose bucket of roots from 0.5.0 cannot be told by name. Ids in plain bytes go stale, as in any export.
+**Left.** [Large ones](an-export-left-out-large-alternatives.md) came later. One whose bucket of roots from 0.5.0 cannot be told by name is named and left out. Ids in plain bytes go stale, as in any export.
 
 **Tests.** `AlternativesTransferTest`.

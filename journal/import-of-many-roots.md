@@ -13,3 +13,5 @@ between two would leave them so. Closing it takes roots that can be staged and t
 `TransferTest.moreRootsThanOneTransactionCanSetAreRefusedBeforeAnythingIsStored` shows that. Both tools still keep all roots on the heap.
 
 **Cost.** An import sets its roots twice in memory.
+
+The [fix for large alternatives](an-export-left-out-large-alternatives.md) does not carry over. Their pieces can be stored out of sight and then named by one small object. Roots lie in buckets with fixed ids, which every client reads.

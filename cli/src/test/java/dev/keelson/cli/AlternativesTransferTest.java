@@ -1,13 +1,23 @@
 package dev.keelson.cli;
 
 import static dev.keelson.cli.Run.keelson;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.console.CommandException;
+import dev.keelson.cli.transfer.Importer;
+import dev.keelson.cli.transfer.Reporter;
 import dev.keelson.client.Alternative;
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.Snapshot;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
@@ -21,12 +31,17 @@ import dev.keelson.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of design alternatives in a restore and in an import. */
@@ -93,7 +108,7 @@ class AlternativesTransferTest extends RestoreFixture {
   @Test
   void oneThatWasNotCarriedOverCanOnlyBeDropped() throws IOException {
     Cluster original = cluster(1);
-    makeTooLarge(connect(original.options()).alternative("trial"));
+    makeUnportable(connect(original.options()).alternative("trial"));
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, original.at()).succeeds();
     Cluster other = cluster(1);
@@ -106,6 +121,16 @@ class AlternativesTransferTest extends RestoreFixture {
     assertThatThrownBy(() -> db.alternative("trial")).hasMessageContaining("import");
     assertThat(db.dropAlternative("trial")).isTrue();
     assertThat(db.alternative("trial").edits()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KeelsonException.class)
+  void oneWithCborThatKeelsonCannotWriteIsCarriedOverToo() throws IOException {
+    Cluster original = cluster(1);
+    makeUnportable(connect(original.options()).alternative("trial"));
+
+    assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
+        .hasSize(1);
   }
 
   @Test
@@ -128,7 +153,7 @@ class AlternativesTransferTest extends RestoreFixture {
   void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
     Cluster cluster = cluster(1);
     Database db = connect(cluster.options());
-    makeTooLarge(db.alternative("trial"));
+    makeUnportable(db.alternative("trial"));
     EditingSession merged = db.alternative("merged");
     merged.write("create", tx -> tx.create(VALUE));
     merged.save();
@@ -156,13 +181,82 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KeelsonException.class)
-  void aVeryLargeOneIsCarriedOverToo() throws IOException {
+  void thoseTooLargeForAnObjectAndTogetherForATransactionAreCarriedOver() throws IOException {
     Cluster original = cluster(1);
-    makeTooLarge(connect(original.options()).alternative("trial"));
+    byte[] scan = new byte[Limits.OBJECT_BYTES];
+    new Random(1).nextBytes(scan);
+    List<String> names = List.of("a", "b", "c", "d");
+    Database db = connect(original.options());
+    for (String name : names) {
+      try (EditingSession trial = db.alternative(name)) {
+        trial.write("scan", tx -> tx.setRoot(name, tx.create(scan)));
+      }
+    }
 
-    assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
-        .hasSize(1);
+    Database imported = connect(transferred(original).options());
+    for (String name : names) {
+      imported.alternative(name).save();
+      byte[] merged =
+          imported.read(view -> requireNonNull(view.get(view.root(name).orElseThrow())));
+      assertThat(Arrays.mismatch(merged, scan)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void oneWithMoreIdsThanAPartHoldsIsCarriedOver() throws IOException {
+    record Route(List<Ref<Pipe>> pipes) {}
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    List<Integer> bores = IntStream.range(0, 40_000).boxed().toList();
+    List<Ref<Pipe>> pipes =
+        db.update(tx -> bores.stream().map(bore -> tx.create(new Pipe(bore))).toList());
+    db.alternative("trial")
+        .write("route", tx -> tx.raw().setRoot("route", tx.create(new Route(pipes)).id()));
+
+    Keelson imported = Keelson.of(connect(transferred(original).options()));
+    imported.alternative("trial").save();
+    imported.read(
+        view -> {
+          Route route = view.get(Ref.of(Route.class, view.raw().root("route").orElseThrow()));
+          return assertThat(route.pipes.stream().map(pipe -> view.get(pipe).bore).toList())
+              .isEqualTo(bores);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anImportThatStopsAmongTheEditsLeavesNoneOfThemBehind(boolean resumes) throws IOException {
+    Cluster original = cluster(1);
+    connect(original.options())
+        .alternative("trial")
+        .write("scan", tx -> tx.create(new byte[4 << 20]));
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, original.at()).succeeds();
+    Cluster other = cluster(1);
+    Database db = connect(other.options());
+    AtomicInteger pieces = new AtomicInteger();
+    Reporter failing =
+        status -> {
+          if (status.get().contains("alternatives") && pieces.incrementAndGet() == 3) {
+            throw resumes
+                ? new UnavailableException("An outage")
+                : new CommandException("Interrupted");
+          }
+        };
+    try (var input = Files.newInputStream(export)) {
+      assertThatThrownBy(() -> new Importer(db, false, failing).run(input, scratch))
+          .hasMessageContaining(resumes ? "To go on" : "Nothing was imported");
+    }
+    assertThat(db.alternatives()).isEmpty();
+
+    Run again = keelson("import", export, other.at());
+    again.succeeds();
+    assertThat(again.err().contains("Resuming")).isEqualTo(resumes);
+    assertThat(db.viewAlternative("trial").edits()).hasSize(1);
+    assertThat(db.dropAlternative("trial")).isTrue();
+    try (Snapshot left = db.snapshot()) {
+      left.scan((_, value) -> assertThat(value.length).isLessThan(1000));
+    }
   }
 
   @Test
@@ -294,8 +388,17 @@ class AlternativesTransferTest extends RestoreFixture {
     return view.get(Ref.of(Deck.class, view.raw().root("deck").orElseThrow()));
   }
 
-  private static void makeTooLarge(EditingSession alternative) {
-    alternative.write("scan", tx -> tx.create(new byte[Limits.OBJECT_BYTES]));
+  /** Keelson cannot write the simple value 16, so it cannot change a reference beside it. */
+  private static void makeUnportable(EditingSession alternative) {
+    alternative.write(
+        "scan",
+        tx -> {
+          ObjectNode fields = JsonNodeFactory.instance.objectNode();
+          fields.set("of", Document.reference(tx.create(VALUE)));
+          byte[] value = new Document("Scan", fields.putNull("unit")).encode();
+          value[new String(value, ISO_8859_1).lastIndexOf(0xF6)] = (byte) 0xF0;
+          tx.create(value);
+        });
   }
 
   private Cluster transferred(Cluster from) throws IOException {

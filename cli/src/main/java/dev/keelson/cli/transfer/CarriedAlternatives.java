@@ -3,8 +3,8 @@ package dev.keelson.cli.transfer;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.internal.editing.log.PortableEdits;
 import dev.keelson.client.internal.work.ExportedAlternatives;
-import dev.keelson.protocol.Limits;
-import java.util.HashMap;
+import dev.keelson.protocol.Ids;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,56 +13,52 @@ import java.util.TreeMap;
 
 /** What an export writes in place of the objects in which a snapshot keeps its alternatives. */
 final class CarriedAlternatives {
-  /** An import stores them all in the transaction that sets its roots. */
-  private static final long MOST_BYTES = Limits.TRANSACTION_BYTES / 4 * 3;
-
   private final Map<String, Long> roots = new TreeMap<>();
-  private final Map<Long, byte[]> replacements = new HashMap<>();
-  private final Set<Long> pieces = new HashSet<>();
-  private final List<String> omissions;
+  private final Set<Long> replaced = new HashSet<>();
+  private List<String> omissions = List.of();
+  private int laterParts;
 
-  CarriedAlternatives(Snapshot snapshot, long directoryId) {
-    byte[] directory = directoryId == 0 ? null : snapshot.get(directoryId);
+  /** Writes them one at a time, and then their directory. */
+  void write(Snapshot snapshot, long directoryId, SelectedObjects.Visitor file) throws IOException {
+    byte[] directory = snapshot.get(directoryId);
     if (directory == null) {
-      omissions = List.of();
       return;
     }
     Set<String> carried = new HashSet<>();
-    long bytes = 0;
     for (ExportedAlternatives.Found found : ExportedAlternatives.in(snapshot, directory)) {
       long unusedId = found.pieces().stream().findFirst().orElse(0L);
-      byte[] line =
+      PortableEdits edits =
           found
               .edits(snapshot)
-              .flatMap(edits -> PortableEdits.of(snapshot, edits, unusedId))
-              .flatMap(
-                  edits ->
-                      new AlternativeLine(found.name(), found.writer(), edits, edits.ids())
-                          .encode())
+              .flatMap(stored -> PortableEdits.of(snapshot, stored, unusedId))
               .orElse(null);
-      if (line != null && bytes + line.length <= MOST_BYTES) {
-        bytes += line.length;
+      if (edits != null) {
+        new AlternativeLine(found.name(), found.writer(), edits, edits.ids())
+            .write(found.head(), this::idOfNextPart, file);
         carried.add(found.name());
         roots.put(AlternativeLine.ROOT + found.head(), found.head());
-        replacements.put(found.head(), line);
-        pieces.addAll(found.pieces());
+        replaced.add(found.head());
+        replaced.addAll(found.pieces());
       }
     }
     byte[] left = ExportedAlternatives.without(snapshot, directory, carried);
-    replacements.put(directoryId, left);
+    file.visit(directoryId, left);
+    replaced.add(directoryId);
     omissions = Omissions.ofAlternatives(left);
+  }
+
+  /** On page 0 of some shard, where no database has objects. */
+  private long idOfNextPart() {
+    int number = laterParts++;
+    return Ids.of(Ids.pageOf(1 + number / Ids.SLOTS, 0), number % Ids.SLOTS);
   }
 
   Map<String, Long> roots() {
     return roots;
   }
 
-  boolean leavesOut(long id) {
-    return pieces.contains(id);
-  }
-
-  byte[] asExported(long id, byte[] stored) {
-    return replacements.getOrDefault(id, stored);
+  boolean replaces(long id) {
+    return replaced.contains(id);
   }
 
   List<String> omissions() {

@@ -86,22 +86,28 @@ public final class Exporter {
     IdSet otherTypes = new IdSet(scratch);
     IdSet referenced = new IdSet(scratch);
     Map<String, Long> roots = new LinkedHashMap<>(selected.roots());
-    var alternatives =
-        new CarriedAlternatives(
-            snapshot, selected.isAll() ? roots.getOrDefault(ReservedRoots.ALTERNATIVES, 0L) : 0);
-    roots.putAll(alternatives.roots());
+    var alternatives = new CarriedAlternatives();
     try (LineWriter writer = new LineWriter(output, referenced::add)) {
       // The header waits for the first object, so that an unknown type writes nothing.
+      SelectedObjects.Visitor file =
+          (id, bytes) -> {
+            if (objects++ == 0) {
+              writer.header(snapshot.commitNumber());
+            }
+            plainObjects += writer.object(id, bytes) ? 0 : 1;
+            written.add(id);
+          };
+      Long directory = roots.get(ReservedRoots.ALTERNATIVES);
+      if (selected.isAll() && directory != null) {
+        alternatives.write(snapshot, directory, file);
+        roots.putAll(alternatives.roots());
+      }
       selected.forEach(
           "Exported",
           (id, bytes) -> {
-            if (alternatives.leavesOut(id)) {
-              return;
-            } else if (objects++ == 0) {
-              writer.header(snapshot.commitNumber());
+            if (!alternatives.replaces(id)) {
+              file.visit(id, bytes);
             }
-            plainObjects += writer.object(id, alternatives.asExported(id, bytes)) ? 0 : 1;
-            written.add(id);
           },
           otherTypes::add);
       if (objects == 0) {

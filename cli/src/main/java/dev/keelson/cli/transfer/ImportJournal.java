@@ -28,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,13 +181,27 @@ public final class ImportJournal {
       for (int i = from; i < Math.min(pages.size(), from + BATCHES_PER_LIST); i++) {
         runs.addArray().add(pages.firsts().getLong(i)).add(pages.counts().getInt(i));
       }
-      step(
-          (tx, head) -> {
-            list.set("earlier", head.fields.path("latest"));
-            long id = tx.create(new Document(PAGES_TYPE, list).encode(), head.id);
-            head.fields.set("latest", Document.reference(id));
-          });
+      step((tx, head) -> append(tx, head, list));
     }
+  }
+
+  /** Creates an object, which must be alone on its page, and lists that page after all others. */
+  long createListed(ToLongFunction<Transaction> create) {
+    AtomicLong id = new AtomicLong();
+    step(
+        (tx, head) -> {
+          id.set(create.applyAsLong(tx));
+          ObjectNode list = JsonNodeFactory.instance.objectNode();
+          list.putArray("pages").addArray().add(Ids.page(id.get())).add(1);
+          append(tx, head, list);
+        });
+    return id.get();
+  }
+
+  private static void append(Transaction tx, Entry head, ObjectNode list) {
+    list.set("earlier", head.fields.path("latest"));
+    long id = tx.create(new Document(PAGES_TYPE, list).encode(), head.id);
+    head.fields.set("latest", Document.reference(id));
   }
 
   /** The pages that are listed, in the order of their batches. */

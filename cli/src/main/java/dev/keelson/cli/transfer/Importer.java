@@ -106,7 +106,7 @@ public final class Importer {
   /** Whether each root still leads to the object that this import gave it. */
   private boolean rootsStand(View view, ImportJournal journal, Graph graph, Layout layout) {
     PageRuns pages = journal.pages(view);
-    if (pages.size() != layout.batches()) {
+    if (pages.size() < layout.batches()) {
       return false;
     }
     Loader loader = new Loader(graph, layout, pages, journal, reporter);
@@ -137,7 +137,8 @@ public final class Importer {
                 .formatted(layout.startOf(stored)));
       }
       load(loader, stored, layout.batches());
-      var carried = new ImportedAlternatives((Client) database, graph, loader::idOf);
+      var carried = new ImportedAlternatives((Client) database, graph, loader::idOf, journal);
+      carried.store(layout.batches(), reporter);
       complete = true;
       journal.complete(
           tx -> {
@@ -188,7 +189,7 @@ public final class Importer {
         notes.accept(
             "Another import is unfinished. Unless it is still running, run it again, or run `keelson discard-import %s`."
                 .formatted(other.root()));
-      } else if (database.<PageRuns>read(other::pages).size() == layout.batches()) {
+      } else if (database.<PageRuns>read(other::pages).size() >= layout.batches()) {
         found = other;
       } else {
         other.remove(reporter);

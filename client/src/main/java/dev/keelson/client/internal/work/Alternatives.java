@@ -192,7 +192,7 @@ public final class Alternatives {
   }
 
   /** Adds one from an export, and returns its name. That gains a number if another has it. */
-  public String addImported(Tx tx, String name, String writer, List<Step.Edit> edits) {
+  public String addImported(Tx tx, String name, String writer, int edits, long[] chunks) {
     Roots.checkName("An alternative's", name);
     Map<String, Long> heads = heads(tx);
     String free = name;
@@ -203,15 +203,14 @@ public final class Alternatives {
           name.substring(0, Character.isHighSurrogate(name.charAt(end - 1)) ? end - 1 : end)
               + suffix;
     }
-    long head = createAlone(tx, new Head(0, writer, edits.size(), new long[0], 0).encode());
+    long head = createAlone(tx, new Head(0, writer, edits, chunks, 0).encode());
     heads.put(free, head);
     store(tx, heads);
-    new StoredAlternative(this, free, head).replaceSteps(tx, ExportedAlternatives.encode(edits));
     return free;
   }
 
   /** Creates an object where {@link WriteGuard} suspects one without having its value. */
-  long createAlone(Tx tx, byte[] value) {
+  public long createAlone(Tx tx, byte[] value) {
     long id = Ids.of(shared.takeEmptyPage(cache), WriteGuard.SLOT_OF_LARGE_VALUES);
     tx.createAt(id, value);
     return id;

@@ -18,7 +18,9 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -200,11 +202,6 @@ public final class StoredAlternative implements StepStore {
     } catch (MalformedException e) {
       throw Alternatives.unreadable(name, e);
     }
-    replaceSteps(tx, steps);
-  }
-
-  /** Leaves it without a writer. */
-  void replaceSteps(Transaction tx, byte[] steps) {
     Head head = head(tx);
     long[] chunks = replaceFrom(tx, head, 0, steps);
     tx.put(id, new Head(0, head.writer(), head.edits(), chunks, 0).encode());
@@ -246,18 +243,25 @@ public final class StoredAlternative implements StepStore {
     long[] replaced = Arrays.copyOfRange(head.chunks(), kept, head.chunks().length);
     tx.prefetch(replaced);
     Arrays.stream(replaced).forEach(tx::delete);
-    LongStream.Builder chunks = LongStream.builder();
-    Arrays.stream(head.chunks(), 0, kept).forEach(chunks);
-    for (int at = 0; at < content.length; at += CHUNK_BYTES) {
-      Output chunk = WorkFormat.begin();
-      chunk.append(content, at, Math.min(CHUNK_BYTES, content.length - at));
-      byte[] value = chunk.toArray();
-      chunks.add(
-          value.length > Limits.SMALL_OBJECT_BYTES
-              ? all.createAlone((Tx) tx, value)
-              : tx.create(value, id));
-    }
-    return chunks.build().toArray();
+    LongStream added =
+        chunksOf(content)
+            .mapToLong(
+                value ->
+                    value.length > Limits.SMALL_OBJECT_BYTES
+                        ? all.createAlone((Tx) tx, value)
+                        : tx.create(value, id));
+    return LongStream.concat(Arrays.stream(head.chunks(), 0, kept), added).toArray();
+  }
+
+  /** The values of the objects that hold these encoded steps. */
+  public static Stream<byte[]> chunksOf(byte[] content) {
+    return IntStream.iterate(0, at -> at < content.length, at -> at + CHUNK_BYTES)
+        .mapToObj(
+            at -> {
+              Output chunk = WorkFormat.begin();
+              chunk.append(content, at, Math.min(CHUNK_BYTES, content.length - at));
+              return chunk.toArray();
+            });
   }
 
   /** The body returns the new head. */
