@@ -4,7 +4,7 @@ An independent model tester judged our arguments that some known issues cannot b
 
 | issue | verdict | since then |
 |---|---|---|
-| Two databases take commits | Partly wrong: it holds only while no message can pass | Closed for [two promotions](two-promotions-both-succeeded.md) and for [nodes that a peer hears](promotion-passed-over-nodes-that-a-peer-heard.md). A repeated `promote` finds a node that came back. The promoted nodes do not look for one, which could not stop its first commits either |
+| Two databases take commits | Partly wrong: it holds only while no message can pass | Closed for [two promotions](two-promotions-both-succeeded.md) and for [nodes that a peer hears](promotion-passed-over-nodes-that-a-peer-heard.md). A repeated `promote` finds a node that came back. Later, [the promoted nodes came to retire it](an-original-came-back-within-reach.md) |
 | Old data after whole machines roll back | Sound for nodes. A returning workstation knows, and `status` could warn. Refusing on its word would let any reader stop a cluster | Not built |
 | A revoked node is trusted | Sound. Only short-lived certificates would bound it | |
 | A reference leads to a stranger | Sound for a rollback, too strong for two restores | [Closed](two-restores-shared-ids.md) for restores that share a folder |

@@ -250,8 +250,12 @@ class PromotionGapsTest extends RestoreFixture {
   void aRepeatedPromotionFailsIfTheOriginalHasComeBack() throws IOException {
     Cluster old = cluster(1);
     Cluster live = restored(old, backup(old));
-    restart(old);
-    keelson("promote", GONE, ABANDON, live.at()).failsWith("run at " + old.addresses().getFirst());
+    // Only its folder knows where, so the promoted nodes cannot find it.
+    String elsewhere = addresses(1).getFirst();
+    old.folder().readdress(1, elsewhere, old.addresses().getFirst());
+    old.folder().noteKinAt(List.of(elsewhere));
+    old.nodes().add(Node.start(old.folder().config(1), Tuning.forHeap(256 << 20)));
+    keelson("promote", GONE, ABANDON, live.at()).failsWith("run at " + elsewhere);
   }
 
   @Test

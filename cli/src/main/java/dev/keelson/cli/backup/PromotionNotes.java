@@ -13,37 +13,48 @@ import java.util.stream.Stream;
  * @param run a random number of the run that is under way or was killed, or 0
  * @param replaced the databases that it takes the place of. Its nodes have a revoked client erase a
  *     cache of any database that the source names, and so of these
+ * @param unreached the addresses that did not answer, which its nodes go on calling
  */
-public record PromotionNotes(long run, List<Long> replaced) {
+public record PromotionNotes(long run, List<Long> replaced, List<String> unreached) {
   static final Pattern NOTE =
-      Pattern.compile(" \\[(promotion|replaces database) (\\p{XDigit}{16})]");
+      Pattern.compile(" \\[(promotion|replaces database|unreached) (\\S+)]");
+
+  public PromotionNotes(long run, List<Long> replaced) {
+    this(run, replaced, List.of());
+  }
 
   static PromotionNotes in(String text) {
     return new PromotionNotes(
         numbers("promotion", text).findFirst().orElse(0L),
-        numbers("replaces database", text).toList());
+        numbers("replaces database", text).toList(),
+        values("unreached", text).toList());
   }
 
   private static Stream<Long> numbers(String kind, String text) {
+    return values(kind, text).map(HexFormat::fromHexDigitsToLong);
+  }
+
+  private static Stream<String> values(String kind, String text) {
     return NOTE.matcher(text)
         .results()
         .filter(note -> note.group(1).equals(kind))
-        .map(note -> HexFormat.fromHexDigitsToLong(note.group(2)));
+        .map(note -> note.group(2));
   }
 
   public PromotionNotes withRun(long other) {
-    return new PromotionNotes(other, replaced);
+    return new PromotionNotes(other, replaced, unreached);
   }
 
-  public PromotionNotes replacing(Collection<Long> more) {
+  public PromotionNotes replacing(Collection<Long> more, List<String> nowUnreached) {
     return new PromotionNotes(
-        run, Stream.concat(replaced.stream(), more.stream()).distinct().toList());
+        run, Stream.concat(replaced.stream(), more.stream()).distinct().toList(), nowUnreached);
   }
 
   String text() {
     return (run == 0 ? "" : " [promotion %016x]".formatted(run))
         + replaced.stream()
             .map(" [replaces database %016x]"::formatted)
-            .collect(Collectors.joining());
+            .collect(Collectors.joining())
+        + unreached.stream().map(" [unreached %s]"::formatted).collect(Collectors.joining());
   }
 }

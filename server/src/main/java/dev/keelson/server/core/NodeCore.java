@@ -10,12 +10,14 @@ import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.Host;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.PeerReceiver;
+import dev.keelson.server.host.Predecessors;
 import dev.keelson.server.host.Recovered;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
+import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.outliers.Outliers;
 import dev.keelson.server.replication.QuorumRead;
 import dev.keelson.server.replication.Raft;
@@ -363,6 +365,21 @@ public final class NodeCore implements NodeLogic {
     Topology topology = feed.ledger().topology();
     return topology.nodes().stream().filter(node -> raft.voters().contains(node.id())).count() < 2
         || topology.shards().stream().anyMatch(shard -> shard.replicas().size() < 2);
+  }
+
+  @Override
+  public Predecessors predecessors() {
+    Ledger ledger = feed.ledger();
+    if (ledger.isRehearsal()
+        || ledger.source().isEmpty()
+        || !raft.voters().contains(context.node())) {
+      return Predecessors.NONE;
+    }
+    return new Predecessors(
+        ledger.identity(),
+        RestoreSource.databasesIn(ledger.source()),
+        RestoreSource.addressesIn(ledger.source()),
+        ledger.topology().nodes().stream().map(Topology.Node::address).toList());
   }
 
   @Override

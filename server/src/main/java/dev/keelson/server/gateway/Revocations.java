@@ -6,16 +6,12 @@ import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
-import java.util.HexFormat;
+import dev.keelson.server.ledger.RestoreSource;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  /** How a restored database's source names each that it came from or has replaced. */
-  private static final Pattern ORIGINAL = Pattern.compile("database (\\p{XDigit}{16})");
-
   private final LedgerView feed;
   private final Sessions sessions;
 
@@ -81,11 +77,7 @@ final class Revocations {
   /** What a rehearsal revokes says nothing of the live database, which a cache file is of. */
   private void tellToErase(Session session) {
     if (!feed.ledger().isRehearsal()) {
-      Stream<Long> originals =
-          ORIGINAL
-              .matcher(feed.ledger().source())
-              .results()
-              .map(found -> HexFormat.fromHexDigitsToLong(found.group(1)));
+      Stream<Long> originals = RestoreSource.databasesIn(feed.ledger().source()).stream();
       List<Long> databases = Stream.concat(Stream.of(feed.identity()), originals).toList();
       session.link.send(new Answer(0, null, new Reply.Revoked(databases)));
     }

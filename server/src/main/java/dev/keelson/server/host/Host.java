@@ -122,6 +122,14 @@ public interface Host {
    */
   default void quarantine(String why) {}
 
+  /**
+   * Whether its port opened so lately that a database which has replaced this one may not have
+   * called yet.
+   */
+  default boolean awaitsSuccessorsCall() {
+    return false;
+  }
+
   /** Whether nodes are known by their certificates. */
   default boolean usesTls() {
     return false;

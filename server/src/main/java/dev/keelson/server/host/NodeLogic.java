@@ -54,6 +54,11 @@ public interface NodeLogic extends Agent, PeerReceiver {
     return true;
   }
 
+  /** Those that this node must look out for. */
+  default Predecessors predecessors() {
+    return Predecessors.NONE;
+  }
+
   /** If this node is the only voter, its address by the newest entry of its log. */
   default Optional<String> addressIfAlone() {
     return Optional.empty();

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +66,7 @@ final class RealHost implements Host, Closeable {
   private final ClusterHealth health;
   private final Jvm jvm = new Jvm();
   private final Optional<CertificateWatch> certificates;
+  private final PredecessorWatch predecessors;
   private final Disk disk;
   private final @Nullable VoterNoteFile noteFile;
   private final Network network;
@@ -75,6 +77,7 @@ final class RealHost implements Host, Closeable {
   private boolean hasUnsubmitted;
   private boolean joined;
   private long nextStatusCheckMicros;
+  private long portOpenedMicros = Long.MAX_VALUE;
 
   /** Opens the data folder. {@code halt} hears of other threads' fatal failures. */
   RealHost(
@@ -92,6 +95,7 @@ final class RealHost implements Host, Closeable {
     advertised = port.advertise();
     configuredDatabase = folder.database();
     health = new ClusterHealth(port);
+    predecessors = new PredecessorWatch(port);
     certificates =
         Optional.ofNullable(port.tls())
             .map(
@@ -131,6 +135,7 @@ final class RealHost implements Host, Closeable {
     refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
     warnIfMoved(addressIn(status));
     network.listen(this::serveWeb);
+    portOpenedMicros = nowMicros();
     certificates.ifPresent(CertificateWatch::start);
   }
 
@@ -298,6 +303,14 @@ final class RealHost implements Host, Closeable {
         });
   }
 
+  /** A node without a file of settings lies within a program, such as a test, and does not wait. */
+  @Override
+  public boolean awaitsSuccessorsCall() {
+    return noteFile != null
+        && nowMicros() - portOpenedMicros
+            < TimeUnit.MICROSECONDS.convert(PredecessorWatch.TIME_TO_BE_CALLED);
+  }
+
   @Override
   public boolean usesTls() {
     return usesTls;
@@ -359,6 +372,7 @@ final class RealHost implements Host, Closeable {
         readers;
         historyReaders) {
       certificates.ifPresent(CertificateWatch::stop);
+      predecessors.stop();
       network.close();
       scheduler.stop();
       readers.shutdownNow();
@@ -411,6 +425,7 @@ final class RealHost implements Host, Closeable {
         noteIdentity(logic().status());
       }
       disk.setOnlyCopy(logic().lacksRedundancy());
+      predecessors.update(logic().predecessors());
     }
   }
 

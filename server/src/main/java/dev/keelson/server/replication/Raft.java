@@ -405,7 +405,7 @@ public final class Raft {
       dropRole();
       if (unfinished != null) {
         campaign(unfinished);
-      } else if (mayCampaign() && hasListened()) {
+      } else if (mayCampaign() && hasListened() && !mayHaveBeenReplaced()) {
         long term = log.term() + 1 + (rejoining ? reformingJump : 0);
         campaign(Election.preVote(term, context.randomId(), log.voters()));
       }
@@ -760,6 +760,11 @@ public final class Raft {
     election = null;
     stickyUntilMicros = Long.MIN_VALUE;
     campaignIn(RaftLimits.CAMPAIGN_MICROS);
+  }
+
+  /** A database that has run before and then stopped may have been replaced by a restore since. */
+  private boolean mayHaveBeenReplaced() {
+    return countedIn == 0 && log.term() > 1 && context.host().awaitsSuccessorsCall();
   }
 
   private void campaignIn(long micros) {

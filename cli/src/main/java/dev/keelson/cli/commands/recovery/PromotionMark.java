@@ -6,6 +6,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Shows in a rehearsal's ledger that one run of {@code promote} is at work on it. A run places its
@@ -15,6 +16,9 @@ import java.util.Collection;
  * <p>A rehearsal whose cluster version is before 0.6 takes no mark.
  */
 final class PromotionMark implements AutoCloseable {
+  /** A source has room for this many. */
+  private static final int MAX_ADDRESSES = 50;
+
   private final AdminClient rehearsal;
   private final boolean takesNotes;
   private final long run = ClusterFolder.newIdentity();
@@ -53,8 +57,8 @@ final class PromotionMark implements AutoCloseable {
   }
 
   /** Call it before the first node is retired. */
-  void noteReplaced(Collection<Long> databases) {
-    write(notes().replacing(databases));
+  void noteReplaced(Collection<Long> databases, List<String> unreached) {
+    write(notes().replacing(databases, unreached.stream().limit(MAX_ADDRESSES).toList()));
   }
 
   void promote(long commitNumber, boolean sameBaselines) {

@@ -101,7 +101,8 @@ final class Retirement {
         Siblings siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
-        mark.noteReplaced(Stream.concat(running, siblings.databases()).toList());
+        mark.noteReplaced(
+            Stream.concat(running, siblings.databases()).toList(), rivals.unreachedBeyondBackup());
         retireAll(rivals, patient);
       } finally {
         if (!toResume.isEmpty() && mark.isOvertaken()) {
@@ -160,7 +161,7 @@ final class Retirement {
     }
     if (running.isEmpty() && !missing.isEmpty() && !declared.unreachedAreGone) {
       objections.add(
-          "These nodes of the original cannot be retired: %s. If they came back, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
+          "These nodes of the original cannot be retired: %s. If they came back out of the restored cluster's reach, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
               .formatted(String.join("; ", missing)));
     }
     if (!objections.isEmpty()) {

@@ -201,6 +201,15 @@ final class Rivals {
     }
   }
 
+  /** The addresses that gave no answer, other than those that the backup names. */
+  List<String> unreachedBeyondBackup() {
+    return findings.values().stream()
+        .filter(Unreached.class::isInstance)
+        .map(Finding::address)
+        .filter(address -> originals.stream().noneMatch(one -> one.addresses().contains(address)))
+        .toList();
+  }
+
   /** The nodes that run and did not say whose they are, in words. */
   List<String> runningUnanswered() {
     return findings.values().stream()

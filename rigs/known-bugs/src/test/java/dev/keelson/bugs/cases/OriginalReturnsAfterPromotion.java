@@ -6,7 +6,8 @@ import dev.keelson.objects.Keelson;
 import java.util.List;
 
 /**
- * A database that was declared gone, and the restore that replaced it, do not both take commits.
+ * A database that was declared gone, and the restore that replaced it, do not both take commits,
+ * even if it comes back while the restore cannot reach it.
  */
 final class OriginalReturnsAfterPromotion {
   public static void main(String[] args) {
@@ -18,6 +19,7 @@ final class OriginalReturnsAfterPromotion {
               Cluster.init("b", List.of("127.0.0.1:" + Rig.freePort()), "--authority-from", "a");
           restored.start().cli("restore", "--promote", "--unreached-are-gone", "a.backup");
           Rig.cell(Keelson.connect(restored.via(2)), "in the restore");
+          restored.cli("local", "stop");
 
           Object got = Rig.outcome(() -> Rig.cell(original.start().connect(), "in the original"));
           Rig.expect(got instanceof Exception, "the original takes no commit", got);

@@ -1,0 +1,15 @@
+package dev.keelson.server.host;
+
+import java.util.List;
+
+/**
+ * The databases that a promoted restore has replaced, and that must not run beside it.
+ *
+ * @param successor the promoted one
+ * @param addresses where their nodes may run
+ * @param ownAddresses where the promoted one's nodes run
+ */
+public record Predecessors(
+    long successor, List<Long> databases, List<String> addresses, List<String> ownAddresses) {
+  public static final Predecessors NONE = new Predecessors(0, List.of(), List.of(), List.of());
+}

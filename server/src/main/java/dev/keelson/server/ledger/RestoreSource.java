@@ -1,0 +1,35 @@
+package dev.keelson.server.ledger;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * What nodes read from a {@link Ledger#source}, which {@code restore} and {@code promote} write.
+ */
+public final class RestoreSource {
+  private static final Pattern DATABASE = Pattern.compile("database (\\p{XDigit}{16})");
+  private static final Pattern ADDRESSES =
+      Pattern.compile("(?<=, which ran at )[^;]+|(?<= \\[unreached )\\S+(?=])");
+
+  private RestoreSource() {}
+
+  /** The databases that the restored one came from, or has replaced. */
+  public static List<Long> databasesIn(String source) {
+    return DATABASE
+        .matcher(source)
+        .results()
+        .map(found -> HexFormat.fromHexDigitsToLong(found.group(1)))
+        .toList();
+  }
+
+  /** Where their nodes may run. */
+  public static List<String> addressesIn(String source) {
+    return ADDRESSES
+        .matcher(source)
+        .results()
+        .flatMap(found -> Stream.of(found.group().split(", ")))
+        .toList();
+  }
+}

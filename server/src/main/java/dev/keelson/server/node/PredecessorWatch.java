@@ -1,0 +1,109 @@
+package dev.keelson.server.node;
+
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.Predecessors;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.Network;
+import dev.keelson.server.node.net.StatusCall;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retires the nodes that come back after a promotion has taken them to be gone. They know nothing
+ * of the promoted database, so it keeps calling their addresses. Whatever else answers there is
+ * left alone: a node must have a certificate of this authority, and a replaced database's identity.
+ */
+final class PredecessorWatch {
+  /** How long a restarted node leaves for such a call, before it stands for election. */
+  static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PredecessorWatch.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PAUSE = TIME_TO_BE_CALLED.dividedBy(8);
+
+  // An address where something else has answered so often in a row is called only seldom.
+  private static final int MOST_OTHER_ANSWERS = 100;
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
+
+  private final Network.Settings port;
+
+  /** By address. */
+  private final Map<String, Thread> callers = new HashMap<>();
+
+  private volatile Predecessors current = Predecessors.NONE;
+  private boolean stopped;
+
+  PredecessorWatch(Network.Settings port) {
+    this.port = port;
+  }
+
+  void update(Predecessors predecessors) {
+    if (!predecessors.equals(current)) {
+      current = predecessors;
+      predecessors.addresses().forEach(this::watch);
+    }
+  }
+
+  synchronized void stop() {
+    stopped = true;
+    callers.values().forEach(Thread::interrupt);
+  }
+
+  private synchronized void watch(String address) {
+    if (!stopped && Addresses.isValid(address)) {
+      callers.computeIfAbsent(address, _ -> Thread.startVirtualThread(() -> keepCalling(address)));
+    }
+  }
+
+  private void keepCalling(String address) {
+    try {
+      for (long otherAnswers = 0; ; ) {
+        otherAnswers = call(address, current) ? otherAnswers + 1 : 0;
+        Thread.sleep(otherAnswers < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
+      }
+    } catch (InterruptedException e) {
+      // The node has stopped.
+    }
+  }
+
+  /** Retires a predecessor's node if one is there. Returns whether something else answered. */
+  private boolean call(String address, Predecessors predecessors) {
+    if (predecessors.databases().isEmpty() || predecessors.ownAddresses().contains(address)) {
+      return false;
+    }
+    try {
+      Reply.OwnLog node =
+          StatusCall.ask(
+              port, address, new Request.Admin.DescribeOwn(), Reply.OwnLog.class, TIMEOUT);
+      if (node.rehearsal() || !predecessors.databases().contains(node.identity())) {
+        return true;
+      }
+      node.members().forEach(member -> watch(member.address()));
+      var retire =
+          new Request.Admin.Retire(node.identity(), predecessors.successor(), Long.MAX_VALUE, 0);
+      StatusCall.ask(port, address, retire, Reply.Done.class, TIMEOUT);
+      LOG.warn(
+          "Retired node {} of a replaced database, which ran at {} with commits up to {}. `keelson salvage` can read its folder",
+          node.node(),
+          address,
+          node.commitNumber());
+      return false;
+    } catch (ConnectException
+        | NoRouteToHostException
+        | SocketTimeoutException
+        | UnknownHostException nobody) {
+      return false;
+    } catch (IOException other) {
+      return true;
+    }
+  }
+}
