@@ -8,6 +8,6 @@
 
 **Fix.** The promotion revokes the members that the backup, the nodes reached and the original's folder name. Refusing non-members as clients would have left such a key its rights as a peer and as a server.
 
-**Cost and limits.** Credentials that have been used with the promoted database refuse the original's nodes for good. A number that the new cluster shares is not revoked.
+**Cost and limits.** Credentials that have been used with the promoted database refuse the original's nodes for good. A number that the new cluster shares is not revoked, but [its certificate names its database](a-nodes-certificate-named-no-database.md).
 
 **Test.** `PromotionTest.theKeyOfANodeThatIsLeftBehindOpensNothing`.

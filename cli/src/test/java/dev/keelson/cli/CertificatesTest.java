@@ -176,7 +176,11 @@ class CertificatesTest {
   @Test
   void aNodeShowsItsRenewedCertificateWithoutARestart() throws IOException {
     Path renewed =
-        cluster.folder().authority().issueNode(2, "127.0.0.1").writeTo(scratch.resolve("node-2"));
+        cluster
+            .folder()
+            .authority()
+            .issueNode(2, cluster.folder().database(), "127.0.0.1")
+            .writeTo(scratch.resolve("node-2"));
     copyCertificate(renewed, cluster.folder().config(2).credentials());
     try (RawClient client = new RawClient(cluster.address(2), cluster.credentials())) {
       assertThat(client.nodeCertificate()).isEqualTo(Credentials.load(renewed).certificate());
@@ -187,7 +191,11 @@ class CertificatesTest {
   @EnabledOnOs({OS.LINUX, OS.MAC})
   void aRenewedKeyThatOthersCouldReadIsTakenOnceItIsPrivate() throws IOException {
     Path renewed =
-        cluster.folder().authority().issueNode(3, "127.0.0.1").writeTo(scratch.resolve("node-3"));
+        cluster
+            .folder()
+            .authority()
+            .issueNode(3, cluster.folder().database(), "127.0.0.1")
+            .writeTo(scratch.resolve("node-3"));
     Path folder = cluster.folder().config(3).credentials();
     X509Certificate earlier = Credentials.load(folder).certificate();
     Path key = folder.resolve("key.pem");
@@ -206,7 +214,12 @@ class CertificatesTest {
 
   @Test
   void aServerWithARevokedNodesCertificateIsAskedToOpenNoSession() throws Exception {
-    Path old = cluster.folder().authority().issueNode(9, "127.0.0.1").writeTo(scratch.resolve("9"));
+    Path old =
+        cluster
+            .folder()
+            .authority()
+            .issueNode(9, cluster.folder().database(), "127.0.0.1")
+            .writeTo(scratch.resolve("9"));
     Path before = issue("bea", "bea", DAY);
     revoke("node-9", "--unlisted");
     Path after = Clusters.issue(cluster, "abe", "reader", scratch.resolve("abe"));
@@ -301,7 +314,11 @@ class CertificatesTest {
 
     StolenNode(int node, List<String> accused) throws IOException {
       Path folder = scratch.resolve("stolen-" + node);
-      cluster.folder().authority().issueNode(node, "127.0.0.1").writeTo(folder);
+      cluster
+          .folder()
+          .authority()
+          .issueNode(node, cluster.folder().database(), "127.0.0.1")
+          .writeTo(folder);
       Wire.ANSWER.writeFrame(
           new Answer(0, null, new Reply.RevokedNodes(accused, false, List.of())), list);
       server = Credentials.load(folder).context().getServerSocketFactory().createServerSocket();

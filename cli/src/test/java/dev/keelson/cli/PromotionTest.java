@@ -16,6 +16,8 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.host.Tuning;
@@ -26,16 +28,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion retires the nodes of the original that it reaches, and asks about the rest. */
@@ -582,7 +588,25 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "Only names are revoked", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "It names no database", withExceptions = AssertionError.class)
+  void anEarlierReleasesKeyOfANodeWhoseNumberTheRestoreSharesOpensNothing() throws IOException {
+    Cluster old = cluster(1);
+    Path key = old.folder().authority().issueNode(2, 0, "localhost").writeTo(scratch.resolve("2"));
+    assertDenied(restored(old, backup(old)), key);
+  }
+
+  @Test
+  void aClientRefusesANodeThatShowsAnotherDatabasesCertificate() throws IOException {
+    Cluster live = cluster(1);
+    live.stop();
+    Path key = live.folder().authority().issueNode(1, 7, "localhost").writeTo(scratch.resolve("1"));
+    live.nodes()
+        .add(Node.start(live.folder().config(1).withCredentials(key), Tuning.forHeap(256 << 20)));
+    assertThatThrownBy(() -> connect(live.options().withTimeout(Duration.ofSeconds(5))))
+        .isInstanceOf(KeelsonException.class);
+  }
+
+  @Test
   void theKeyOfANodeWhoseNumberTheRestoreSharesOpensNothing() throws IOException {
     Cluster old = cluster(1);
     Cluster target = rehearsalOf(old, backup(old));
@@ -590,7 +614,40 @@ class PromotionTest extends RestoreFixture {
     keelson("add-node", addresses(1), "--no-wait", "--folder", old.folder().path(), old.at())
         .succeeds();
     keelson("promote", GONE, target.at()).succeeds();
-    assertDenied(target, old.folder().config(2).credentials());
+    Path key = Objects.requireNonNull(old.folder().config(2).credentials());
+    assertDenied(target, key);
+    String node = target.addresses().getFirst();
+    long replaced = old.folder().database();
+    long promoted = target.folder().database();
+    try (AdminClient admin = AdminClient.connect(target.options().withCredentials(key))) {
+      assertThatThrownBy(() -> admin.status(node)).isInstanceOf(AccessDeniedException.class);
+      assertThatThrownBy(() -> admin.retire(node, promoted, replaced, Long.MAX_VALUE, 0))
+          .isInstanceOf(AccessDeniedException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyTheDatabasesOwnNodeIsAnsweredAsAPeerOrOverHttp(boolean isOwn) throws IOException {
+    Cluster live = cluster(1);
+    long database = isOwn ? live.folder().database() : 7;
+    Path key =
+        live.folder().authority().issueNode(2, database, "localhost").writeTo(scratch.resolve("2"));
+    Output hello = new Output();
+    hello.append(Wire.preamble(), 0, Wire.preamble().length);
+    Wire.HELLO.writeFrame(new Hello.Peer(2, addresses(1).getFirst(), false, 1), hello);
+    byte[] http =
+        "GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8);
+    for (byte[] request : List.of(hello.toArray(), http)) {
+      try (Socket plain = new Socket()) {
+        plain.connect(Addresses.resolve(live.addresses().getFirst()));
+        Socket secure = Credentials.load(key).secure(plain);
+        secure.getOutputStream().write(request);
+        int pastPreamble = Wire.preamble().length + 1;
+        assertThat(secure.getInputStream().readNBytes(pastPreamble).length == pastPreamble)
+            .isEqualTo(isOwn);
+      }
+    }
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,7 +42,8 @@ import javax.net.ssl.TrustManagerFactory;
 /**
  * A folder with {@code ca.pem}, {@code cert.pem} and {@code key.pem} (PKCS#8), for a node or a
  * workstation. Only the cluster's own authority is trusted. Host names play no part: a
- * certificate's subject, {@code CN=name, OU=role}, says who holds it.
+ * certificate's subject, {@code CN=name, OU=role}, says who holds it. A node's also has {@code
+ * O=database}, in hexadecimal, unless a release before 0.6.0 issued it.
  */
 public final class Credentials {
   /** The one protocol that either side enables. */
@@ -251,11 +253,31 @@ public final class Credentials {
 
   /** The certificate's name and role. A part that is missing or repeated is empty. */
   public static Subject subjectOf(X509Certificate certificate) {
+    List<Rdn> parts = partsOf(certificate);
+    return new Subject(only(parts, "CN"), only(parts, "OU"));
+  }
+
+  /**
+   * Whether the other end is a node whose certificate names another database than this. Clusters
+   * that share an authority may have given out the same node numbers.
+   *
+   * @return that database, or 0
+   */
+  public static long otherDatabaseOf(SSLSession session, long database)
+      throws SSLPeerUnverifiedException {
+    String named = only(partsOf((X509Certificate) session.getPeerCertificates()[0]), "O");
+    long theirs =
+        peerOf(session).isNode() && named.matches("\\p{XDigit}{16}")
+            ? HexFormat.fromHexDigitsToLong(named)
+            : 0;
+    return database == 0 || theirs == database ? 0 : theirs;
+  }
+
+  private static List<Rdn> partsOf(X509Certificate certificate) {
     try {
-      List<Rdn> parts = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
-      return new Subject(only(parts, "CN"), only(parts, "OU"));
+      return new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
     } catch (InvalidNameException e) {
-      return new Subject("", "");
+      return List.of();
     }
   }
 

@@ -276,7 +276,8 @@ public final class CertificateAuthority {
     }
     KeyPair keys = newKeys();
     String unit = role.name().toLowerCase(Locale.ROOT);
-    return finish(draftLeaf(name, unit, keys, life, KeyPurposeId.id_kp_clientAuth), keys);
+    return finish(
+        draftLeaf(subject(name, unit).build(), keys, life, KeyPurposeId.id_kp_clientAuth), keys);
   }
 
   /** Certifies a site node, which may read the database and serve it to workstations. */
@@ -284,17 +285,28 @@ public final class CertificateAuthority {
     KeyPair keys = newKeys();
     return finish(
         draftLeaf(
-            name, "site", keys, LIFE, KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth),
+            subject(name, "site").build(),
+            keys,
+            LIFE,
+            KeyPurposeId.id_kp_serverAuth,
+            KeyPurposeId.id_kp_clientAuth),
         keys);
   }
 
-  /** Certifies a node. Only browsers and metrics scrapers check the host. */
-  public Issued issueNode(int node, String host) throws IOException {
+  /**
+   * Certifies a node. Only browsers and metrics scrapers check the host.
+   *
+   * @param database the only one in which it counts, or 0 if that is not known
+   */
+  public Issued issueNode(int node, long database, String host) throws IOException {
     KeyPair keys = newKeys();
+    X500NameBuilder subject = subject(nodeName(node), "node");
+    if (database != 0) {
+      subject.addRDN(BCStyle.O, HexFormat.of().toHexDigits(database));
+    }
     X509v3CertificateBuilder draft =
         draftLeaf(
-                nodeName(node),
-                "node",
+                subject.build(),
                 keys,
                 LIFE,
                 KeyPurposeId.id_kp_serverAuth,
@@ -303,15 +315,15 @@ public final class CertificateAuthority {
     return finish(draft, keys);
   }
 
-  private X509v3CertificateBuilder draftLeaf(
-      String name, String unit, KeyPair keys, Duration life, KeyPurposeId... purposes)
-      throws IOException {
+  private static X500NameBuilder subject(String name, String unit) {
     // As an encoded value, so that no character of the name is taken for syntax.
-    X500Name subject =
-        new X500NameBuilder()
-            .addRDN(BCStyle.OU, unit)
-            .addRDN(BCStyle.CN, new DERUTF8String(name))
-            .build();
+    return new X500NameBuilder()
+        .addRDN(BCStyle.OU, unit)
+        .addRDN(BCStyle.CN, new DERUTF8String(name));
+  }
+
+  private X509v3CertificateBuilder draftLeaf(
+      X500Name subject, KeyPair keys, Duration life, KeyPurposeId... purposes) throws IOException {
     return draft(nameOf(certificate), subject, keys.getPublic(), newSerial(), life)
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

@@ -292,7 +292,9 @@ public record ClusterFolder(Path path) {
     if (isSecured()) {
       Path credentials = Path.of("credentials");
       String host = Addresses.parse(config.advertise()).getHostString();
-      authority().issueNode(config.node(), host).writeTo(folder.resolve(credentials));
+      authority()
+          .issueNode(config.node(), config.database(), host)
+          .writeTo(folder.resolve(credentials));
       config = config.withCredentials(credentials);
     }
     PrivateFiles.write(folder.resolve(CONFIG), config.toToml());

@@ -325,6 +325,11 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
     if (revocations.shutsOut(session)) {
       revocations.turnAway(session, call);
       return;
+    } else if (revocations.barsAsForeign(session, request)) {
+      sessions.refuse(
+          session, call, Reason.DENIED, session.name + " is a node of another database");
+      sessions.close(session);
+      return;
     }
     switch (request) {
       case Request.Heartbeat heartbeat -> {

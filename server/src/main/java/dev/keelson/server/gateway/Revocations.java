@@ -2,6 +2,7 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.Ledger;
@@ -36,6 +37,21 @@ final class Revocations {
 
   boolean shutsOut(Session session) {
     return feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name);
+  }
+
+  /**
+   * Another database's node may only retire this one in favour of its own, as a promoted restore
+   * does, and ask what that needs. It may not even do so if this database has replaced its own.
+   */
+  boolean barsAsForeign(Session session, Request request) {
+    long other = session.link.principal().otherDatabase();
+    if (other == 0) {
+      return false;
+    }
+    boolean isOfSuccessor =
+        request instanceof Request.Admin.DescribeOwn
+            || (request instanceof Request.Admin.Retire retire && retire.successor() == other);
+    return !isOfSuccessor || RestoreSource.databasesIn(feed.ledger().source()).contains(other);
   }
 
   /** Answers a call of a session that is shut out, and closes it. */

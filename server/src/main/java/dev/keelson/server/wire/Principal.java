@@ -8,11 +8,15 @@ import dev.keelson.protocol.Since;
  *
  * @param isSite whether it has a site node's certificate, which counts only while the database
  *     lists that site
+ * @param otherDatabase the database that its certificate names, if it is a node of another; else 0
  */
 public record Principal(
-    String name, Role role, @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite) {
+    String name,
+    Role role,
+    @Since(value = FormatVersion.V0_6, droppable = true) boolean isSite,
+    @Since(value = FormatVersion.V0_6, droppable = true) long otherDatabase) {
   public Principal(String name, Role role) {
-    this(name, role, false);
+    this(name, role, false, 0);
   }
 
   /** Each role may do what those before it may. */

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +145,7 @@ final class ClientTls {
     private final Platform.@Nullable Listener listener;
 
     private @Nullable Cluster cluster;
+    private @Nullable SSLSession tls;
     private String node = "";
     private boolean informed;
     private long notedNanos = System.nanoTime() - NOTE_NANOS;
@@ -161,7 +163,8 @@ final class ClientTls {
         throw new SocketLink.Denied(invalidity.get());
       }
       SSLSocket secure = own.secure(connected);
-      node = Credentials.peerOf(secure.getSession()).name();
+      tls = secure.getSession();
+      node = Credentials.peerOf(tls).name();
       Cluster known =
           CLUSTERS.computeIfAbsent(
               new ClusterKey(folder, own.authorities(), given, rehearsal), Cluster::new);
@@ -193,7 +196,12 @@ final class ClientTls {
       }
       switch (answer.reply()) {
         case Reply.RevokedNodes list when rehearsal || !list.rehearsal() -> onList(known, list);
-        case Reply.Welcome welcome -> known.learned = welcome.gateways();
+        case Reply.Welcome welcome -> {
+          if (Credentials.otherDatabaseOf(Objects.requireNonNull(tls), welcome.identity()) != 0) {
+            throw new IOException("the certificate of " + node + " is for another database");
+          }
+          known.learned = welcome.gateways();
+        }
         case Reply.Members members -> known.learned = members.gateways();
         default -> {}
       }

@@ -249,7 +249,14 @@ final class Acceptor implements AutoCloseable {
     return new Hello.Namesake(settings.node(), database, run);
   }
 
-  private static void checkCertified(Channel channel, int node) throws IOException {
+  private void checkDatabase(Channel channel) throws IOException {
+    if (Tls.otherDatabaseOf(channel, database) != 0) {
+      throw new SSLPeerUnverifiedException("the certificate is that of another database's node");
+    }
+  }
+
+  private void checkCertified(Channel channel, int node) throws IOException {
+    checkDatabase(channel);
     Credentials.Subject subject = Tls.subjectOf(channel);
     if (subject != null && !Tls.isNode(subject, node)) {
       throw new SSLPeerUnverifiedException(
@@ -258,10 +265,10 @@ final class Acceptor implements AutoCloseable {
     }
   }
 
-  private static Principal principalOf(Channel channel, String claimedName) throws IOException {
+  private Principal principalOf(Channel channel, String claimedName) throws IOException {
     Credentials.Subject subject = Tls.subjectOf(channel);
     if (subject != null) {
-      return Tls.principalOf(subject);
+      return Tls.principalOf(subject, Tls.otherDatabaseOf(channel, database));
     } else if (claimedName.length() > Limits.NAME_CHARS) {
       throw new MalformedException("a name has over " + Limits.NAME_CHARS + " characters");
     }
@@ -283,6 +290,7 @@ final class Acceptor implements AutoCloseable {
     boolean onMagic(ChannelHandlerContext context, ByteBuf received) throws IOException {
       String start = received.toString(0, Wire.MAGIC_BYTES, StandardCharsets.ISO_8859_1);
       if (HTTP.matcher(start).matches()) {
+        checkDatabase(context.channel());
         inside.serveHttp(context.channel(), principalOf(context.channel(), ""));
         Tls.onExpiry(context.channel(), why -> connectionFaults.close(context.channel(), why));
         context.pipeline().remove(this);

@@ -130,12 +130,19 @@ public final class Tls {
     return tls == null ? null : Credentials.peerOf(tls.engine().getSession());
   }
 
+  /** See {@link Credentials#otherDatabaseOf}. */
+  static long otherDatabaseOf(Channel channel, long database) throws SSLPeerUnverifiedException {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null ? 0 : Credentials.otherDatabaseOf(tls.engine().getSession(), database);
+  }
+
   static boolean isNode(Credentials.Subject subject, int node) {
     return subject.equals(Credentials.Subject.ofNode(node));
   }
 
   /** A node could do anything as a peer, so as a client it is an admin. */
-  static Principal principalOf(Credentials.Subject subject) throws SSLPeerUnverifiedException {
+  static Principal principalOf(Credentials.Subject subject, long otherDatabase)
+      throws SSLPeerUnverifiedException {
     Principal.Role role =
         switch (subject.role()) {
           case "reader", "site" -> Principal.Role.READER;
@@ -146,7 +153,7 @@ public final class Tls {
     if (subject.name().isEmpty() || subject.name().length() > Limits.NAME_CHARS) {
       throw new SSLPeerUnverifiedException("the certificate has no usable name");
     }
-    return new Principal(subject.name(), role, subject.role().equals("site"));
+    return new Principal(subject.name(), role, subject.role().equals("site"), otherDatabase);
   }
 
   /** Uses BoringSSL where its library loads, and the JDK's TLS elsewhere. */
