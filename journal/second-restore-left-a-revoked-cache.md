@@ -11,3 +11,11 @@
 **Cost and limits.** One more file, `authority/promoted`. A sibling that is stopped, and that 0.5.0 or an unrelated copy of the folder promoted, is not named. Nor is any by a rehearsal whose cluster version is 0.5.
 
 **Test.** `PromotionGapsTest.aRestoreErasesARevokedCacheOfTheRestoreThatItReplaced`.
+
+## A sibling that nothing names
+
+A restore's notice now also lists its nodes' addresses. If those are most of the client's own, the client erases its file, whichever database that is of. A client that was not revoked would discard the same cache there, by the same rule (`IdentityCheck`).
+Keeping a database's originals in the cache file would not have helped, since the files in question are from 0.5.0.
+
+It costs one droppable field in client protocol 8. A client that knows the nodes only by aliases still keeps the cache of an unnamed sibling.
+`PromotionTest.aRestoreErasesARevokedCacheOfASiblingThatNoFolderNames` shows the fix.

@@ -106,7 +106,9 @@ class CertificatesTest {
       revoke("rita");
       admin.write(tx -> tx.put(id, new byte[] {3}));
       assertThat(reader.read())
-          .isEqualTo(new Answer(0, null, new Reply.Revoked(List.of(cluster.folder().database()))));
+          .isEqualTo(
+              new Answer(
+                  0, null, new Reply.Revoked(List.of(cluster.folder().database()), List.of())));
       Answer last = reader.read();
       assertThat(last.changes()).isNull();
       assertThat(((Reply.Refused) last.reply()).message()).contains("rita", "revoked");

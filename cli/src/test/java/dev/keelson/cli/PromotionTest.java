@@ -570,8 +570,17 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "A cache file names no originals", withExceptions = AssertionError.class)
   void aRestoreErasesARevokedCacheOfASiblingThatNoFolderNames() throws IOException {
+    assertCacheOfUnknownSiblingIsErased("127.0.0.1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A cache file names no originals", withExceptions = AssertionError.class)
+  void aRestoreThatIsReachedByAnAliasErasesThatCacheToo() throws IOException {
+    assertCacheOfUnknownSiblingIsErased("localhost");
+  }
+
+  private void assertCacheOfUnknownSiblingIsErased(String host) throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
     Path backup = backup(old);
@@ -583,7 +592,9 @@ class PromotionTest extends RestoreFixture {
     long saved = Files.size(file);
     first.stop();
     Files.delete(old.folder().path().resolve("authority/promoted")); // 0.5.0 wrote none.
-    visitOnceRevoked(restored(old, backup), ann, file);
+    Cluster second = restored(old, backup);
+    String address = second.addresses().getFirst().replace("127.0.0.1", host);
+    visitOnceRevoked(new Cluster(second.folder(), List.of(address), second.nodes()), ann, file);
     assertThat(Files.size(file)).isLessThan(saved);
   }
 

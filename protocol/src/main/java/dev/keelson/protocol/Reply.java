@@ -330,9 +330,13 @@ public sealed interface Reply {
    *
    * @param databases the one that says so, and those that it was restored from or has replaced. A
    *     node of 0.5.0 names none.
+   * @param restoredAt its nodes' addresses if it is a restore, which may have replaced a database
+   *     that it knows nothing of
    */
   @Tag(73)
-  record Revoked(@Since(value = FormatVersion.V0_6, droppable = true) List<Long> databases)
+  record Revoked(
+      @Since(value = FormatVersion.V0_6, droppable = true) List<Long> databases,
+      @Since(value = FormatVersion.V0_6, droppable = true) List<String> restoredAt)
       implements Reply {
     /** Whether a cache of this database, or of none yet, must be erased. */
     public boolean concerns(long database) {

@@ -95,7 +95,9 @@ final class Revocations {
     if (!feed.ledger().isRehearsal()) {
       Stream<Long> originals = RestoreSource.databasesIn(feed.ledger().source()).stream();
       List<Long> databases = Stream.concat(Stream.of(feed.identity()), originals).toList();
-      session.link.send(new Answer(0, null, new Reply.Revoked(databases)));
+      List<String> restoredAt =
+          feed.ledger().source().isEmpty() ? List.of() : Openings.gatewaysIn(feed.ledger());
+      session.link.send(new Answer(0, null, new Reply.Revoked(databases, restoredAt)));
     }
   }
 

@@ -161,7 +161,7 @@ public final class CacheFile implements Session.Participant {
   @Override
   public void onNews(Answer answer) {
     if (answer.reply() instanceof Reply.Revoked notice
-        && notice.concerns(session.cache().identity())
+        && session.concernsCache(notice)
         && !revoked) {
       revoked = true;
       session.platform.schedule(0, () -> session.platform.startPreemptible(THREAD, this::erase));

@@ -63,6 +63,13 @@ final class IdentityCheck {
         : objectionToMoving(identity, commitNumber);
   }
 
+  /**
+   * Whether these are most of the client's addresses, so that it would start with their database.
+   */
+  boolean hasMostGiven(List<String> listed) {
+    return isMajority(listed, given);
+  }
+
   /** Whether to ask each node for its identity, which one without a quorum can still tell. */
   boolean wantsIdentities() {
     return members.isEmpty() && !answers.isEmpty();
@@ -97,7 +104,7 @@ final class IdentityCheck {
   }
 
   private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
-    if (isMajority(listed, given) || isMajority(answeredBy(identity), given)) {
+    if (hasMostGiven(listed) || isMajority(answeredBy(identity), given)) {
       return null;
     }
     return own == 0 && isUnrivalled()

@@ -207,6 +207,11 @@ public final class Session {
     return cache;
   }
 
+  /** Whether the notice is from the cache's database, or from one that has taken its place. */
+  public boolean concernsCache(Reply.Revoked notice) {
+    return notice.concerns(cache().identity()) || identityCheck.hasMostGiven(notice.restoredAt());
+  }
+
   public long identityOf(Cache history) {
     try (var held = lock()) {
       return history.identity();

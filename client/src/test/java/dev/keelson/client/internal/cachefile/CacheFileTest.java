@@ -143,7 +143,7 @@ class CacheFileTest extends ScriptedTest {
     Path copy = Files.createLink(folder.resolve("link"), folder.resolve("cache"));
     new RecordFile(folder.resolve("cache.new")).close();
 
-    cluster.connections.getLast().tell(new Reply.Revoked(List.of()));
+    cluster.connections.getLast().tell(new Reply.Revoked(List.of(), List.of()));
 
     ScriptedCluster.awaitTrue(() -> Files.notExists(folder.resolve("cache.new")));
     db.close();
