@@ -101,7 +101,8 @@ final class Retirement {
         Siblings siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
-        mark.noteReplaced(Stream.concat(running, siblings.databases()).toList());
+        mark.noteReplaced(
+            Stream.concat(running, siblings.databases()).toList(), rivals.unreachedBeyondBackup());
         retireAll(rivals, patient);
       } finally {
         if (!toResume.isEmpty() && mark.isOvertaken()) {
@@ -129,7 +130,7 @@ final class Retirement {
     List<String> objections = new ArrayList<>();
     if (!rivals.beingPromoted().isEmpty()) {
       objections.add(
-          "Another restore is being promoted at %s. If that promotion was interrupted, finish it or stop those nodes."
+          "Another restore is being promoted at %s, or has cluster version 0.5 and cannot tell. Stop those nodes, or finish their interrupted promotion or their upgrade."
               .formatted(String.join(", ", rivals.beingPromoted())));
     }
     if (!running.isEmpty()) {
@@ -141,6 +142,12 @@ final class Retirement {
       objections.add(
           "The original, or a promoted restore of it, still runs at %s, with commits that the backup lacks. Restore a newer backup, or give --abandon-later-commits to stop it for good."
               .formatted(String.join(", ", ahead)));
+    }
+    if (ahead.isEmpty() && !rivals.incomparable().isEmpty() && !declared.abandonLaterCommits) {
+      objections.add(
+          ("The original at %s has no higher commit number than the backup. But numbers repeat after a vouch or a rollback, and an earlier release has left too little to rule that out."
+                  + " Upgrade the original and restore a new backup of it, or give --abandon-later-commits, which loses nothing if neither has happened since the backup.")
+              .formatted(String.join(", ", rivals.incomparable())));
     }
     if (!baselines.isEmpty() && !declared.abandonLaterCommits) {
       objections.add(
@@ -154,7 +161,7 @@ final class Retirement {
     }
     if (running.isEmpty() && !missing.isEmpty() && !declared.unreachedAreGone) {
       objections.add(
-          "These nodes of the original cannot be retired: %s. If they came back, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
+          "These nodes of the original cannot be retired: %s. If they came back out of the restored cluster's reach, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
               .formatted(String.join("; ", missing)));
     }
     if (!objections.isEmpty()) {
