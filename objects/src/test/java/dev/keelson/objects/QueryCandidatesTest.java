@@ -84,6 +84,7 @@ class QueryCandidatesTest {
     try (var session = db.edit(folder.resolve("work"))) {
       storeCount(session, query);
       Ref<Pipe> candidate = add(OUTSIDE);
+      moveInside(add(OUTSIDE)); // Nothing is listed until the result has changed.
       var listed = session.clashes();
       moveInside(candidate);
       listed.forEach(session::keepMine);
@@ -113,6 +114,7 @@ class QueryCandidatesTest {
     try (var session = db.alternative("count")) {
       storeCount(session, Query.DEFAULT);
       db.write(tx -> tx.forcePut(member, OUTSIDE));
+      moveInside(add(OUTSIDE));
       session.clashes().forEach(session::keepMine);
     }
     moveInside(member);
