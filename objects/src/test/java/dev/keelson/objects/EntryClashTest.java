@@ -279,7 +279,7 @@ class EntryClashTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aChangedLabelKeepsItsIdWhereverItStandsInItsList(boolean shifts) {
+  void changedLabelsKeepTheirIdsUnlessTheirListHasShifted(boolean shifts) {
     record Sheet(int revision, List<String> names) {}
     record Label(int revision, String name) {}
     Ref<Sheet> sheet = bob.update(tx -> tx.create(new Sheet(1, List.of("a", "b"))));
@@ -294,12 +294,11 @@ class EntryClashTest {
 
     session.redo(session.clashes());
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
-        .contains(new Label(2, "b"));
-    assertThat(session.<Optional<Label>>read(view -> view.find(labels.getFirst()))).isEmpty();
+        .isEqualTo(shifts ? Optional.empty() : Optional.of(new Label(2, "b")));
   }
 
   @Test
-  void aRouteKeepsItsIdsWhenItOnlyTakesOtherTags() {
+  void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
     record Leg(int tag, int position) {}
     put(20_000);
     List<Ref<Leg>> legs =
@@ -307,10 +306,12 @@ class EntryClashTest {
             "route",
             tx -> {
               index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
-              int last = index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey();
+              int last =
+                  tx.get(index.descendingRange(tx, null, null).findFirst().orElseThrow().getValue())
+                      .bore;
               return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
             });
-    put(20_001);
+    IntStream.of(15, 20_001).forEach(this::put);
 
     session.redo(session.clashes());
     assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))

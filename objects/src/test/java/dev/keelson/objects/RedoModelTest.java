@@ -76,10 +76,7 @@ class RedoModelTest {
     Random random = new Random(seed);
     for (Source source : Source.values()) {
       for (Layout layout : Layout.values()) {
-        // The other cases are the known issue in RedoIdsTest.
-        if (layout != Layout.NOWHERE || source == Source.LIST || source == Source.STREAM) {
-          run(source, layout, random);
-        }
+        run(source, layout, random);
       }
     }
   }
@@ -112,9 +109,12 @@ class RedoModelTest {
     try {
       session.redo(session.clashes());
     } catch (NoSuchObjectException refused) {
-      assertThat(next).as(what).isNotEqualTo(frames);
       assertThat(session.edits()).isEqualTo(edits);
-      return;
+      if (!next.equals(frames)) {
+        return;
+      }
+      session.keepMine(session.clashes().getLast()); // Only the user knows that no frame has moved.
+      session.redo();
     }
     session.save();
     assertThat(spots)

@@ -5,7 +5,6 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
-import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
@@ -23,7 +22,6 @@ import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
-import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,21 +74,13 @@ final class DraftHost implements Draft.Host, Structures {
    * @param checksConstraints false in a redo, where a later edit may mend what this one breaks
    */
   Creations run(Consumer<Transaction> body, boolean checksConstraints) {
-    List<Creations> made = new ArrayList<>(1);
     draft.run(
         tx -> {
           body.accept(tx);
-          made.add(ids.recorder.finish(draft.writesInOrder(), this::readAgain));
+          ids.onEnded(tx);
           prepareUpkeep(checksConstraints);
         });
-    return made.getFirst();
-  }
-
-  /** A nested read may have looked beneath an unsaved value, on which the edit must not rest. */
-  private byte @Nullable [] readAgain(long id) {
-    return unsaved(id) instanceof Draft.Unsaved unsaved
-        ? new OverlayView(draft, unused -> unsaved.state()).get(id)
-        : draft.<byte @Nullable []>readingUnseen(() -> draft.get(id));
+    return ids.recorder.finish();
   }
 
   /** What the body, which has ended, did with each index. */
@@ -213,25 +203,12 @@ final class DraftHost implements Draft.Host, Structures {
 
   @Override
   public void onRead(long id) {
-    ids.recorder.onRead(id, draft.at);
-  }
-
-  @Override
-  public void onReadApart(long number) {
-    ids.recorder.onTold(number);
+    ids.recorder.onRead(id);
   }
 
   @Override
   public Entries.Scan forBody(Entries.Scan scan) {
     return ids.recorder.following(scan);
-  }
-
-  /** A nested read has given the body these entries. */
-  void onToldOf(EntryRead read) {
-    for (int i = 0; i < read.found().size(); i++) {
-      ids.recorder.onEntry(new Entry(read.found().key(i), read.found().id(i)));
-    }
-    ids.recorder.onEntry(null);
   }
 
   @Override
@@ -252,7 +229,7 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public DraftEntries entries(IndexId index) {
     return indexes.computeIfAbsent(
-        index, unused -> new DraftEntries(draft, index, earlier, unseen, ids.recorder));
+        index, unused -> new DraftEntries(draft, index, earlier, unseen));
   }
 
   @Override
@@ -271,7 +248,6 @@ final class DraftHost implements Draft.Host, Structures {
             });
     UnsavedStructures.SumState unsaved = earlier.sum(id);
     value = Changes.plus(id, value, unsaved == null ? 0 : unsaved.total());
-    ids.recorder.onTold(value);
     return Changes.plus(id, value, added.getOrDefault(id, 0L));
   }
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the bodies of edits, and records them. The caller holds the session's lock. */
 final class Drafter {
+  /** An edit, and the ids of its new objects in the order of creation. */
+  record Result(RecordedEdit edit, List<Long> created) {}
+
   private final SessionState state;
 
   Drafter(SessionState state) {
@@ -60,7 +63,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return run.append(new NewIds());
+    return run.append(new NewIds()).edit;
   }
 
   /**
@@ -68,7 +71,8 @@ final class Drafter {
    *
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
-  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
+  Result redo(
+      RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted, NewIds ids) {
     if (old.body == null) {
       throw new KeelsonException(
           ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
@@ -77,7 +81,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    return run.append(new NewIds(old));
+    return run.append(ids);
   }
 
   private final class Run {
@@ -107,7 +111,7 @@ final class Drafter {
     }
 
     /** Runs the body, again if its objects must not have the ids that it was given. */
-    RecordedEdit append(NewIds ids) {
+    Result append(NewIds ids) {
       for (NewIds next = ids; ; ) {
         try (Past past = new Past(state.history)) {
           var unseen = new UnseenEntries(state.shownEntries, accepted, past);
@@ -116,22 +120,20 @@ final class Drafter {
             Creations creations =
                 state.shared.fetcher.outsideCall(() -> host.run(body, redone == null));
             Map<IndexId, IndexUse> uses = host.uses();
-            NewIds corrected =
-                redone == null
-                    ? null
-                    : next.corrected(
-                        new Counterparts.Output(creations, draft.writesInOrder(), uses));
-            if (corrected == null) {
+            if (next.isFaithful(creations)) {
               RecordedEdit edit =
                   state.shared.fetcher.outsideCall(() -> record(host, uses, creations, past));
               if (state.givenUp.pageCount() > 0) {
                 TakenIds.checkNotHeld(state, edit, id -> isCommitted(draft, id));
               }
+              if (redone == null) {
+                state.heldIds.check(edit);
+              }
               add(edit);
               draft.keep();
-              return edit;
+              return new Result(edit, next.given);
             }
-            next = corrected;
+            next = next.narrowed();
           }
         }
       }

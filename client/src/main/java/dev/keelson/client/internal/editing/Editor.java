@@ -91,6 +91,7 @@ public final class Editor implements EditingSession {
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     shared.bodies.checkOutside("An editing session");
     T result = shared.fetcher.<T>inCall(shared.fetcher.newDeadline(), () -> displays.<T>read(body));
+    state.heldIds.onDisplayed();
     storeSights();
     return result;
   }
@@ -98,6 +99,7 @@ public final class Editor implements EditingSession {
   @Override
   public View offline() {
     storeSights(); // Those of earlier offline views, which have no end.
+    state.heldIds.onDisplayed();
     return displays.offline();
   }
 
@@ -111,7 +113,7 @@ public final class Editor implements EditingSession {
     return lock.online(
         () -> {
           state.reserver.beforeReading();
-          listed = Culprits.name(state, state.findClashes());
+          listed = state.heldIds.addTo(Culprits.name(state, state.findClashes()));
           return listed;
         });
   }
@@ -204,7 +206,13 @@ public final class Editor implements EditingSession {
 
   @Override
   public Edit keepMine(Clash clash) {
-    if (clash.type().equals(Clash.TAKEN_ID)) {
+    if (clash.type().equals(Clash.HELD_ID)) {
+      return lock.locally(
+          () -> {
+            state.heldIds.accept(clash);
+            return clash.edit();
+          });
+    } else if (clash.type().equals(Clash.TAKEN_ID)) {
       return lock.online(
           () -> {
             saver.checkNoDoubt();

@@ -75,6 +75,8 @@ final class Resolver {
     if (!(clash.edit() instanceof RecordedEdit edit) || !edit.equals(log.find(edit.serial))) {
       throw new IllegalArgumentException(
           "\"" + clash.edit().label() + "\" is not among this session's edits");
+    } else if (clash.type().equals(Clash.HELD_ID)) {
+      throw new IllegalArgumentException("This clash has no values to merge. Use keepMine.");
     } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {
       throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
     }

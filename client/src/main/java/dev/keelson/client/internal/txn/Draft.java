@@ -74,11 +74,8 @@ public final class Draft extends Tx {
 
     void onCreated(long id, byte[] value);
 
-    /** Is told whenever the body reads an object's value, which is at the cursor. */
+    /** Is told whenever the body reads an object's value. */
     void onRead(long id);
-
-    /** Is told that a nested read has shown the body a later commit than the draft's. */
-    void onReadApart(long number);
 
     /** Precedes the first read of a hot object, and tells whether the cache has moved. */
     boolean reserveForHotRead(long id);
@@ -409,7 +406,6 @@ public final class Draft extends Tx {
   /** What the draft has read already is checked from an earlier number. */
   void dependOn(ReadApart read) {
     long number = read.attempt.snapshot();
-    host.onReadApart(number);
     change(
         () -> {
           newestRead = Math.max(newestRead, number);

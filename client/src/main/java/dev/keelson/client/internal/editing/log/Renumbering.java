@@ -13,10 +13,12 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -58,6 +60,30 @@ public final class Renumbering {
         .flatMap(objects -> objects.writes().stream())
         .map(Write::value)
         .allMatch(value -> value.length == 0 || isTyped(value));
+  }
+
+  /** All that an edit would change if these ids were replaced, in a form that can be compared. */
+  public static Set<Object> changesOf(RecordedEdit edit, Map<Long, Long> ids) {
+    Renumbering to = new Renumbering(id -> ids.getOrDefault(id, id), false);
+    Set<Object> changes = new HashSet<>();
+    for (Write write : edit.objects.writes()) {
+      changes.add(
+          List.of(to.idOf(write.id()), write.kind(), Evidences.digest(to.relinked(write.value()))));
+    }
+    edit.added.forEach((sum, amount) -> changes.add(List.of(to.idOf(sum), amount)));
+    edit.indexes.forEach(
+        (index, use) -> {
+          boolean isSet = index.type().equals(IndexId.SET);
+          use.changed()
+              .forEach(
+                  (key, id) ->
+                      changes.add(
+                          List.of(
+                              to.idOf(index.root()),
+                              isSet ? to.idOf((Long) key) : key,
+                              to.idOf(id))));
+        });
+    return changes;
   }
 
   /** None for plain bytes. */
