@@ -139,7 +139,7 @@ final class Resolver {
     checkAsListed(newest == clash.currentVersion(), newest);
     byte[] theirs = present.value();
 
-    if (IndexNodes.isNode(theirs)
+    if ((IndexNodes.isNode(theirs) && log.objects.latest(id) != null)
         || (theirs == null && changesStructure())
         || (isSum() && theirs != null && log.objects.isDeleted(id))) {
       throw new KeelsonException(
@@ -151,6 +151,10 @@ final class Resolver {
     byte[] mine = unsaved == null ? theirs : log.objects.isDeleted(id) ? null : unsaved.value();
     byte[] base = unsaved == null ? replacedValue() : base(unsaved, mine, theirs);
     byte[] merged = copy(apply(merge, copy(base), copy(mine), copy(theirs)));
+    if (IndexNodes.isNode(theirs) && !Arrays.equals(merged, theirs)) {
+      throw new IllegalArgumentException(
+          "The object of an index or a set follows from its entries. Use keepMine, and change those.");
+    }
     List<Write> writes = List.of();
     if (unsaved != null || !Arrays.equals(merged, theirs)) {
       writes = List.of(write(merged));
