@@ -24,10 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The edits in a session's file can be saved after a restore, and none is saved twice. */
 class SessionFileRestoreTest extends RestoreFixture {
@@ -304,13 +304,19 @@ class SessionFileRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = DatabaseReplacedException.class)
   void plainBytesAreSavedThoughTheDatabaseLacksTheirPages() throws IOException {
     try (EditingSession session = db.raw().edit(file)) {
       session.write("scan", tx -> ((Tx) tx).createAt(ON_A_LATER_SHARD, VALUE));
     }
 
-    assertThat(restore(backup(original)).edit(file).save()).isPositive();
+    Keelson restored = restore(backup(original));
+    ObjectEditingSession session = restored.edit(file);
+    assertThatThrownBy(session::save).hasMessageContaining("plain bytes");
+    long moved = session.edits().getFirst().written()[0];
+    session.keepMine(session.clashes().getFirst());
+    session.save();
+    assertThat(restored.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
+        .isEqualTo(VALUE);
   }
 
   /** Takes out the runs and digests, which release 0.5.0 did not store. */

@@ -87,6 +87,10 @@ public interface EditingSession extends AutoCloseable {
      * of part of a set may have another result now. Discard those that are not wanted, and then
      * give the others to {@link #keepMine}, which accepts several together. Such a query is not
      * checked again, so do that just before the save.
+     *
+     * <p>An edit of a file also clashes so if it wrote plain bytes, and created or used an object
+     * that had to get another id after a restore. Ids in plain bytes are not changed: {@link
+     * Edit#written} has the new ones, and a further edit can correct the bytes.
      */
     public static final String UNVERIFIED = "Unverified";
 
@@ -119,7 +123,7 @@ public interface EditingSession extends AutoCloseable {
         return "\"%s\" relies on the id of a new object, such as %d, which may stand for something else after a redo"
             .formatted(edit.label(), id);
       } else if (type.equals(UNVERIFIED)) {
-        return "\"%s\" is from before a restore or an import. Check that it is still wanted"
+        return "\"%s\" is from before a restore or an import. Check that it is still wanted, and any ids that it stored in plain bytes"
             .formatted(edit.label());
       }
       return "\"%s\" rests on %s, which %s has changed"

@@ -316,9 +316,6 @@ final class FileKeeper implements Keeper {
     }
     FileRebase rebase = new FileRebase(state);
     EditLog next = rebase.onto(binding.identity() != lineage.database().identity());
-    if (next == null) {
-      return;
-    }
     long saved =
         saving instanceof Step.Saving interrupted
             ? shared.runner.read(next.cache, view -> Seals.versionOfSave(view, next, interrupted))

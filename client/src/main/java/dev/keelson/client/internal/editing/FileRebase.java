@@ -19,7 +19,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a file's edits over to another history of their database: one that a restore or a
@@ -38,11 +37,11 @@ final class FileRebase {
   }
 
   /**
-   * Returns null if plain bytes may refer to new objects that cannot keep their ids.
+   * An edit whose plain bytes may refer to a new object that cannot keep its id becomes unverified.
    *
    * @param isRestored false if the database still has the identity that the file knows
    */
-  @Nullable EditLog onto(boolean isRestored) {
+  EditLog onto(boolean isRestored) {
     // A shard's first allocation after a rollback skips the pages that the lost history gave out.
     old.newIds()
         .boxed()
@@ -56,9 +55,6 @@ final class FileRebase {
                 .ids()
                 .filter(id -> old.objects.isCreated(id) && !lineage.hasPageOf(id))
                 .toArray());
-    if (!Renumbering.canMove(old.edits(), homeless)) {
-      return null;
-    }
     LongSupplier unusedIds = SpareIds.fromCluster(state);
     Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
     state.readIndex();
@@ -77,6 +73,8 @@ final class FileRebase {
       edit.setSeal(seals.apply(edits.get(i)));
       if (isRestored && edits.get(i).evidence.run() == 0) {
         edit.markUnverified(); // A save by release 0.5.0 leaves no record in a backup.
+      } else if (!Renumbering.canMove(List.of(edits.get(i)), homeless)) {
+        edit.markUnverified();
       }
       next.add(edit.toEdit());
     }
