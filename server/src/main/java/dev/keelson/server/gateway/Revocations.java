@@ -2,20 +2,17 @@ package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
 import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
-import java.util.HexFormat;
+import dev.keelson.server.ledger.RestoreSource;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
 final class Revocations {
-  /** How a restored database's source names each that it came from or has replaced. */
-  private static final Pattern ORIGINAL = Pattern.compile("database (\\p{XDigit}{16})");
-
   private final LedgerView feed;
   private final Sessions sessions;
 
@@ -40,6 +37,21 @@ final class Revocations {
 
   boolean shutsOut(Session session) {
     return feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name);
+  }
+
+  /**
+   * Another database's node may only retire this one in favour of its own, as a promoted restore
+   * does, and ask what that needs. It may not even do so if this database has replaced its own.
+   */
+  boolean barsAsForeign(Session session, Request request) {
+    long other = session.link.principal().otherDatabase();
+    if (other == 0) {
+      return false;
+    }
+    boolean isOfSuccessor =
+        request instanceof Request.Admin.DescribeOwn
+            || (request instanceof Request.Admin.Retire retire && retire.successor() == other);
+    return !isOfSuccessor || RestoreSource.databasesIn(feed.ledger().source()).contains(other);
   }
 
   /** Answers a call of a session that is shut out, and closes it. */
@@ -81,13 +93,11 @@ final class Revocations {
   /** What a rehearsal revokes says nothing of the live database, which a cache file is of. */
   private void tellToErase(Session session) {
     if (!feed.ledger().isRehearsal()) {
-      Stream<Long> originals =
-          ORIGINAL
-              .matcher(feed.ledger().source())
-              .results()
-              .map(found -> HexFormat.fromHexDigitsToLong(found.group(1)));
+      Stream<Long> originals = RestoreSource.databasesIn(feed.ledger().source()).stream();
       List<Long> databases = Stream.concat(Stream.of(feed.identity()), originals).toList();
-      session.link.send(new Answer(0, null, new Reply.Revoked(databases)));
+      List<String> restoredAt =
+          feed.ledger().source().isEmpty() ? List.of() : Openings.gatewaysIn(feed.ledger());
+      session.link.send(new Answer(0, null, new Reply.Revoked(databases, restoredAt)));
     }
   }
 

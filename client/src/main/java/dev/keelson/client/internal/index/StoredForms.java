@@ -39,8 +39,8 @@ public interface StoredForms {
   /** Whether an element of a collection in one value has another position in a later one. */
   boolean hasMovedElement(byte[] before, byte[] after);
 
-  /** Applies {@link MergeBase} to each field of typed values. Empty if no base is safe. */
-  Optional<byte[]> mergeBase(List<byte[]> sources, byte[] mine, byte[] theirs);
+  /** Whether a typed value is like {@code after} in each field that differs from {@code before}. */
+  boolean keepsChanges(byte[] before, byte[] after, byte[] value);
 
   /** For the stored type of an index's nodes. */
   Nodes nodes(String type);
