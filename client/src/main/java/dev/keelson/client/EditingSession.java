@@ -68,8 +68,8 @@ public interface EditingSession extends AutoCloseable {
      * display or by the last edit that mentions the id, or if the history is too short to tell.
      *
      * <p>After that, or a discard, the old id names the copy's object, so look yours up again.
-     * Until the session is reopened, an edit that uses the id without having read it from an object
-     * or a saved entry throws {@link NoSuchObjectException}.
+     * Until the session is reopened, an edit, a merge or the body of a save that uses the id
+     * without having read it from an object or a saved entry throws {@link NoSuchObjectException}.
      */
     public static final String TAKEN_ID = "Taken id";
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,6 +138,54 @@ class SessionCopiesTest {
     late.write("rename", this::rename);
     late.write("rename again", this::rename);
     assertThat(late.save()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherASaveNorAMergeUsesAHeldReference(boolean discards) throws IOException {
+    Index<String, Part> tags = bob.update(tx -> tx.createIndex(String.class, Part.class));
+    RefSet<Part> approved = bob.update(tx -> tx.createSet(Part.class));
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    Clash taken = late.clashes().getFirst();
+    Ref<Part> valve = valves.getFirst();
+    if (discards) {
+      late.discard(taken.edit());
+    } else {
+      late.keepMine(taken);
+    }
+
+    late.write("rename", this::rename);
+    List<Consumer<ObjectTransaction>> bodies =
+        List.of(
+            tx -> tx.put(valve, new Part("large valve")),
+            tx -> tx.delete(valve),
+            tx -> tx.get(tx.create(new Deck("lower", List.of(valve)))),
+            tx -> tags.put(tx, "V", valve),
+            tx -> approved.add(tx, valve));
+    assertThat(bodies)
+        .allSatisfy(
+            body ->
+                assertThatThrownBy(() -> late.save(body))
+                    .hasMessageContaining("no longer the one"));
+    late.save(tx -> tags.put(tx, "P", tx.get(deck).parts.getFirst()));
+
+    Ref<Deck> lower = ann.update(tx -> tx.create(new Deck("lower", List.of())));
+    Consumer<ObjectTransaction> change =
+        tx -> {
+          tx.put(lower, new Deck("tween", List.of()));
+          tags.put(tx, "V", tx.create(new Part("vent")));
+        };
+    late.write("change", change);
+    ann.write(change);
+    List<Clash> clashes = late.clashes();
+    assertThatThrownBy(
+            () ->
+                late.resolve(
+                    clashes.getFirst(), Deck.class, (_, _, _) -> new Deck("tween", List.of(valve))))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> late.resolveEntry(clashes.getLast(), Part.class, (_, _, _) -> valve))
+        .isInstanceOf(NoSuchObjectException.class);
   }
 
   @Test

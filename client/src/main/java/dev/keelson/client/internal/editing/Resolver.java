@@ -18,6 +18,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entry;
@@ -178,6 +179,12 @@ final class Resolver {
             "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
       } else if (merged != null) {
         state.references.forEach(merged.clone(), this::onReference);
+        TakenIds.checkMerged(
+            state,
+            Renumbering.referencesIn(merged),
+            Stream.of(base, mine, theirs)
+                .filter(Objects::nonNull)
+                .flatMapToLong(Renumbering::referencesIn));
       }
     }
     long[] pairs =
@@ -218,6 +225,8 @@ final class Resolver {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
     long target = merged == null ? Entry.NONE : checkedTarget(merged);
+    TakenIds.checkMerged(
+        state, LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
     if (target != leaf.target && index.type().equals(Membership.NODE)) {
       throw new IllegalArgumentException(
           "An entry of a table follows from its member. Keep the colleague's, and change the member.");

@@ -172,8 +172,13 @@ final class Saver {
     log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {
-      last.accept(tx);
-      tx.takeAdditions().applyIn(tx);
+      TakenIds.runChecked(
+          state,
+          tx,
+          () -> {
+            last.accept(tx);
+            tx.takeAdditions().applyIn(tx);
+          });
       if (state.abandoned.pageCount() > 0) {
         tx.forEachReference(
             state.references,

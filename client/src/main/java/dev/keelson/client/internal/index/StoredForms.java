@@ -2,7 +2,6 @@ package dev.keelson.client.internal.index;
 
 import dev.keelson.client.Decoder;
 import dev.keelson.client.KeelsonException;
-import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 

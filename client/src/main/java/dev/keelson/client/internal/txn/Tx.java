@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,8 @@ public sealed class Tx extends Attempt
   /** Null unless conflicts are explained, and once the transaction is closed. */
   private @Nullable SeenVersions seen;
 
+  private @Nullable BiConsumer<Long, Need> readListener;
+
   /**
    * Begins where the cache stands.
    *
@@ -158,6 +161,19 @@ public sealed class Tx extends Attempt
     } catch (Error e) {
       brokenBy = e;
       throw e;
+    }
+    if (readListener != null) {
+      readListener.accept(id, need);
+    }
+  }
+
+  /** Runs a body, and tells of each object that it locates, while that is at the cursor. */
+  public void followReads(BiConsumer<Long, Need> listener, Runnable body) {
+    readListener = listener;
+    try {
+      body.run();
+    } finally {
+      readListener = null;
     }
   }
 
