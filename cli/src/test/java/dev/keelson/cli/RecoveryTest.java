@@ -261,6 +261,31 @@ class RecoveryTest {
   }
 
   @Test
+  void aBackupNamesALostBaselineAndSucceedsOnceThatIsDropped() throws Exception {
+    byte[] draft = "only in the baseline".getBytes(ISO_8859_1);
+    try (LocalCluster cluster = Clusters.started(scratch.resolve("cluster"), small(1))) {
+      try (Database database = Database.connect(cluster.clientOptions())) {
+        long hull = database.update(tx -> tx.createApart(draft));
+        database.history().keep("draft");
+        database.write(tx -> tx.put(hull, new byte[1]));
+        for (long before = checkpoints(cluster); checkpoints(cluster) < before + 2; ) {
+          database.write(tx -> tx.createApart(new byte[1 << 20]));
+        }
+      }
+      cluster.kill(1);
+      Path data = cluster.dataFolder(1);
+      assertThat(flip(data.resolve("store"), draft) + flip(data.resolve("history"), draft))
+          .isPositive();
+      cluster.start(1);
+
+      Path file = scratch.resolve("backup");
+      keelson("backup", file, "--timeout=15s", at(cluster)).failsWith("the baseline \"draft\"");
+      keelson("baseline", "drop", "draft", at(cluster)).succeeds();
+      keelson("backup", file, at(cluster)).succeeds();
+    }
+  }
+
+  @Test
   void aSalvageKeepsTheWholeBaselinesAndNamesTheOthers() throws Exception {
     byte[] draft = "only in one baseline".getBytes(ISO_8859_1);
     byte[] newest = "only in the present".getBytes(ISO_8859_1);

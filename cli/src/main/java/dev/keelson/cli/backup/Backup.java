@@ -3,6 +3,7 @@ package dev.keelson.cli.backup;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.SnapshotTooOldException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -221,13 +222,17 @@ public final class Backup {
         previous = writer.hasStage(commit) ? commit : previous;
         continue;
       }
-      Snapshot pinned = pin(commit);
-      if (pinned != null) {
-        try (pinned) {
+      try (Snapshot pinned = pin(commit)) {
+        if (pinned != null) {
           writer.beginStage(commit, pinned.roots());
           copier.copy(previous, pinned);
+          previous = commit;
         }
-        previous = commit;
+      } catch (SnapshotTooOldException | UnavailableException e) {
+        if (isBaseline(commit)) {
+          throw unreadableBaseline(preamble, commit, e);
+        }
+        throw e;
       }
     }
     writer.beginStage(Section.Stage.LAST, Map.of());
@@ -235,6 +240,18 @@ public final class Backup {
     // A worker may have connected after the database went back in time, which keeps its identity.
     var _ = admin.describe();
     return writer.finish(roots);
+  }
+
+  private static IOException unreadableBaseline(Preamble preamble, long commit, Exception cause) {
+    List<String> names =
+        preamble.past().baselines().stream()
+            .filter(baseline -> baseline.commit() == commit)
+            .map(Section.Baseline::name)
+            .toList();
+    return new IOException(
+        "Cannot read the baseline \"%s\" (%s). Run the backup again. If the baseline is lost for good, drop it first."
+            .formatted(String.join("\", also named \"", names), cause.getMessage()),
+        cause);
   }
 
   private static long[] stagesOf(Preamble preamble) {
