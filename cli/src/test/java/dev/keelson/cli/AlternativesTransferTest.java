@@ -17,6 +17,7 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.objects.BoxIndex;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
@@ -33,10 +34,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -330,7 +333,7 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
-  void anImportedOneKeepsItsTablesAndAsksAboutItsQueries() throws IOException {
+  void anImportedOneKeepsItsTablesAndAsksAboutAQueryThatHadClashed() throws IOException {
     record Lists(Table<Pipe> stock, Table<Pipe> spares) {}
     KeyIndex<Pipe, Integer> byBore = KeyIndex.of(Pipe.class, "bore", Integer.class).unique();
     Cluster original = cluster(1);
@@ -348,6 +351,7 @@ class AlternativesTransferTest extends RestoreFixture {
           });
       trial.write("count", tx -> stock.create(tx, new Pipe(10 + (int) stock.all(tx).count())));
     }
+    db.write(tx -> stock.create(tx, new Pipe(5)));
 
     Cluster other = transferred(transferred(original));
     Keelson imported = Keelson.of(connect(other.options()));
@@ -373,7 +377,101 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
+  void importedQueriesClashJustWithTheLaterChangesThatConcernThem() throws IOException {
+    record Span(double from, double to) {}
+    record Valve(int size, Ref<Pipe> pipe, Span span) {}
+    record Plant(Table<Valve> valves, List<Ref<Pipe>> pipes) {}
+    var bySize = KeyIndex.of(Valve.class, "size", Integer.class);
+    var byPipe = KeyIndex.ofRef(Valve.class, "pipe", Pipe.class);
+    var bySpan = BoxIndex.of(Valve.class, "span", Span.class);
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    List<Ref<Pipe>> pipes =
+        db.update(tx -> Stream.of(0, 1, 2).map(bore -> tx.create(new Pipe(bore))).toList());
+    Table<Valve> valves = db.update(tx -> tx.createTable(Valve.class, bySize, byPipe, bySpan));
+    db.write(
+        tx -> {
+          IntStream.range(0, 60)
+              .forEach(
+                  i ->
+                      valves.create(
+                          tx, new Valve(i / 2 * 10, pipes.get(i % 3), new Span(i, i + 1))));
+          tx.raw().setRoot("plant", tx.create(new Plant(valves, pipes)).id());
+        });
+    Map<String, Function<ObjectView, Stream<Ref<Valve>>>> queries =
+        Map.of(
+            "all", valves::all,
+            "any", view -> valves.all(view).limit(1),
+            "equal", view -> valves.where(view, bySize, 55),
+            "range", view -> valves.range(view, bySize, 100, 150),
+            "least", view -> valves.range(view, bySize, 195, 900).limit(1),
+            "most", view -> valves.descendingRange(view, bySize, 0, 45).limit(1),
+            "pipe", view -> valves.where(view, byPipe, pipes.get(1)),
+            "any of pipe", view -> valves.where(view, byPipe, pipes.get(2)).limit(1),
+            "box", view -> valves.intersecting(view, bySpan, new Span(20, 25)));
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      queries.forEach(
+          (name, query) ->
+              trial.write(name, tx -> tx.create(new Pipe(query.apply(tx).toList().size()))));
+    }
+
+    Keelson imported = Keelson.of(connect(transferred(transferred(original)).options()));
+    Plant plant =
+        imported.read(
+            view -> view.get(Ref.of(Plant.class, view.raw().root("plant").orElseThrow())));
+    ObjectEditingSession trial = imported.alternative("trial");
+    assertThat(trial.clashes()).isEmpty();
+    Span far = new Span(50, 51);
+    Ref<Pipe> other = plant.pipes.getFirst();
+    Map.of(
+            "all", new Valve(205, other, far),
+            "equal", new Valve(55, other, far),
+            "range", new Valve(149, other, far),
+            "least", new Valve(197, other, far),
+            "most", new Valve(41, other, far),
+            "pipe", new Valve(35, plant.pipes.get(1), far),
+            "any of pipe", new Valve(150, plant.pipes.get(2), far),
+            "box", new Valve(999, other, new Span(22, 23)))
+        .forEach(
+            (name, valve) -> {
+              Ref<Valve> added = imported.update(tx -> plant.valves.create(tx, valve));
+              assertThat(trial.clashes())
+                  .extracting(clash -> clash.edit().label())
+                  .containsOnly("all", "any", name);
+              imported.write(tx -> tx.delete(added));
+            });
+    trial.save();
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void anImportedQueryOfPartOfASetIsStillCheckedByItsResult() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    RefSet<Pipe> pipes = db.update(tx -> tx.createSet(Pipe.class));
+    db.write(
+        tx -> IntStream.range(0, 600).forEach(bore -> pipes.add(tx, tx.create(new Pipe(bore)))));
+    db.alternative("trial")
+        .write("widen", tx -> tx.put(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+
+    assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
+  }
+
+  @Test
+  void anImportedQueryThatStoppedAmongVeryManyTiesAsksTheUser() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class));
+    db.write(tx -> IntStream.range(0, 11_000).forEach(bore -> stock.create(tx, new Pipe(bore))));
+    db.alternative("trial")
+        .write("scrap", tx -> tx.delete(stock.all(tx).findFirst().orElseThrow()));
+
+    assertThat(connect(transferred(original).options()).alternative("trial").clashes())
+        .extracting(EditingSession.Clash::type)
+        .containsExactly(EditingSession.Clash.UNVERIFIED);
+  }
+
+  @Test
   void anImportedQueryIsStillCheckedByItsResult() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));

@@ -75,10 +75,10 @@ public interface EditingSession extends AutoCloseable {
 
     /**
      * The type of a clash that only the user can judge. Either release 0.5.0 made the edit before a
-     * restore, and the backup may have it already. Or it was imported, and its query of a table or
-     * of part of a set may have another result now. Discard those that are not wanted, and then
-     * give the others to {@link #keepMine}, which accepts several together. Such a query is not
-     * checked again, so do that just before the save.
+     * restore, and the backup may have it already. Or it was imported, and its query, as of part of
+     * a set, may have another result now. Discard those that are not wanted, and then give the
+     * others to {@link #keepMine}, which accepts several together. Such a query may not be checked
+     * again, so do that just before the save.
      */
     public static final String UNVERIFIED = "Unverified";
 

@@ -242,6 +242,17 @@ public final class Grid {
         : new BigDecimal(number.toString());
   }
 
+  static boolean isEntry(TableKey key) {
+    return key.bytes().length > PLACE_BYTES
+        && key.bytes()[0] == TableKey.CELL
+        && !isSearch(key)
+        && key.bytes().length
+            == PLACE_BYTES
+                + 1
+                + 2 * AXES * (key.bytes()[PLACE_BYTES] == FLOATS ? Float.BYTES : Double.BYTES)
+                + TableKey.ID_BYTES;
+  }
+
   private static boolean isSearch(TableKey key) {
     byte[] bytes = key.bytes();
     return bytes.length > PLACE_BYTES && bytes[0] == TableKey.CELL && bytes[PLACE_BYTES] == SEARCH;

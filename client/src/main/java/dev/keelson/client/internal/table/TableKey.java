@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +171,47 @@ public final class TableKey implements Comparable<TableKey>, SkippingStart {
     return false;
   }
 
-  private int endOfValue(int start) {
+  TableKey prefix(int length) {
+    return new TableKey(Arrays.copyOf(bytes, length));
+  }
+
+  /** The length of the whole values that both keys begin with. A box does not count. */
+  int sharedBytes(TableKey other) {
+    int mismatch = Arrays.mismatch(bytes, other.bytes);
+    int at = 0;
+    while (isValueAt(at) && (mismatch < 0 || endOfValue(at) <= mismatch)) {
+      at = endOfValue(at);
+    }
+    return at;
+  }
+
+  /** This key up to the first id at or after this offset of a value. It stops looking at a box. */
+  TableKey beforeIdFrom(int start) {
+    for (int at = start; isValueAt(at); at = endOfValue(at)) {
+      if (bytes[at] == MEMBER || bytes[at] == REFERENCE) {
+        return prefix(at);
+      }
+    }
+    return this;
+  }
+
+  /** This key with other ids. It stops looking at a box. */
+  TableKey renumbered(LongUnaryOperator newIds) {
+    ByteBuffer copy = ByteBuffer.wrap(bytes.clone());
+    for (int at = 0; isValueAt(at); at = endOfValue(at)) {
+      if (bytes[at] == MEMBER || bytes[at] == REFERENCE) {
+        long id = newIds.applyAsLong(multiplyPage(copy.getLong(at + 1), UNSCRAMBLE));
+        copy.putLong(at + 1, multiplyPage(id, SCRAMBLE));
+      }
+    }
+    return new TableKey(copy.array());
+  }
+
+  private boolean isValueAt(int at) {
+    return at < bytes.length && bytes[at] != CELL;
+  }
+
+  int endOfValue(int start) {
     int at = start + 1;
     switch (bytes[start]) {
       case MEMBER, REFERENCE -> at += Long.BYTES;

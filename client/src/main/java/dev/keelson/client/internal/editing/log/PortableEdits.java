@@ -6,7 +6,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.IndexNodes;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
-import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
         return Optional.empty();
       }
       edit.seal = edit.seal == 0 ? unusedId : edit.seal;
-      dropWhatIsNotExported(edit, snapshot);
+      dropWhatIsNotExported(edit, snapshot, trial);
       edit.reads.replaceAll((id, read) -> exported(read, snapshot.get(id), trial));
       edits.add(StoredEdits.store(edit.toEdit()));
       try {
@@ -82,6 +80,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
     for (Step.Edit stored : edits) {
       EditRevision edit = new EditRevision(StoredEdits.load(stored));
       forth.apply(edit);
+      PortableQueries.runAgain(edit, imported, forth::idOf);
       imported.prefetch(edit.reads.keySet().stream().mapToLong(id -> id).toArray());
       edit.reads.replaceAll(
           (id, read) ->
@@ -100,15 +99,11 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
   }
 
   /** An import builds the indexes of tables anew, under keys that hold the new ids. */
-  private static void dropWhatIsNotExported(EditRevision edit, View snapshot) {
-    Predicate<IndexId> isOfTable = index -> index.type().equals(IndexId.TABLE);
-    boolean readsBuckets = edit.reads.keySet().removeIf(id -> !BaseView.isObject(id));
-    if (readsBuckets
-        || edit.indexes.entrySet().stream()
-            .anyMatch(use -> isOfTable.test(use.getKey()) && use.getValue().canClash())) {
+  private static void dropWhatIsNotExported(EditRevision edit, View snapshot, Renumbering trial) {
+    if (edit.reads.keySet().removeIf(id -> !BaseView.isObject(id))) {
       edit.markUnverified();
     }
-    edit.indexes.keySet().removeIf(isOfTable);
+    PortableQueries.export(edit, snapshot, trial::idOf);
     edit.reads
         .keySet()
         .removeIf(

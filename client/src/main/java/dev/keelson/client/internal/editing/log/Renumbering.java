@@ -161,7 +161,7 @@ public final class Renumbering {
   }
 
   /** Numbers that are no object's id stay, such as those for no entry or a bucket of roots. */
-  private long idOf(long id) {
+  long idOf(long id) {
     return BaseView.isObject(id) ? newIds.applyAsLong(id) : id;
   }
 

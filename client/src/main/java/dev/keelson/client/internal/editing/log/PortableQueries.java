@@ -1,0 +1,137 @@
+package dev.keelson.client.internal.editing.log;
+
+import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Entries;
+import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
+import dev.keelson.client.internal.index.KeyRange;
+import dev.keelson.client.internal.index.Node;
+import dev.keelson.client.internal.index.Tree;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.table.PortableRanges;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.protocol.ObjectSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Carries an edit's queries of tables through an export. The export checks their results, and keeps
+ * only their {@link PortableRanges}, under each table's id. The import runs them again on the same
+ * members, so that any later change clashes.
+ */
+final class PortableQueries {
+  /** How many more entries of a stripe a query may come to rest on, if it stopped among ties. */
+  private static final int MOST_ADDED_ENTRIES = 10_000;
+
+  private PortableQueries() {}
+
+  /**
+   * An edit becomes unverified if a result has changed already, its index is gone, or its range
+   * would grow too wide.
+   *
+   * @param ids hears of each id in the ranges
+   */
+  static void export(EditRevision edit, View snapshot, LongUnaryOperator ids) {
+    Map<IndexId, IndexUse> stripes = takeFrom(edit);
+    stripes.values().removeIf(use -> !use.canClash());
+    if (stripes.isEmpty()) {
+      return;
+    }
+    long[] passed = LongStream.of(edit.nodes.toArray()).filter(BaseView::isObject).toArray();
+    snapshot.prefetch(passed);
+    List<Long> tables =
+        Stream.concat(LongStream.of(passed).boxed(), edit.reads.keySet().stream())
+            .filter(id -> Membership.isDefinition(snapshot.get(id)))
+            .toList();
+    Set<KeyRange> tooWide = new HashSet<>();
+    stripes.forEach(
+        (stripe, use) -> {
+          boolean hasOnlyScans =
+              use.looked().size() == (use.gaveCandidates() ? 1 : 0)
+                  && use.changed().isEmpty()
+                  && use.unseen().isEmpty();
+          if (!hasOnlyScans) {
+            edit.markUnverified();
+          }
+          for (EntryRead read : use.scanned()) {
+            boolean stands = false;
+            for (long table : tables) {
+              KeyRange range =
+                  PortableRanges.around(snapshot, table, stripe, read.range()).orElse(null);
+              if (range != null) {
+                var unused = PortableRanges.renumbered(range, ids);
+                add(edit, new IndexId(table, IndexId.TABLE), new EntryRead(range, Node.EMPTY), use);
+                stands = read.isSameAs(scan(snapshot, stripe, read.range()));
+                if (hasMore(snapshot, stripe, range, read.found().size() + MOST_ADDED_ENTRIES)) {
+                  tooWide.add(range);
+                }
+              }
+            }
+            if (!stands) {
+              edit.markUnverified();
+            }
+          }
+        });
+    for (IndexUse use : edit.indexes.values()) {
+      if (use.scanned().removeIf(read -> tooWide.contains(read.range()))) {
+        edit.markUnverified();
+      }
+    }
+  }
+
+  private static boolean hasMore(View view, IndexId stripe, KeyRange portable, long entries) {
+    Entries.Scan scan = new Tree(view, stripe).scan(PortableRanges.keysOf(portable), true);
+    return LongStream.rangeClosed(0, entries).allMatch(unused -> scan.next() != null);
+  }
+
+  /** For an edit that has its new ids, but for those in its ranges. */
+  static void runAgain(EditRevision edit, View imported, LongUnaryOperator newIds) {
+    takeFrom(edit)
+        .forEach(
+            (table, use) -> {
+              for (KeyRange old :
+                  use.scanned().stream().map(EntryRead::range).distinct().toList()) {
+                KeyRange range = PortableRanges.renumbered(old, newIds);
+                for (IndexId stripe : PortableRanges.stripesOf(imported, table.root(), range)) {
+                  add(edit, stripe, scan(imported, stripe, PortableRanges.keysOf(range)), use);
+                }
+              }
+              // Like any query, it has passed through the definition, where the next export looks.
+              edit.nodes =
+                  ObjectSet.of(
+                      LongStream.concat(
+                              LongStream.of(edit.nodes.toArray()), LongStream.of(table.root()))
+                          .toArray());
+            });
+  }
+
+  private static Map<IndexId, IndexUse> takeFrom(EditRevision edit) {
+    Map<IndexId, IndexUse> ofTables = new LinkedHashMap<>(edit.indexes);
+    ofTables.keySet().removeIf(index -> !index.type().equals(IndexId.TABLE));
+    edit.indexes.keySet().removeAll(ofTables.keySet());
+    return ofTables;
+  }
+
+  private static void add(EditRevision edit, IndexId index, EntryRead read, IndexUse from) {
+    IndexUse use = edit.indexes.computeIfAbsent(index, unused -> new IndexUse());
+    use.scanned().add(read);
+    if (from.gaveCandidates()) {
+      use.noteCandidates();
+    }
+  }
+
+  private static EntryRead scan(View view, IndexId stripe, KeyRange range) {
+    Node.Builder found = new Node.Builder(0, 0);
+    Entries.Scan entries = new Tree(view, stripe).scan(range, true);
+    for (Entry entry = entries.next(); entry != null; entry = entries.next()) {
+      found.add(entry.key(), entry.id());
+    }
+    return new EntryRead(range, found.build());
+  }
+}
