@@ -11,6 +11,7 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -250,6 +251,32 @@ public final class ObjectCodec<T> implements Decoder<T> {
         cause);
   }
 
+  /**
+   * A stored object as its records' constructors leave it, only to be compared. One that cannot be
+   * read, or only with a fallback, stays as it is.
+   */
+  public byte[] asRead(byte[] stored) {
+    try {
+      T value = decode(stored);
+      return DeepStack.call(
+          () -> {
+            Encoding out = new Encoding(stored.length);
+            out.object(family().of(value), value);
+            return out.fallback == null ? out.toArray() : stored;
+          });
+    } catch (WrongTypeException | IllegalArgumentException unreadable) {
+      return stored;
+    }
+  }
+
+  /** The stored names of the records that this type can write. */
+  public List<String> storedNames() {
+    return family().members().stream()
+        .filter(record -> !record.isFallback())
+        .map(RecordBinding::name)
+        .toList();
+  }
+
   /** Encodes a new object. */
   public byte[] encode(T value) {
     Written written = write(value);
@@ -265,7 +292,7 @@ public final class ObjectCodec<T> implements Decoder<T> {
     } catch (WrongTypeException e) {
       throw unreadable(e, "forcePut");
     }
-    return DeepStack.call(() -> written.over(reading));
+    return DeepStack.call(() -> written.over(reading, Gaps.originOf(stored)));
   }
 
   /** Encodes the next version of an object, whatever the program reads of this one. */
