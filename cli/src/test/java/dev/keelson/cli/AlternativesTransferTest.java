@@ -30,6 +30,7 @@ import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 import dev.keelson.protocol.Limits;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -469,6 +470,35 @@ class AlternativesTransferTest extends RestoreFixture {
     assertThat(connect(transferred(original).options()).alternative("trial").clashes())
         .extracting(EditingSession.Clash::type)
         .containsExactly(EditingSession.Clash.UNVERIFIED);
+  }
+
+  @Test
+  void anImportedReadClashesWithAnotherValueInTheFileButNotWithAnotherSpelling()
+      throws IOException {
+    record Price(BigDecimal net, int tax) {}
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      for (String net : List.of("19.99", "19", "1.50", "1E+30", "7.25", "8.25")) {
+        Ref<Price> price = db.update(tx -> tx.create(new Price(new BigDecimal(net), 1)));
+        trial.write(net, tx -> tx.modify(price, old -> new Price(old.net, 2)));
+      }
+    }
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, original.at()).succeeds();
+    String fields = "\"net\":7.25,\"tax\":1";
+    assertThat(Files.readString(export)).contains(fields);
+    Files.writeString(
+        export,
+        Files.readString(export)
+            .replace(fields, "\"tax\":1,\"net\":7.25")
+            .replace(":8.25", ":8.26"));
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+
+    assertThat(connect(other.options()).alternative("trial").clashes())
+        .extracting(clash -> clash.edit().label())
+        .containsExactly("8.25");
   }
 
   @Test

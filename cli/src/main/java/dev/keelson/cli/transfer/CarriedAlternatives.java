@@ -30,7 +30,7 @@ final class CarriedAlternatives {
       PortableEdits edits =
           found
               .edits(snapshot)
-              .flatMap(stored -> PortableEdits.of(snapshot, stored, unusedId))
+              .flatMap(stored -> PortableEdits.of(snapshot, stored, unusedId, CanonicalValues::of))
               .orElse(null);
       if (edits != null) {
         new AlternativeLine(found.name(), found.writer(), edits, edits.ids())

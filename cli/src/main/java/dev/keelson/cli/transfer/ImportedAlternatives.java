@@ -67,7 +67,8 @@ final class ImportedAlternatives {
         AlternativeLine.decode(
             parts.stream().map(part -> graph.bytes(part, ids)).toList(), graph.line(first));
     parts.forEach(part -> delete(ids.applyAsLong(part)));
-    List<Step.Edit> edits = client.read(view -> line.edits().renumbered(view, line.references()));
+    List<Step.Edit> edits =
+        client.read(view -> line.edits().renumbered(view, line.references(), CanonicalValues::of));
     long[] chunks =
         StoredAlternative.chunksOf(ExportedAlternatives.encode(edits))
             .peek(_ -> reporter.report(() -> "Storing the edits of alternatives"))

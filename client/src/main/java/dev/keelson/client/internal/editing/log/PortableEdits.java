@@ -5,6 +5,7 @@ import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.IndexNodes;
+import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.EditRevision.Read;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.view.BaseView;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +39,14 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
    * whole bucket of roots, or references in CBOR that Keelson cannot write.
    *
    * @param unusedId one that the export has no object for
+   * @param canonical gives the same bytes for a value before and after its import
    */
-  public static Optional<PortableEdits> of(View snapshot, List<Step.Edit> stored, long unusedId) {
+  public static Optional<PortableEdits> of(
+      View snapshot, List<Step.Edit> stored, long unusedId, UnaryOperator<byte[]> canonical) {
     WholeBuckets buckets = new WholeBuckets();
     List<RecordedEdit> loaded = new ArrayList<>();
-    stored.forEach(edit -> loaded.add(StoredEdits.load(buckets.convert(edit, null))));
+    stored.forEach(
+        edit -> loaded.add(withDigests(StoredEdits.load(buckets.convert(edit, null)), snapshot)));
     Set<Long> ids = new TreeSet<>();
     Renumbering trial =
         Renumbering.ofAll(
@@ -56,7 +61,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
       }
       edit.seal = edit.seal == 0 ? unusedId : edit.seal;
       dropWhatIsNotExported(edit, snapshot, trial);
-      edit.reads.replaceAll((id, read) -> exported(read, snapshot.get(id), trial));
+      edit.reads.replaceAll((id, read) -> exported(read, snapshot.get(id), trial, canonical));
       edits.add(StoredEdits.store(edit.toEdit()));
       try {
         trial.apply(new EditRevision(edit.toEdit()));
@@ -73,7 +78,8 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
    * @param imported has the objects as the import stored them
    * @param newIds one for each of {@link #ids}
    */
-  public List<Step.Edit> renumbered(View imported, List<Long> newIds) {
+  public List<Step.Edit> renumbered(
+      View imported, List<Long> newIds, UnaryOperator<byte[]> canonical) {
     Renumbering forth = between(ids, newIds);
     Renumbering back = between(newIds, ids);
     List<Step.Edit> renumbered = new ArrayList<>();
@@ -86,12 +92,28 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
           (id, read) ->
               imported.get(id) instanceof byte[] value
                       && (read.digest() == REBUILT
-                          || read.digest() == Evidences.digest(relinked(value, back)))
+                          || read.digest()
+                              == Evidences.digest(canonical.apply(relinked(value, back))))
                   ? new Read(STALE, Evidences.digest(value))
                   : read);
       renumbered.add(StoredEdits.store(edit.toEdit()));
     }
     return renumbered;
+  }
+
+  /** Release 0.5.0 stored none, but the database that holds an edit still has its versions. */
+  private static RecordedEdit withDigests(RecordedEdit stored, View snapshot) {
+    if (stored.evidence.digests().length > 0) {
+      return stored;
+    }
+    EditRevision edit = new EditRevision(stored);
+    snapshot.prefetch(stored.reads.toArray());
+    edit.reads.replaceAll(
+        (id, read) ->
+            BaseView.isObject(id) && StoredVersions.of(snapshot, id) == read.version()
+                ? new Read(read.version(), Evidences.digest(snapshot.get(id)))
+                : read);
+    return edit.toEdit();
   }
 
   private static boolean isPortable(Write write, View snapshot) {
@@ -114,15 +136,20 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
     edit.snapshot = 0;
   }
 
-  private static Read exported(Read read, byte @Nullable [] value, Renumbering trial) {
+  private static Read exported(
+      Read read, byte @Nullable [] value, Renumbering trial, UnaryOperator<byte[]> canonical) {
     if (read.version() == STALE) {
       return new Read(STALE, Evidences.UNKNOWN);
-    } else if (value != null) {
-      var unused = relinked(value, trial);
+    } else if (value == null) {
+      return new Read(STALE, read.digest());
     }
-    return new Read(
-        STALE,
-        IndexNodes.isNode(value) || Membership.isDefinition(value) ? REBUILT : read.digest());
+    var unused = relinked(value, trial);
+    if (IndexNodes.isNode(value) || Membership.isDefinition(value)) {
+      return new Read(STALE, REBUILT);
+    }
+    // The digest of a sum is of its total, and stays.
+    boolean isOfBytes = read.digest() == Evidences.digest(value);
+    return new Read(STALE, isOfBytes ? Evidences.digest(canonical.apply(value)) : read.digest());
   }
 
   private static byte[] relinked(byte[] value, Renumbering ids) {
