@@ -171,11 +171,11 @@ class HistoryCommandsTest {
           .failsWith("this database");
       keelson("restore", first, at(target)).failsWith("builds on");
       keelson("restore", full, second, at(target)).failsWith("does not build on");
+      Map<Long, ByteBuffer> original = everything(database);
       source.stopNode(1);
       keelson("restore", "--promote", GONE, full, first, second, at(target)).succeeds();
-      source.startNode(1);
       Database restored = target.connect();
-      assertThat(everything(restored)).isEqualTo(everything(database));
+      assertThat(everything(restored)).isEqualTo(original);
       assertThat(restored.<Map<String, Long>>read(view -> view.roots())).containsOnlyKeys("new");
 
       // The commits that loaded it show states that never were.
