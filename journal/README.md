@@ -568,6 +568,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
 - [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
 - [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
@@ -659,6 +660,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)
 - [A query missed members that had its default](a-query-missed-its-own-default.md)
 - [A tree of records could not lose a child](a-tree-of-records-could-not-lose-a-child.md)
 - [An indexed reference with a default was refused](default-reference-was-refused.md)
@@ -672,6 +674,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [`keelson check` ran out of heap](check-ran-out-of-heap.md)
+- [A table took a record of another type (partly open)](a-table-took-a-record-of-another-type.md)
+- [A query rested on all its candidates](a-query-rested-on-all-its-candidates.md)
 - [A constructor changes a key (open)](a-constructor-changes-a-key.md)
 - [A copy hid that a record had lost its unknown fields](a-copy-hid-a-records-lost-fields.md)
 - [A discard barred the object of a file's copy](a-discard-barred-a-copys-object.md)
@@ -708,6 +713,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [Plain bytes barred a whole session file after a restore](plain-bytes-barred-a-whole-file.md)
+- [A read of an index's version could not be kept](a-read-of-an-index-could-not-be-kept.md)
+- [A merge was given a guessed base](a-merge-was-given-a-guessed-base.md)
+- [A merge or the body of a save used a taken id](a-merge-or-a-save-used-a-taken-id.md)
+- [A later edit held an id that a redo gave another meaning](a-later-edit-held-a-redone-id.md)
 - [A clash lacked its author](a-clash-lacked-its-author.md)
 - [A file that was replaced during a write lost the edit](a-file-replaced-during-a-write-lost-the-edit.md)
 - [A redo went by a catalogue reference](a-redo-went-by-a-catalogue-reference.md)
@@ -756,6 +766,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Undo, alternatives and claims
 
+- [A sum refused to undo an old addition](a-sum-refused-an-old-undo.md)
 - [A write by id damaged an alternative](a-blind-write-damaged-an-alternative.md)
 - [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
 - [A claimed sum still changed](a-claimed-sum-still-changed.md)
@@ -780,6 +791,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Import and export
 
+- [An imported alternative clashed over spelling](an-imported-alternative-clashed-over-spelling.md)
+- [An import dropped the check of an alternative's queries](an-import-dropped-the-check-of-queries.md)
+- [An export left out large alternatives](an-export-left-out-large-alternatives.md)
 - [One deck's export or copy took the whole ship](a-deck-took-the-whole-ship.md)
 - [An import that was run again after its last commit stored everything twice](a-finished-import-ran-twice.md)
 - [An export had part of an unfinished copy](an-export-had-part-of-an-unfinished-copy.md)
@@ -798,6 +812,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [A promotion trusted what it could not check](promotion-trusted-what-it-could-not-check.md)
+- [An original came back within reach of its successor](an-original-came-back-within-reach.md)
+- [A node's certificate named no database](a-nodes-certificate-named-no-database.md)
+- [A backup did not name a lost baseline](a-backup-did-not-name-a-lost-baseline.md)
 - [A backup in parts left a baseline out silently](a-backup-in-parts-left-a-baseline-out-silently.md)
 - [A baseline just before a backup in parts stopped a restore](a-baseline-before-a-backup-in-parts-stopped-a-restore.md)
 - [A damaged retired run stopped merges](a-damaged-retired-run-stopped-merges.md)
