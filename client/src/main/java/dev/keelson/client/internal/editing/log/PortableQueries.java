@@ -53,7 +53,7 @@ final class PortableQueries {
     stripes.forEach(
         (stripe, use) -> {
           boolean hasOnlyScans =
-              use.looked().size() == (use.gaveCandidates() ? 1 : 0)
+              use.looked().size() == (use.gaveCandidates() ? 1 + use.results().size() : 0)
                   && use.changed().isEmpty()
                   && use.unseen().isEmpty();
           if (!hasOnlyScans) {
