@@ -43,7 +43,7 @@ final class CommitsUnderWay {
     for (Flight earlier : flights) {
       if (!tx.isKnownStale() && dooms(earlier.written, tx, reservation)) {
 
-        await(earlier, reservation);
+        await(earlier, reservation, tx.deadline().remainingNanos());
         break;
       }
     }
@@ -64,14 +64,15 @@ final class CommitsUnderWay {
         && (reservation == null || !reservation.coversAnyOf(written));
   }
 
-  private void await(Flight earlier, @Nullable Reservation reservation) {
+  private void await(Flight earlier, @Nullable Reservation reservation, long remainingNanos) {
     if (reservation != null) {
       reservation.release();
     }
     Platform.Signal signal = platform.newSignal();
     earlier.waiters.add(signal);
     if (!earlier.ended) {
-      signal.await(platform.nanoTime() + PATIENCE * usage.commitNanos(false));
+      signal.await(
+          platform.nanoTime() + Math.min(PATIENCE * usage.commitNanos(false), remainingNanos));
     }
   }
 }
