@@ -17,7 +17,7 @@ Most scripts were run on about ten others, and those below on as many as it says
 | `SenselessCallsTest` | 3 of 16 | A gauge is up to 100 ms old, so it could show the script's own last commit. It is now read before that commit, and 120 ms after | Those three pass |
 | `OverloadTest.aFloodIsServed...` | 13 | Not traced. The plan got 30 changes, where it demands more. Random arrivals alone offer so few once in 600 cases | Not reproduced on 16 |
 | `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` | 1 of 17, before 0.5.0 | Not traced | Not reproduced on 52 |
-| `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` | 1 of 8, before 0.5.0 | On seed 32 the leader calls itself slow for its full link and hands over, and so does its successor. 229 calls end unavailable or in doubt, where under 96 may | **Open:** 1 of 8 |
+| `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` | 1 of 8, before 0.5.0 | On seed 32 the leader calls itself slow for its full link and hands over, and so does its successor. 229 calls end unavailable or in doubt, where under 96 may | [Fixed](staged-writes-buried-a-feed.md) |
 | `SixServersTest` | 1 of 3, before the window was tuned | Not traced | Not reproduced on 8 |
 | `DeckPlanTest.distantReadersGoInRounds` | 2 of 12 | Partly traced. On seed 40, 16 of about 500 distant reruns lose the plan although they reserved it, and none of them fetched. Those that outlast their limit lengthen the round and the pause. Why they do is not known | **Open:** 2 of 52 (18 and 40), by about 5% |
 | `DeckPlanTest`, distant writers | 9 of 20 | [A round and a pause each](distant-writers-queued-for-rounds.md). On seed 18, twelve arrive in 2.6 s, and their rounds take half of the next six seconds | **Open:** 1 of 52 |

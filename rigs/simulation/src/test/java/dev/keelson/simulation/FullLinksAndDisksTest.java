@@ -8,9 +8,12 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.OpenTransaction;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.server.host.Tuning;
+import dev.keelson.server.wire.PeerMessage;
+import dev.keelson.server.wire.Staged;
 import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Network;
+import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +85,30 @@ class FullLinksAndDisksTest {
 
     // A leader whose link alone is full of the log cannot be told from one with a slow link.
     assertThat(convictedInFlood).isLessThanOrEqualTo(bytes < 64 << 10 ? 1 : 0);
+  }
+
+  @Test
+  void writesThatAMajorityTakesDoNotBuryTheFeedOfTheThirdNode() {
+    connect(3, 1);
+    Machine behind = scene.followers().getFirst();
+    network.narrow(scene.leader().id(), behind.id(), 1_000_000);
+    users.clear();
+    users.add(scene.connect(scene.leader()));
+    offer(30, 3, write(100_000));
+    long[] lateBytes = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
+            if (to == behind.id() && message instanceof PeerMessage.Stage stage) {
+              lateBytes[0] += stage.parts().stream().mapToLong(Staged::weight).sum();
+            }
+          }
+        });
+    scene.world.run(5 * SECONDS);
+
+    assertThat(done).isEqualTo(next);
+    assertThat(lateBytes[0]).as("queued for the narrow link").isLessThan(2_000_000);
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class StageOutbox {
   private static final long SILENT_MICROS = 300_000;
   private static final long LOST_MICROS = 3_000_000;
+  private static final long BEHIND_MICROS = 4 * GatewayLimits.WRITE_QUEUE_MICROS;
   private static final int PROMPT_BATCHES = 6;
 
   /** A batch of this size leaves at once. */
@@ -55,6 +56,11 @@ final class StageOutbox {
   /** Whether more would only queue for its link or its disk. */
   boolean isFull(long now) {
     return !isWithinWindow() || unanswered.isFull(now);
+  }
+
+  /** Whether its queue has grown far past the intended length, as when a majority outruns it. */
+  boolean isBehind(long now) {
+    return unanswered.isFull(now) && unanswered.delayMicros(now) > BEHIND_MICROS;
   }
 
   /** Whether it is so slow to answer that nobody should wait for it. */

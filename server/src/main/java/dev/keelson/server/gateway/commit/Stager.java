@@ -202,7 +202,14 @@ final class Stager {
       }
     }
 
+    /** A replica's feed queues behind these writes, and its own workstations wait for that. */
     private void offer(int place) {
+      long now = context.now();
+      if (outbox(replicas[place]).isBehind(now)
+          && couldBeDurableOn(node -> !outbox(node).isBehind(now) && !outbox(node).isSilent(now))) {
+        context.count(Counter.STAGES_PASSED_OVER);
+        return;
+      }
       sent[place] = send(replicas[place]);
 
       if (sent[place]) {

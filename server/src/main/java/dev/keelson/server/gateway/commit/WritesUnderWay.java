@@ -25,6 +25,11 @@ final class WritesUnderWay {
         && bytes >= GatewayLimits.WRITE_BURST_BYTES + throughput.lately(now);
   }
 
+  /** For how long the oldest write has been under way, or 0. */
+  long delayMicros(long now) {
+    return sent.isEmpty() ? 0 : now - sent.get(sent.firstLongKey()).micros;
+  }
+
   void add(long key, long weight, long now) {
     Sent before = sent.putAndMoveToLast(key, new Sent(weight, now));
     bytes += weight - (before == null ? 0 : before.weight);
