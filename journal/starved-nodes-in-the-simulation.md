@@ -1,6 +1,6 @@
 # Starved nodes in the simulation
 
-**The problem.** Eleven known issues had no test. Most had been seen only on real, overloaded cores. Nothing here is fixed.
+**The problem.** Eleven known issues had no test. Most had been seen only on real, overloaded cores. The collapse has [since been traced and fixed](starved-nodes-collapsed.md).
 
 ## What the simulation shows
 

@@ -4,6 +4,7 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.client.Checkout;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.OverloadedException;
@@ -35,7 +36,6 @@ final class StarvedNodesTest {
   private int timedOut;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void updatesOfSeparateObjectsDoNotTimeOut() {
     List<Owner> owners = connectOwners(200);
     setEventCost(6 * MILLIS);
@@ -48,7 +48,31 @@ final class StarvedNodesTest {
   }
 
   @Test
+  void aRunningClientKeepsItsLock() {
+    checkThatALockIsKept(4 * MILLIS);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRunningClientKeepsItsLockWhileStepsTakeSeconds() {
+    checkThatALockIsKept(6 * MILLIS);
+  }
+
+  private void checkThatALockIsKept(long eventMicros) {
+    long id = founder.create(1)[0];
+    Checkout checkout = founder.call(db -> db.lock(id));
+    List<Owner> owners = connectOwners(200);
+    setEventCost(eventMicros);
+    for (Owner owner : owners) {
+      repeatForAWhile(owner.user, 10 * SECONDS, db -> increment(db, owner.id));
+    }
+    awaitThreads();
+    setEventCost(0);
+
+    assertThat(founder.<Boolean>call(_ -> checkout.isHeld())).isTrue();
+  }
+
+  @Test
   void updatesThatQueueForReservationsDoNotTimeOut() {
     long[] ids = founder.create(12);
     List<Owner> owners = connectOwners(16);
@@ -65,12 +89,11 @@ final class StarvedNodesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLoadThatWasCarriedIsCarriedAgainAfterAllNodesRestart() {
     List<Owner> owners = connectOwners(1000);
     setEventCost(MILLIS);
     callOnceEach(owners, 13 * MILLIS, (db, owner) -> increment(db, owner.id));
-    requireNoErrorsYet();
+    assertThat(refused + timedOut).isZero();
 
     for (int restart = 0; restart < 5; restart++) {
       scene.cluster.machines().forEach(Machine::crash);
@@ -83,13 +106,12 @@ final class StarvedNodesTest {
 
   /** Additions never conflict, so they should fare like writes of separate objects. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void additionsToOneSumDoNotKeepEachOtherOut() {
     Sum sum = founder.call(db -> Keelson.of(db).update(tx -> tx.createSum()));
     List<Owner> owners = connectOwners(300);
     setEventCost(1200);
     callOnceEach(owners, 2 * MILLIS, (db, owner) -> increment(db, owner.id));
-    requireNoErrorsYet();
+    assertThat(refused + timedOut).isZero();
 
     callOnceEach(owners, 2 * MILLIS, (db, _) -> Keelson.of(db).write(tx -> sum.add(tx, 1)));
 
@@ -156,13 +178,6 @@ final class StarvedNodesTest {
       refused++;
     } catch (UnavailableException | InDoubtException _) {
       timedOut++;
-    }
-  }
-
-  /** Throws no {@link AssertionError}, which would pass for the expected failure. */
-  private void requireNoErrorsYet() {
-    if (refused + timedOut > 0) {
-      throw new IllegalStateException("The nodes do not even carry the load without the trigger");
     }
   }
 }

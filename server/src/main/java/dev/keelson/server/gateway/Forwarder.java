@@ -95,6 +95,7 @@ final class Forwarder {
     private final Consumer<Reply> then;
     private long sentTerm;
     private long resendMicros;
+    private long backoffMicros;
 
     Forwarded(
         Principal principal,
@@ -122,8 +123,12 @@ final class Forwarder {
       if (core.leader() != 0
           && (core.term() != sentTerm || now >= resendMicros)
           && !isHeldBack.getAsBoolean()) {
+        // An unanswered reservation is mostly queued, and repeats would slow down its queue.
+        boolean backsOff = core.term() == sentTerm && message.request() instanceof Request.Reserve;
+        backoffMicros =
+            Math.clamp(backsOff ? 2 * backoffMicros : 0, RESEND_MICROS, BULK_RESEND_MICROS);
         sentTerm = core.term();
-        resendMicros = context.now() + (isBulk() ? BULK_RESEND_MICROS : RESEND_MICROS);
+        resendMicros = context.now() + (isBulk() ? BULK_RESEND_MICROS : backoffMicros);
         // Thousands of readers a second would each cost the leader a packet.
         if (message.request() instanceof Request.Reserve reserve
             && reserve.holdMillis() > 0
@@ -143,6 +148,7 @@ final class Forwarder {
 
     private void onCommitResult(CommitResult commitResult) {
       if (commitResult.index() == 0) {
+        backoffMicros = 0;
         resendMicros = context.now() + (isBulk() ? RESEND_MICROS : 0);
       } else {
         end();

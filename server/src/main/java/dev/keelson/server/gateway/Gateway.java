@@ -118,7 +118,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
             affinity,
             new CommitRoute(context, feed, hot::isHot, this::sharedBusyRate));
     this.deltaWrites = new DeltaWrites(context, feed, values, commits::bytesInFlight);
-    this.readIndex = new ReadIndex(context, core, feed, sessions);
+    this.readIndex = new ReadIndex(context, core, feed, sessions, ticker);
     this.heartbeats = new Heartbeats(context, feed, forwarder);
     this.workstations = new Workstations(context, sessions);
     this.reservationWaits = new ReservationWaits(hot);

@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Reply.Reason;
@@ -9,19 +10,26 @@ import dev.keelson.server.gateway.session.Session;
 import dev.keelson.server.ledger.KeptHistory;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.support.AgentContext;
+import dev.keelson.server.support.Period;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PinHold;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Passes on what heartbeats keep alive: leases and pins, to the sequencer. */
 final class Heartbeats {
   private static final long RENEW_MICROS = 250_000;
+  private static final long GATHER_MICROS = 80_000;
+  private static final int MAX_RENEWALS = 64;
 
   private final AgentContext context;
   private final LedgerView feed;
   private final Forwarder forwarder;
   private final PinRelay pins;
+  private final List<PeerMessage.Renew> renewals = new ArrayList<>();
+  private final Period gathering = new Period(GATHER_MICROS);
 
   /** The leader's last. Each heartbeat is answered with it, and the next one repeats it. */
   private Reply.Stamp stamp = Reply.Stamp.NONE;
@@ -69,6 +77,7 @@ final class Heartbeats {
 
   void tick() {
     pins.tick();
+    sendRenewalsIfDue();
   }
 
   /** The client names its pins to the leader itself, so its next heartbeat counts as a change. */
@@ -95,8 +104,23 @@ final class Heartbeats {
   private void renew(Session session, long lockingClient, Reply.Stamp repeated) {
     session.renewedMicros = context.now();
     if (lockingClient != 0 || session.reservations.length > 0) {
-      forwarder.hint(
+      renewals.add(
           new PeerMessage.Renew(session.name, lockingClient, repeated, session.reservations));
+      sendRenewalsIfDue();
+    }
+  }
+
+  /** With a message each, the heartbeats of those who queue would leave no time to serve them. */
+  private void sendRenewalsIfDue() {
+    if (renewals.isEmpty()) {
+      return;
+    }
+    if (!feed.ledger().version().includes(FormatVersion.V0_6)) {
+      renewals.forEach(forwarder::hint);
+      renewals.clear();
+    } else if (gathering.isDue(context.now()) || renewals.size() == MAX_RENEWALS) {
+      forwarder.hint(new PeerMessage.Renewals(List.copyOf(renewals)));
+      renewals.clear();
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
 import dev.keelson.server.support.Period;
+import dev.keelson.server.support.Ticker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class ReadIndex {
   private final LedgerView feed;
   private final Sessions sessions;
 
+  private final Ticker ticker;
   private final Period probing = new Period(PROBE_MICROS);
 
   /** The sessions that wait to be opened. Others that are not open only ask for the status. */
@@ -38,6 +40,9 @@ final class ReadIndex {
 
   /** When the unanswered probe was sent, or never. */
   private long probeMicros = Long.MAX_VALUE;
+
+  /** The ticker's lost time when that probe was sent. */
+  private long lostAtProbeMicros;
 
   private long lastProbeTookMicros;
 
@@ -52,7 +57,9 @@ final class ReadIndex {
   private long startingUntilMicros;
   private int inFlight;
 
-  ReadIndex(AgentContext context, CoreLink core, LedgerView feed, Sessions sessions) {
+  ReadIndex(
+      AgentContext context, CoreLink core, LedgerView feed, Sessions sessions, Ticker ticker) {
+    this.ticker = ticker;
     this.context = context;
     this.core = core;
     this.feed = feed;
@@ -117,6 +124,7 @@ final class ReadIndex {
         && !sessions.all().isEmpty()
         && (probing.isDue(now) || eager)) {
       probeMicros = now;
+      lostAtProbeMicros = ticker.lostMicros();
       boolean unloaded = sessions.all().stream().noneMatch(session -> session.open);
       core.whenPresent(() -> onProbed(unloaded));
     }
@@ -132,10 +140,14 @@ final class ReadIndex {
     probeMicros = Long.MAX_VALUE;
   }
 
+  /** The gateway's own lag does not count: its workstations would take their load with them. */
   private boolean isStalled(long now) {
+    long heardUntil =
+        Math.min(now, ticker.nextMicros()) - (ticker.lostMicros() - lostAtProbeMicros);
     return now > startingUntilMicros
-        && probeMicros < now - Math.max(GatewayLimits.CUT_OFF_MICROS, usualProbeMicros * 3 / 2)
-        && (probeMicros < now - GatewayLimits.STALLED_MICROS || core.isCutOff())
+        && probeMicros
+            < heardUntil - Math.max(GatewayLimits.CUT_OFF_MICROS, usualProbeMicros * 3 / 2)
+        && (probeMicros < heardUntil - GatewayLimits.STALLED_MICROS || core.isCutOff())
         && !feed.members().equals(List.of(context.node()));
   }
 }

@@ -128,7 +128,7 @@ public final class QuorumRead {
             long half = micros / 2;
             overlapMicros +=
                 (Math.clamp(half, MIN_OVERLAP_MICROS, MAX_OVERLAP_MICROS) - overlapMicros) / 8;
-            retryMicros = context.now() + RETRY_MICROS;
+            retryMicros = context.now() + retryDelayMicros();
           }
         }
       }
@@ -146,7 +146,7 @@ public final class QuorumRead {
       }
     }
     if (!open.isEmpty() && now >= retryMicros) {
-      retryMicros = now + RETRY_MICROS;
+      retryMicros = now + retryDelayMicros();
       askAll();
     }
     if (!open.isEmpty() && open.getFirst().number > roundAskedOfAll) {
@@ -154,9 +154,14 @@ public final class QuorumRead {
     }
   }
 
+  /** Questions to cores that lag are queued and not lost, and more would lengthen those queues. */
+  private long retryDelayMicros() {
+    return Math.clamp(8 * lagMicros(), RETRY_MICROS, GatewayLimits.CUT_OFF_MICROS / 2);
+  }
+
   private void start(long now) {
     if (open.isEmpty()) {
-      retryMicros = now + RETRY_MICROS;
+      retryMicros = now + retryDelayMicros();
     }
     startMicros = now;
     open.add(new Round(++lastRound, now, waitingForNext));

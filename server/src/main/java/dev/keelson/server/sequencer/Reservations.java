@@ -88,6 +88,7 @@ final class Reservations {
   private final SlowRounds rounds = new SlowRounds();
   private final SlowAdmission slowAdmission = new SlowAdmission(index, rounds);
   private final ReaderAllowance allowance = new ReaderAllowance();
+  private final Seniority seniority = new Seniority();
 
   /** The kept places that were granted lately. They may run out while their commits travel. */
   private final LongLinkedOpenHashSet hadTurns = new LongLinkedOpenHashSet();
@@ -354,13 +355,14 @@ final class Reservations {
       request.waiter.onOutcome(false);
       return false;
     }
+    request.askedMicros = context.now();
+    seniority.restore(request);
     index.add(request, shared, exclusive);
     requestCount++;
-    request.askedMicros = context.now();
     request.state =
         request.isSlow() ? State.ASIDE : request.isReader() ? State.UNPLACED : State.QUEUED;
     if (request.state == State.QUEUED) {
-      request.placeMicros = request.hasQueued ? COMMIT_PLACE : context.now();
+      request.placeMicros = request.hasQueued ? COMMIT_PLACE : request.askedMicros;
     }
     unexamined.add(request);
     return true;
@@ -575,6 +577,7 @@ final class Reservations {
   private void end(Reservation reservation) {
     rounds.onDone(reservation, context.now());
     allowance.onEnded(reservation, context.now());
+    seniority.onEnded(reservation, context.now());
     byId.remove(reservation.id);
     index.remove(reservation);
     requestCount--;

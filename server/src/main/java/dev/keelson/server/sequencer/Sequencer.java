@@ -112,6 +112,7 @@ final class Sequencer {
       case PeerMessage.DecideOnceStaged(Decide request) -> staging.onRequest(from, request);
       case PeerMessage.Durable durable -> staging.onDurable(from, durable);
       case PeerMessage.Renew renew -> renew(renew);
+      case PeerMessage.Renewals renewals -> renewals.all().forEach(this::renew);
       case PeerMessage.Release release ->
           reservations.release(release.name(), release.reservation());
       case PeerMessage.Started started -> {

@@ -13,6 +13,7 @@ public final class Ticker {
   private final long[] lateMicros = new long[SAMPLES];
   private long ticks;
   private long lagMicros;
+  private long lostMicros;
 
   /** Whether a tick is due. If so, it counts as run. */
   public boolean isDue(long now) {
@@ -26,10 +27,16 @@ public final class Ticker {
 
   /** Counts a tick that has waited this long. */
   public void onTick(long waitedMicros) {
+    lostMicros += Math.max(0, waitedMicros - AgentContext.TICK_MICROS);
     lateMicros[(int) (ticks++ % SAMPLES)] = waitedMicros;
     long[] sorted = lateMicros.clone();
     Arrays.sort(sorted);
     lagMicros = sorted[SAMPLES / 2];
+  }
+
+  /** The total time by which ticks were over a period late. The agent heard nobody in it. */
+  public long lostMicros() {
+    return lostMicros;
   }
 
   public long nextMicros() {

@@ -299,6 +299,11 @@ public sealed interface PeerMessage {
   record Renew(String name, long lockingClient, Reply.Stamp stamp, long[] reservations)
       implements ToSequencer {}
 
+  /** The heartbeats that have gathered at a gateway. */
+  @Tag(112)
+  @Since(FormatVersion.V0_6)
+  record Renewals(List<Renew> all) implements ToSequencer {}
+
   /**
    * The snapshots that a gateway's clients have open. Answered {@link CommitResult} once logged.
    */

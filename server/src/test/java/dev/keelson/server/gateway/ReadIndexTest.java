@@ -15,6 +15,7 @@ import dev.keelson.server.limits.GatewayLimits;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.ManualHost;
+import dev.keelson.server.support.Ticker;
 import dev.keelson.server.wire.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,15 +27,20 @@ class ReadIndexTest {
 
   @Test
   void sessionsAreSentToOtherNodes() {
-    assertThat(sessionAfterAStall(3).closed).isTrue();
+    assertThat(sessionAfterAStall(3, AgentContext.TICK_MICROS).closed).isTrue();
   }
 
   @Test
   void aClustersOnlyNodeKeepsItsSessions() {
-    assertThat(sessionAfterAStall(1).closed).isFalse();
+    assertThat(sessionAfterAStall(1, AgentContext.TICK_MICROS).closed).isFalse();
   }
 
-  private static Session sessionAfterAStall(int nodes) {
+  @Test
+  void aGatewayThatLagsItselfKeepsItsSessions() {
+    assertThat(sessionAfterAStall(3, GatewayLimits.STALLED_MICROS / 2).closed).isFalse();
+  }
+
+  private static Session sessionAfterAStall(int nodes, long stepMicros) {
     AgentContext context = new ManualHost().context(Tuning.forHeap(1 << 30));
     List<Topology.Node> members =
         IntStream.rangeClosed(1, nodes)
@@ -46,10 +52,14 @@ class ReadIndexTest {
     Sessions sessions = new Sessions(context, feed, values);
     Session session = sessions.connect(TestSessions.unheard(1).link);
     session.open = true;
+    Ticker ticker = new Ticker();
     ReadIndex readIndex =
-        new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions);
+        new ReadIndex(context, new CoreLink(context, new DeafCore()), feed, sessions, ticker);
 
-    readIndex.tick(LONG_AFTER_THE_START, true);
+    for (long micros = 0; micros <= GatewayLimits.STALLED_MICROS; micros += stepMicros) {
+      assertThat(ticker.isDue(LONG_AFTER_THE_START + micros)).isTrue();
+      readIndex.tick(LONG_AFTER_THE_START + micros, true);
+    }
     readIndex.tick(LONG_AFTER_THE_START + GatewayLimits.STALLED_MICROS + 1, true);
     return session;
   }

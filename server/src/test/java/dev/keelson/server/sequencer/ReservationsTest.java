@@ -46,6 +46,20 @@ class ReservationsTest {
   }
 
   @Test
+  void aRetryKeepsItsPlaceInALongQueue() {
+    write(10, PLAN);
+    write(20, PLAN);
+    write(30, PLAN);
+    write(40, PLAN);
+    pass(2_000_000);
+    release(10);
+    release(20);
+    write(21, PLAN);
+    release(30);
+    assertThat(granted).containsExactly(10L, 20L, 30L, 21L);
+  }
+
+  @Test
   void quickReadersDoNotFallBetweenEveryTwoQueuedWriters() {
     write(1, PLAN);
     for (long reader = 2; reader <= 6; reader += 2) {

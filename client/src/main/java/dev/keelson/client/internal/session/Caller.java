@@ -97,14 +97,20 @@ public final class Caller {
    * queue from a silent cluster.
    */
   private void leaveQueueInTime(Exchange reserve) {
-    long commitNanos = Math.clamp(remainingNanos() / 10, 0, LONGEST_COMMIT_SHARE_NANOS);
+    long mostNanos = deadline.timeoutNanos() / 3;
     Platform.Signal ended = Objects.requireNonNull(reserve.signal);
-    if (!ended.await(deadlineNanos() - commitNanos)
+    if (!ended.await(deadlineNanos() - mostNanos)
+        && !ended.await(deadlineNanos() - Math.min(commitNanos(), mostNanos))
         && session.callInOrder(() -> reserve.sent)
         && quorumAnswers()
         && !ended.await(session.platform.nanoTime())) {
       throw timedOutAfter(QUEUE_TOO_LONG);
     }
+  }
+
+  private long commitNanos() {
+    long usualNanos = Math.min(deadline.timeoutNanos() / 10, LONGEST_COMMIT_SHARE_NANOS);
+    return Math.max(usualNanos, 3 * session.probeNanos());
   }
 
   private boolean quorumAnswers() {
@@ -184,7 +190,8 @@ public final class Caller {
       return new UnavailableException("Interrupted while waiting for the cluster");
     }
     String gaveUp = "Gave up after " + deadline.timeoutNanos() / 1_000_000 + " ms: ";
-    Refused refused = lastRefusal;
+    Refused refused =
+        lastRefusal == null && deadline.wasMostlyQueued() ? QUEUE_TOO_LONG : lastRefusal;
     return refused == null || !session.isOpen()
         ? new UnavailableException(gaveUp + session.trouble())
         : exceptionFor(new Refused(refused.reason(), gaveUp + refused.message()));

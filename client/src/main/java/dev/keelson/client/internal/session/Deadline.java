@@ -9,6 +9,7 @@ public final class Deadline {
   private final Platform platform;
   private final long timeoutNanos;
   private long endNanos;
+  private long queuedNanos;
   private boolean isPaused;
 
   public Deadline(Platform platform, long timeoutNanos) {
@@ -37,6 +38,15 @@ public final class Deadline {
   /** A deadline for one step, which ends after this time at the latest. */
   public Deadline atMost(long nanos) {
     return remainingNanos() <= nanos ? this : new Deadline(platform, nanos);
+  }
+
+  /** Notes a wait for a reservation, which the cluster has answered. */
+  public void onQueued(long nanos) {
+    queuedNanos += nanos;
+  }
+
+  boolean wasMostlyQueued() {
+    return queuedNanos > timeoutNanos / 2;
   }
 
   /** Counts a wait that took place inside the application's code. */

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The silence that it puts up with follows the longest that has lately ended in an answer, so a
  * dead gateway is left after 0.3 to 0.425 s where answers are prompt. That is if another gateway
- * has answered meanwhile. Otherwise the trouble may be the network's, and it waits twice as long.
+ * has answered meanwhile. Otherwise the trouble may be the network's, and it waits twice as long,
+ * or 4.5 s if no call is waiting or answers have been slow.
+ *
+ * <p>Where answers queue, every limit is a multiple of their delay. Fixed limits would make clients
+ * ping, probe and reconnect just when the nodes have no time for it.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
@@ -36,6 +40,17 @@ public final class Liveness {
   private static final int FORGIVEN_TICKS = 6;
   private static final int MAX_PATIENCE = 6;
   private static final int OUTAGE_PATIENCE = 3;
+
+  /** An answer that takes this long has queued. Few networks' round trips are as long. */
+  static final int SLOW_TICKS = 4;
+
+  private static final int MAX_QUEUE_TICKS = 40;
+
+  /** A call passes a node's queue up to this often before it is answered. */
+  private static final int PASSES = 3;
+
+  /** How long slow answers have lately taken. Each tick with a prompt one halves it. */
+  private int queueTicks;
 
   private boolean heard;
   private boolean heardInLastTick;
@@ -83,7 +98,16 @@ public final class Liveness {
     stalledTicks = 0;
   }
 
+  /** Some node has answered after this long. */
+  void onAnsweredAfter(int ticks) {
+    if (ticks >= SLOW_TICKS) {
+      queueTicks = Math.clamp(ticks, queueTicks, MAX_QUEUE_TICKS);
+    }
+  }
+
   void onReply(Reply reply) {
+    queueTicks = heard ? queueTicks : queueTicks / 2;
+    onAnsweredAfter(silentTicks);
     if (connecting) {
       silentTicks = 0; // The time to connect is no silence of the gateway's.
     } else if (silentTicks >= longestSilence) {
@@ -135,7 +159,9 @@ public final class Liveness {
       sessionPatience = 1;
     }
 
-    if (silentTicks >= Math.max(silenceLimit(), connecting ? CONNECTING_TICKS : SILENT_TICKS)) {
+    // With no other node to turn to, leaving only helps a call that waits on a dead network.
+    int openTicks = SILENT_TICKS * (workDue && queueTicks == 0 ? 1 : MAX_PATIENCE);
+    if (silentTicks >= Math.max(silenceLimit(), connecting ? CONNECTING_TICKS : openTicks)) {
       return FELL_SILENT;
     }
     return isStalled() ? "it cannot reach a quorum" : null;
@@ -158,7 +184,7 @@ public final class Liveness {
 
   /** Whether a heartbeat should find out if the gateway is still there. */
   boolean wantsPing() {
-    return silentTicks == PING_TICKS;
+    return silentTicks == PING_TICKS + queueTicks / 2; // The whole would sustain itself.
   }
 
   /**
@@ -167,17 +193,20 @@ public final class Liveness {
    * @param relying whether the client relies on that even while it asks for nothing
    */
   boolean wantsProbe(boolean relying) {
-    return stalledTicks >= PROBE_TICKS || (relying && ticksSinceQuorum >= IDLE_PROBE_TICKS);
+    return stalledTicks >= PROBE_TICKS + PASSES * queueTicks
+        || (relying && ticksSinceQuorum >= IDLE_PROBE_TICKS);
   }
 
   private boolean isStalled() {
-    return stalledTicks > STALLED_TICKS * factor();
+    return stalledTicks > STALLED_TICKS * factor() + 2 * PASSES * queueTicks;
   }
 
   private int silenceLimit() {
-    return factor() > 1
-        ? SILENT_TICKS * factor()
-        : Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 2, SILENT_TICKS);
+    int usual =
+        factor() > 1
+            ? SILENT_TICKS * factor()
+            : Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 2, SILENT_TICKS);
+    return Math.max(usual, PASSES * queueTicks);
   }
 
   private int factor() {

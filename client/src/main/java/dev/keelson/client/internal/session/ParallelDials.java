@@ -69,9 +69,9 @@ final class ParallelDials {
   }
 
   /** Hands over a dial that was answered, or returns null. */
-  @Nullable Standby takeAnswered() {
+  @Nullable Standby takeAnswered(boolean evenIfSlow) {
     for (int i = 0; i < dials.size(); i++) {
-      if (dials.get(i).isReady()) {
+      if (dials.get(i).isReady() && (evenIfSlow || !dials.get(i).isSlow())) {
         return dials.remove(i);
       }
     }

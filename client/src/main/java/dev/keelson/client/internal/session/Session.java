@@ -104,7 +104,7 @@ public final class Session {
   private final IdentityCheck identityCheck;
   private final List<IdentityProbe> probes = new ArrayList<>();
   private final UsageMeter usage;
-  private final Liveness liveness = new Liveness();
+  final Liveness liveness = new Liveness();
   private final LockKeepAlive lockKeepAlive;
   private final ParallelDials dials;
   private final SiteFinder sites;
@@ -123,6 +123,7 @@ public final class Session {
   private volatile long movedAtNanos;
   private boolean unflushed;
   private boolean probing;
+  private long probeNanos;
   private volatile long lastTick;
   private volatile long tickDueNanos;
 
@@ -678,7 +679,7 @@ public final class Session {
     if (standby == null
         && connection instanceof Connection silent
         && liveness.isConnectingInSilence()
-        && dials.takeAnswered() instanceof Standby answered) {
+        && dials.takeAnswered(liveness.isWorthLeaving()) instanceof Standby answered) {
       standby = answered;
       drop(silent, answered.motive.reason, false);
     }
@@ -1096,6 +1097,18 @@ public final class Session {
     }
   }
 
+  private void onProbe(long sentNanos) {
+    probing = false;
+    probeNanos = Math.max(platform.nanoTime() - sentNanos, probeNanos / 2);
+  }
+
+  /** How long a read index has lately taken beside a slow call. */
+  long probeNanos() {
+    try (var held = lock()) {
+      return probeNanos;
+    }
+  }
+
   private boolean isRelying() {
     return participants.stream().anyMatch(Participant::isRelying);
   }
@@ -1166,7 +1179,8 @@ public final class Session {
     if (current.open) {
       if (!probing && liveness.wantsProbe(isRelying())) {
         probing = true;
-        Exchange probe = new Exchange(Request.Sync.PLAIN, null, ignored -> probing = false, null);
+        long sentNanos = platform.nanoTime();
+        Exchange probe = new Exchange(Request.Sync.PLAIN, null, reply -> onProbe(sentNanos), null);
         probe.isProbe = true;
         send(probe);
         if (hasSite() && cache.picture.isKept()) {

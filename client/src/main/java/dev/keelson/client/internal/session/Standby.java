@@ -51,6 +51,9 @@ final class Standby implements Platform.Listener {
   private volatile Platform.@Nullable Listener adopter;
   private boolean answered;
   private boolean closed;
+  private int pings;
+  private long pingNanos;
+  private boolean slow;
   private int silentTicks;
   private int ticksUntilDrain = 1;
 
@@ -66,12 +69,23 @@ final class Standby implements Platform.Listener {
     this.motive = motive;
     this.attemptsLeft = attemptsLeft;
     this.link = session.platform.connect(address, hello, this);
+    ping();
+  }
+
+  private void ping() {
+    pings++;
+    pingNanos = session.platform.nanoTime();
     link.send(new Call(session.takeCallId(), Request.Heartbeat.PING));
     session.platform.schedule(0, link::flush);
   }
 
   boolean isReady() {
     return answered && !closed;
+  }
+
+  /** Whether its node has a queue, so that a move would only begin the wait again. */
+  boolean isSlow() {
+    return slow;
   }
 
   /** Each attempt gets twice the time of the one before, in case it is the client that is slow. */
@@ -138,6 +152,12 @@ final class Standby implements Platform.Listener {
 
   private void onAnswered() {
     silentTicks = 0;
+    int ticks = (int) ((session.platform.nanoTime() - pingNanos) / Liveness.TICK_NANOS);
+    session.liveness.onAnsweredAfter(ticks);
+    slow = ticks >= Liveness.SLOW_TICKS;
+    if (slow && pings == 1 && motive == Motive.NO_ANSWER) {
+      ping(); // The first may have waited for the handshake, or for the network to return.
+    }
     if (motive == Motive.SILENCE) {
       session.platform.schedule(HEAD_START_NANOS, () -> noteUnlessAdopted(() -> answered = true));
     } else {

@@ -59,8 +59,12 @@ final class Reservation {
    */
   static @Nullable Reservation await(
       Transactions shared, Cache cache, Terms terms, ObjectSet wanted, Deadline deadline) {
-    long id = Math.max(1, shared.session.platform.randomLong() >>> 1);
-    return await(shared.session, shared.fetcher, cache, id, terms, wanted, deadline);
+    return await(shared.session, shared.fetcher, cache, newId(shared), terms, wanted, deadline);
+  }
+
+  /** The id of an update's first reservation. With the next number, a retry keeps its place. */
+  static long newId(Transactions shared) {
+    return Math.max(1, shared.session.platform.randomLong() >>> 1);
   }
 
   /** The same for the place of a commit that was answered {@link Reply.MustWait}. */
@@ -68,7 +72,7 @@ final class Reservation {
     return await(tx.session, tx.fetcher, tx.cache, id, KEPT_PLACE, ObjectSet.EMPTY, tx.deadline());
   }
 
-  private static @Nullable Reservation await(
+  static @Nullable Reservation await(
       Session session,
       Fetcher fetcher,
       Cache cache,
@@ -86,6 +90,7 @@ final class Reservation {
         throw new AccessDeniedException(
             "An update that keeps conflicting must reserve its objects. " + refusal.message());
       }
+      deadline.onQueued(session.platform.nanoTime() - start);
       granted = reply instanceof Reply.Moved;
       reservation.grant = reply instanceof Reply.Granted withValues ? withValues : null;
       return granted ? reservation : null;

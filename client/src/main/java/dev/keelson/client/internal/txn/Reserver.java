@@ -85,6 +85,7 @@ final class Reserver {
   /** All that the last attempt read, if the next may take deferred values. */
   private @Nullable ObjectSet deferrableReads;
 
+  private long lastId;
   private boolean asked;
 
   private long hotReadNanos;
@@ -391,10 +392,13 @@ final class Reserver {
   }
 
   private void await(Reservation.Terms terms, ObjectSet wanted, Deadline deadline) {
+    lastId = lastId == 0 ? Reservation.newId(shared) : lastId + 1;
     try {
       reservation =
           permit.<@Nullable Reservation>awaitReservation(
-              () -> Reservation.await(shared, cache, terms, wanted, deadline));
+              () ->
+                  Reservation.await(
+                      shared.session, shared.fetcher, cache, lastId, terms, wanted, deadline));
     } catch (AccessDeniedException e) {
       reservation = null;
       if (++denials > MAX_DENIALS) {

@@ -41,6 +41,29 @@ class PatienceTest {
     assertThat(liveness.isWorthLeaving()).isTrue();
   }
 
+  @Test
+  void followsTheDelayOfSlowAnswers() {
+    welcome("a:1", "b:1");
+    liveness.onAnsweredAfter(16);
+    for (int tick = 0; tick < 32; tick++) {
+      assertThat(liveness.tick(Liveness.TICK_NANOS, true)).isNull();
+      assertThat(liveness.isSuspect()).isFalse();
+    }
+  }
+
+  @Test
+  void returnsWhileOnlyPingsAreAnsweredPromptly() {
+    welcome("a:1", "b:1");
+    liveness.onAnsweredAfter(16);
+    for (int tick = 0; tick < 100; tick++) {
+      assertThat(liveness.tick(Liveness.TICK_NANOS, false)).isNull();
+      if (liveness.wantsPing()) {
+        liveness.onReply(Reply.Stamp.NONE);
+      }
+    }
+    assertThat(silentTicks()).isLessThanOrEqualTo(6);
+  }
+
   private void welcome(String... gateways) {
     liveness.onConnecting();
     liveness.onReply(new Reply.Welcome(1, true, List.of(gateways)));
