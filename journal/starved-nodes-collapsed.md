@@ -37,6 +37,8 @@ Three real nodes shared one core with ten spinning processes. 600 clients update
 |---|---|---|---|
 | Before | 593 | 1 | 430 |
 | Without leaving the queue earlier | 1,755 | 18 | 59 |
+| Before, in a second pair of runs | 1,049 | 21 | 235 |
+| With all fixes | 2,038 | 34 | 30 |
 
 ## Costs
 
@@ -47,5 +49,6 @@ Three real nodes shared one core with ten spinning processes. 600 clients update
 
 ## Still open
 
+- On those real nodes, 29 of the 30 calls that still went unanswered wrote the shared objects. That was not traced, and no simulated test shows it.
 - At 6 ms an event, a running client still loses its lock. A stamp passes a gateway's queue twice, and the steps take seconds. `aRunningClientKeepsItsLockWhileStepsTakeSeconds` shows it. Heartbeats would have to pass the queue.
 - Additions to one sum still lose attempts, since it has 64 parts. Rising keys in a table were not measured again.
