@@ -153,6 +153,14 @@ public final class HistoryUpkeep {
         .anyMatch(shard -> backfill.standingOf(shard).lacksRoomForPin());
   }
 
+  /** The same, while the shard lacks a baseline. That may last for ever. */
+  public boolean lacksRoomForBaseline() {
+    return backfill
+        .troubledShards()
+        .mapToObj(backfill::standingOf)
+        .anyMatch(standing -> standing.lacksRoomForPin() && standing.lacksBaseline());
+  }
+
   /**
    * The commits of the baselines that this node lacks, and that no node which answers can supply.
    */

@@ -1,5 +1,6 @@
 package dev.keelson.server.sequencer;
 
+import dev.keelson.protocol.FormatVersion;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.wire.PeerMessage.ReplicaReport;
 import dev.keelson.server.wire.Topology.Placement;
@@ -78,13 +79,26 @@ final class HistoryHandover {
       return false;
     } else if (isSound(former, shard)) {
       boolean hasAll = reports.of(former, shard).noneMatch(ReplicaReport::lacksBaseline);
-      return ofReplicas(shard)
-          .anyMatch(
-              one ->
-                  one.ready() && one.lacksBaseline() && (hasAll || one.unasked().contains(former)));
+      return (hasAll && awaitsSuccessor(shard))
+          || ofReplicas(shard)
+              .anyMatch(
+                  one ->
+                      one.ready()
+                          && one.lacksBaseline()
+                          && (hasAll || one.unasked().contains(former)));
     }
     return !isSound(placement(shard).replicas().getLast(), shard)
         || ofReplicas(shard).anyMatch(ReplicaReport::lacksBaseline);
+  }
+
+  /**
+   * Whether the node that is to have the baselines is still copying, or has failed and must move.
+   */
+  private boolean awaitsSuccessor(int shard) {
+    Placement now = placement(shard);
+    return ledger.version().includes(FormatVersion.V0_6)
+        && (now.joining() != 0
+            || reports.of(now.replicas().getLast(), shard).anyMatch(ReplicaReport::failed));
   }
 
   private boolean isSound(int node, int shard) {
@@ -93,8 +107,7 @@ final class HistoryHandover {
 
   /**
    * Whether a replica will fetch no more. A node that only restarts is waited for, and one that
-   * will not return is not. A failed one has no room for history, and cannot move before this move
-   * ends.
+   * will not return is not. A failed one has no room for history.
    */
   private boolean isDone(int node, int shard) {
     return ledger.isGone(node, deadMicros)
