@@ -88,8 +88,8 @@ final class Clocks implements Tap {
     /** When it last heard most clocks, or began to ask. */
     long heardMostMicros;
 
-    /** Whether most right clocks have answered in this round, which ends its wait for them. */
-    boolean hasHeardMost;
+    /** Until then it must wait for the clocks that it has not heard in this round. */
+    long waitsUntilMicros;
   }
 
   private final World world;
@@ -180,11 +180,11 @@ final class Clocks implements Tap {
         && asker.questions.get(answer.askedMillis()) instanceof Long askedMicros) {
       if (wrongAnswers.remove(answer) instanceof Long error) {
         noteWrong(from, error);
+        onWrongAnswer(to, asker);
       }
       long roundTripMillis = (world.nowMicros() - askedMicros) / MILLIS;
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
-        asker.hasHeardMost |= rightAmong(heardBy(to, asker)) > halfOfClocks(asker);
       }
       if (latelyErrorOf(to) > 0) {
         excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
@@ -199,10 +199,10 @@ final class Clocks implements Tap {
       // A new leader waits, and so does one that had the time until its clock was set.
       if (!asker.equals(lastAsker) || asker.heardMostMicros == asker.lastAskMicros) {
         asker.heardMostMicros = now;
+        asker.waitsUntilMicros = now + PATIENCE_MICROS;
       }
       asker.round = ask.round();
       asker.roundMicros = now;
-      asker.hasHeardMost = false;
       asker.answeredMicros.clear();
       asker.questions.clear();
     }
@@ -220,19 +220,31 @@ final class Clocks implements Tap {
     asker.lastAskMicros = now;
 
     List<Integer> heard = heardBy(from, asker);
-    int half = halfOfClocks(asker);
-    // A leader that waits gives up early only if most of all clocks cannot agree. One that does not
-    // wait does so if a wrong clock is among those that it hears.
-    boolean waits = asker.heardMostMicros == asker.roundMicros && !asker.hasHeardMost;
-    boolean mayDisagree =
-        waits
-            ? rightAmong(asker.askedMicros.keySet()) + rightAmong(List.of(from)) <= half
-            : heard.size() > rightAmong(heard);
-    if (rightAmong(heard) > half) {
+    if (rightAmong(heard) > halfOfClocks(asker)) {
       asker.heardMostMicros = now;
-    } else if (mayDisagree || now - asker.heardMostMicros >= PATIENCE_MICROS) {
+    } else if (mayGiveUp(from, asker, heard.size() > rightAmong(heard))
+        || now - asker.heardMostMicros >= PATIENCE_MICROS) {
       undating.add(new Spell(now - SECONDS / 2, now + SECONDS / 2, 0));
     }
+  }
+
+  /** A majority can be lost by this answer, and be back before the next question. */
+  private void onWrongAnswer(int leader, Asker asker) {
+    if (rightAmong(heardBy(leader, asker)) <= halfOfClocks(asker)
+        && mayGiveUp(leader, asker, true)) {
+      undating.add(new Spell(world.nowMicros(), world.nowMicros() + SECONDS / 4, 0));
+    }
+  }
+
+  /**
+   * A leader that waits gives up early only if most of all clocks cannot agree. One that does not
+   * wait does so if a wrong clock is among those that it hears.
+   */
+  private boolean mayGiveUp(int leader, Asker asker, boolean hearsWrongClock) {
+    return world.nowMicros() < asker.waitsUntilMicros
+        ? rightAmong(asker.askedMicros.keySet()) + rightAmong(List.of(leader))
+            <= halfOfClocks(asker)
+        : hearsWrongClock;
   }
 
   /** The leader itself, and the peers that have answered it quickly within the last second. */

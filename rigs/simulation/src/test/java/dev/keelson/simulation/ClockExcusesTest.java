@@ -5,8 +5,10 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Request;
+import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Tap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +59,61 @@ class ClockExcusesTest {
     assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(soon))).isTrue();
     assertThat(clocks.mayHaveJumped(spell -> !spell.isLongBefore(late))).isFalse();
     assertThat(clocks.changedLeader(change -> change.toMicros() > soon)).isFalse();
+  }
+
+  /** One peer's clock jumps, and the other is heard again before the leader's next question. */
+  @ParameterizedTest
+  @CsvSource({"100, true", "5000, false"})
+  void aClockGoesWrongJustBeforeAStragglerAnswers(long silentMillis, boolean isAwaited) {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    Machine leader = scene.leader();
+    Machine wrong = scene.followers().getFirst();
+    Machine straggler = scene.followers().getLast();
+    User user = scene.connect(leader);
+    long counter = user.create(1)[0];
+    scene.world.run(2 * SECONDS);
+    long began = scene.world.nowMicros();
+    boolean[] hasJumped = {false};
+    boolean[] isJumpHeard = {false};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public boolean passes(int from, int to, PeerMessage message) {
+            if (message instanceof PeerMessage.AskTime
+                && !hasJumped[0]
+                && scene.world.nowMicros() > began + silentMillis * MILLIS) {
+              hasJumped[0] = true;
+              scene.world.after(0, () -> clocks.set(wrong, 3_600_000));
+            }
+            return hasJumped[0]
+                || from != straggler.id()
+                || !(message instanceof PeerMessage.TellTime);
+          }
+
+          @Override
+          public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
+            isJumpHeard[0] |=
+                message instanceof PeerMessage.TellTime answer
+                    && answer.millis() - answer.askedMillis() > 60_000;
+          }
+        });
+    scene.cluster.network().delay(straggler.id(), leader.id(), 100 * MILLIS);
+    clocks.set(leader, 150); // It is still right, but must hear all clocks anew.
+    while (!isJumpHeard[0]) {
+      scene.world.run(MILLIS);
+    }
+    scene.world.run(30 * MILLIS); // The leader compares the clocks at its next tick.
+
+    long number = user.increment(counter);
+
+    scene.world.run(SECONDS);
+    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated()))
+        .as("dated")
+        .isEqualTo(isAwaited);
+    assertThat(clocks.mayBeUndated(spell -> spell.toMicros() > began))
+        .as("excused")
+        .isNotEqualTo(isAwaited);
   }
 
   @ParameterizedTest

@@ -190,14 +190,15 @@ public final class ClusterClock {
     int clocks = nodes.size();
     agreedOffsetMillis = ClockOffset.agreedBy(clocks / 2 + 1, heard);
     countedMicros = nowMicros;
-    if (agreedOffsetMillis.isPresent() || heard.size() == clocks) {
+    if (heard.size() == clocks) {
       waitUntilMicros = Long.MIN_VALUE;
       return;
     } else if (wasAgreed && heard.size() <= clocks / 2) {
       beginWait(); // Not if the clocks only disagree, which they may do again and again.
     }
-    // Until then waiting costs little, since nothing commits without most voters.
-    if (heardVoters > voters.size() / 2) {
+    // Until then waiting costs little, since nothing commits without most voters. An agreement
+    // leaves the stragglers the rest of their time, since it may not last until they answer.
+    if (agreedOffsetMillis.isPresent() || heardVoters > voters.size() / 2) {
       waitUntilMicros = Math.min(waitUntilMicros, nowMicros + STRAGGLER_MICROS);
     }
   }
