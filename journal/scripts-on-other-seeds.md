@@ -36,9 +36,9 @@ Most scripts were run on about ten others, and those below on as many as it says
 
 ## Ten thousand new seeds
 
-Seeds 700,001 to 710,000 ran at `2acd9ce1`. None gave a wrong answer or lost data. Two failed, and neither is traced or kept as a script yet.
+Seeds 700,001 to 710,000 ran at `2acd9ce1`. None gave a wrong answer or lost data. Two failed. Both are fixed, and kept as scripts.
 
 | seed | failure |
 |---|---|
-| 701915 | Commit 70 is undated, though most clocks were heard to agree |
-| 708435 | The recovery took over a minute. The last fault was a drain, and one client had a round trip of about 160 ms |
+| 701915 | Commit 70 is undated, though most clocks were heard to agree: [a brief agreement ended the wait](a-brief-agreement-ended-the-wait-for-clocks.md) |
+| 708435 | The recovery took over a minute. The last fault was a drain, and one client had a round trip of about 160 ms: [a view fetched for each read](a-view-fetched-for-each-read.md) |

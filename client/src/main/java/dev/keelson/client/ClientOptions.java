@@ -78,10 +78,10 @@ public record ClientOptions(
    *       they read often, up to an eighth of the cache.
    * </ul>
    *
-   * <p>In addition, an open transaction holds its own writes, and up to 4 MiB of evicted pages that
-   * it fetched, within a thirty-second of the heap. The cache file's index takes up to a sixteenth
-   * of the heap, or a quarter of the cache if that is more. Past that, the file forgets its least
-   * recently used pages.
+   * <p>In addition, an open transaction holds its own writes, and up to 4 MiB each of evicted pages
+   * that it fetched and of objects that it fetched twice, within a thirty-second of the heap. The
+   * cache file's index takes up to a sixteenth of the heap, or a quarter of the cache if that is
+   * more. Past that, the file forgets its least recently used pages.
    */
   public ClientOptions withCacheBytes(long cacheBytes) {
     return new ClientOptions(

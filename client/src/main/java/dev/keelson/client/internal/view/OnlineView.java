@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.ahead.Trail;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.HeldPages;
 import dev.keelson.client.internal.cache.Packed;
@@ -43,6 +44,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   final Trail trail = new Trail();
   private final Cursor head = new Cursor();
   private final ViewValues values = new ViewValues(cache.budget.viewValues);
+  private final RefetchedVersions refetched = new RefetchedVersions(cache.budget.heldPages);
   private long pageId = NO_PAGE;
   private @Nullable HeldPages held;
   private int readsInPage;
@@ -283,10 +285,18 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
     return null;
   }
 
-  /** The cache may have evicted the page that this view fetched, and now hold other slots of it. */
+  /** Points the cursor at a version that this view has fetched and still holds, if there is one. */
   private boolean isKept(long id, Need need) {
     page = heldPage(Ids.page(id));
-    return isCached(id, need);
+    if (isCached(id, need)) {
+      return true;
+    } else if (refetched.find(id, snapshot) instanceof Copy copy
+        && !(need == Need.VALUE && copy.isWithheld())) {
+      page = null;
+      at.pointAt(copy);
+      return true;
+    }
+    return false;
   }
 
   private @Nullable Page heldPage(long id) {
@@ -321,6 +331,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       countHit(id);
     } else {
       countMiss(id);
+      refetched.onFetched(id, found.copy(), snapshot);
     }
   }
 
@@ -422,6 +433,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
         page = null;
         unfinished = null;
         values.clear();
+        refetched.clear();
         if (held != null) {
           session.runInOrder(held::close);
         }
