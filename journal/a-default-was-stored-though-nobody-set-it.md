@@ -11,21 +11,23 @@ An older program could then no longer change the object.
 
 - A factory's value is handed out as a copy that nobody else holds. That very value stays absent, also in a later transaction. An equal one of the program's own is stored, so Ann's loss does not come back.
 - A nested record that lacked a field is known by identity wherever it moves, while the object has the value that it was read from. In Python it may also be changed in place.
-- A rebuilt element may be any that left its collection. It lacks what all of those lack, unless more came than left.
+- After a write, the transaction reads back the very values that it left unstored.
 - A changed record that equals one which left another place keeps that one's stored fields. Before, moving a record onto one that lacked a field dropped its stored default.
 
 **What failed.** At first identity only added absences. When two equal elements changed places, the one with the field was paired by value with the other, and lost it. Identity now overrules the pairing.
 
-**What cannot be known.**
+An independent model tester then broke the first commit in three ways, each of which lost data.
 
-| case | what happens | why |
+| guess | loss | now |
 |---|---|---|
-| Rebuilt elements, if one that left has the field or the collection grows | Stored. This is still a known issue | `new Point(x + 1, old.z())` and `new Point(x + 1, 0)` are the same call. A refusal would stop a program that adds a field, appends a point and moves all points, which 0.5.0's manual allows |
-| A new element with a constant default takes the place of one that lacks the field | Absent | It is the same write as changing that element. A record under a field has always behaved so |
-| A factory gives a value that exists only once, such as `True`, 7 or an enum constant | Absent if this transaction read it, and otherwise stored | Identity says nothing |
-| The program copies a value that its factory still gives, such as today's date | Stored | It looks like the program's own |
+| A rebuilt element lacks what all that left its collection lack | A new element lost the value that it was given | Deleted |
+| Where identity cannot tell, a value equal to the factory's is the factory's | The program's own enum constant was not stored | Deleted |
+| A reread gets factories' values by the number of the call | After a put they shifted to other elements, and the wrong one was removed | Each put numbers them anew |
+
+**Still open.** Doubt stores: a rebuilt element, and a factory's value that is copied or exists only once, such as `True`. `new Point(x + 1, old.z())` and `new Point(x + 1, 0)` are the same call.
+A refusal would stop a program that adds a field and then moves its points, which 0.5.0's manual allows.
 
 **Cost.** A read notes each nested record that lacks a field: about 190 bytes in Java, counted in the cache's budget. A write of such an object compares more records. Neither was timed. No format changed.
-A serial from a factory differs in each transaction until a program stores one, as with `force=True`.
+A serial from a factory differs in each transaction until a program stores one, as with `force=True`. 0.5.0 stored it, against its manual.
 
-**Tests.** `test_unstored_fields.py`, five in `test_classes.py` that were expected to fail, `AbsentFieldsTest` and `typed-rules.txt`.
+**Tests.** `test_unstored_fields.py`, `AbsentFieldsTest` and `typed-rules.txt`.

@@ -143,7 +143,8 @@ class PairsCodec(Codec):
         for _, pair in map(_elements, pairs):
             if len(pair) != 2:
                 raise unreadable("a key and a value", pair)
-            values[self._key.decode(pair[0], reading)] = self._value.decode(pair[1], reading)
+            key = self._key.decode(pair[0], reading)
+            values[key] = self._value.decode(pair[1], reading)
         if mark != "$set" or len(values) != len(pairs):
             reading.losses.append("a dict hides the order or the repeats of an array")
         return values

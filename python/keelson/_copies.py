@@ -17,8 +17,8 @@ from ._values import Document
 _STORED_BYTES = 16 << 20
 _ENTRY_BYTES = 64
 
-Held = dict[tuple[int, object], Made]
-"""By id and class, what factories gave a transaction, so that it can tell what is unchanged."""
+Held = dict[int, dict[object, Made]]
+"""By id and class, what factories gave a transaction, so that its reads agree."""
 
 
 class Copy:
@@ -34,10 +34,10 @@ class Copy:
         """A value that could be changed is never shared, nor one that a factory had a part in."""
         target, value = self._decoded
         if target is not ref.target:
-            made = held.get((ref.id, ref.target), {})
+            made = held.get(ref.id, {}).get(ref.target, {})
             value = read_object(ref, self.stored, made)
             if made:
-                held[ref.id, ref.target] = made
+                held.setdefault(ref.id, {})[ref.target] = made
             elif ref.target is Document or is_immutable(value):
                 self._decoded = (ref.target, value)
         return value

@@ -142,9 +142,12 @@ class RecordCodec(Codec):
     def value_in(self, record: object, key: str) -> object:
         return getattr(record, self._fields[key].name)
 
+    def factory_of(self, key: str) -> Any:
+        return self._declared[self._fields[key].name].default_factory
+
     def default_may_vary(self, key: str) -> bool:
         """Whether a factory makes the default, unless it makes an empty collection."""
-        factory = self._declared[self._fields[key].name].default_factory
+        factory = self.factory_of(key)
         return factory is not dataclasses.MISSING and factory() not in ([], (), {}, set())
 
     def encode_argument(self, key: str, stored: Json, reading: Reading) -> Json:

@@ -5,7 +5,6 @@ Java has the same rules in `NestedAbsences` and `Carriers`.
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from functools import cached_property
 from typing import Any, NamedTuple
 
 from ._binding import objects_of
@@ -13,7 +12,9 @@ from ._codec import FROM_FACTORIES, WITH_DEFAULTS, Json, Made, Reading, marked, 
 from ._containers import EMPTY, TextMap, TextPairs, as_pairs
 from ._errors import WrongTypeError
 from ._handles import Ref
+from ._identity import distinct_copy
 from ._records import Fields, content
+from ._sharing import is_immutable
 
 _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 """New and old values that have something in common."""
@@ -25,11 +26,9 @@ class Original(Reading):
     def __init__(self, ref: Ref[Any], stored: Json, made: Made) -> None:
         super().__init__(ref, stored["value"], made)
         objects = objects_of(ref.target)
-        self._was_handed_out = bool(made)
         self._sources: dict[int, tuple[object, Json]] = {}
-        self._seen = objects.encode_object(objects.read_object(stored["type"], self._whole, self))[
-            1
-        ]
+        value = objects.read_object(stored["type"], self._whole, self)
+        self._seen = objects.encode_object(value)[1]
         self._trace_copies()
 
     def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
@@ -62,21 +61,12 @@ class Original(Reading):
     def _with_sources(self, successor: Fields) -> Iterator[tuple[Fields, list[Json]]]:
         """Each written record that may be a stored one, with the fields of all that it may be."""
         pairs = self._certain_pairs(successor)
-        replaced = {id(new): [self._source(old)] for new, old in pairs}
-        paired = {id(each) for pair in pairs for each in pair}
-        for came, went in _grouped(
-            _by_path(successor, paired), _by_path(self._seen, paired)
-        ).values():
-            if len(came) <= len(went):  # Otherwise some are certainly new.
-                replaced.update(dict.fromkeys(map(id, came), self._distinct_sources(went)))
         kept = {id(each) for pair in pairs if len(set(map(content, pair))) == 1 for each in pair}
         left = ((content(old), old) for old in _records(self._seen) if id(old) not in kept)
         moved = {key: self._distinct_sources(old) for key, (_, old) in _grouped([], left).items()}
-        for record in _records(successor):
-            if id(record) in kept:
-                yield record, replaced[id(record)]
-            elif id(record) in replaced:
-                yield record, replaced[id(record)] + moved.get(content(record), [])
+        for new, old in pairs:
+            others = [] if id(new) in kept else moved.get(content(new), [])
+            yield new, [self._source(old), *others]
 
     def _certain_pairs(self, successor: Fields) -> list[tuple[Fields, Fields]]:
         """Written and stored records. An instance that is passed on overrules places and values."""
@@ -122,27 +112,10 @@ class Original(Reading):
         codec = record.codec
         if not codec.default_may_vary(key):
             return codec.is_default(key, record[key])
-        if self._is_from_factory(record, key):
-            return True
-        seen = self._defaults.get((codec, key, content(record[key])))
-        if seen is None or not (self._was_handed_out or self._read_from(record) is not None):
-            return False
-        # An equal value will do if identity cannot tell, or the factory does not repeat itself.
-        return not (self._is_from_factory(seen, key) and codec.is_default(key, record[key]))
-
-    def _is_from_factory(self, record: Fields, key: str) -> bool:
-        note = FROM_FACTORIES.find(record.codec.value_in(record.record, key))
-        return note == (self._id, (record.codec, key, content(record[key])))
-
-    @cached_property
-    def _defaults(self) -> dict[Hashable, Fields]:
-        """The records that lack a field, by that field and what this transaction reads for it."""
-        return {
-            (seen.codec, key, content(seen[key])): seen
-            for seen in _records(self._seen)
-            for key in seen.codec.keys
-            if key not in self._source(seen)
-        }
+        note = FROM_FACTORIES.find(codec.value_in(record.record, key))
+        return note == (self._id, (codec, key, content(record[key]))) or (
+            self._read_from(record) is not None and is_immutable(record.record)
+        )
 
     def _source(self, seen: Fields) -> Json:
         """The stored fields of a record. One that a constructor made has only its own."""
@@ -165,6 +138,26 @@ class Original(Reading):
 
     def _is_traced(self, value: Json) -> bool:
         return all(id(each.record) in self._sources for each in _records(value))
+
+
+def left_unstored(written: Json) -> Made:
+    """The factories' values that a write left out, so that reading it back gives them again."""
+    made: Made = {}
+    calls: Counter[int] = Counter()
+    pending: list[tuple[Json, str | None]] = [(written, None)]
+    while pending:  # In the order of decoding.
+        value, key = pending.pop()
+        if key is None and isinstance(value, Fields):
+            pending += reversed([(value, each) for each in value.codec.keys])
+        elif key is None:
+            pending += reversed([(part, None) for _, part in _parts([value])])
+        elif key in value:
+            pending.append((value[key], None))
+        elif value.codec.default_may_vary(key):
+            factory = id(value.codec.factory_of(key))
+            calls[factory] += 1
+            made[factory, calls[factory]] = distinct_copy(value.codec.value_in(value.record, key))
+    return made
 
 
 def _counterparts(
@@ -221,6 +214,11 @@ class _Placed(NamedTuple):
 
     place: Hashable
     record: Fields
+    route: Hashable
+    """All the fields and keys that lead to it from the object."""
+
+    def along_route(self) -> "_Placed":
+        return self._replace(place=self.route)
 
     def content(self) -> Hashable:
         return content(self.record)
@@ -246,10 +244,15 @@ def _check_unknown_fields(new: Json, old: Json) -> None:
         if any(keys - each.record.unknown.keys() for each in after):
             appeared = _appeared(before, after)
             _check_none_omits(appeared, _unmatched(before, after, _Placed.unknown))
-            for there, gone in _grouped(
-                _by_place(appeared), _by_place(_left_their_places(before, after))
-            ).values():
-                _check_none_omits(there, gone)
+            _check_places(before, after, appeared)
+            routed = ([each.along_route() for each in some] for some in (before, after, appeared))
+            _check_places(*routed)
+
+
+def _check_places(before: list[_Placed], after: list[_Placed], appeared: list[_Placed]) -> None:
+    left = _left_their_places(before, after)
+    for there, gone in _grouped(_by_place(appeared), _by_place(left)).values():
+        _check_none_omits(there, gone)
 
 
 def _appeared(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
@@ -284,7 +287,7 @@ def _left_their_places(before: list[_Placed], after: list[_Placed]) -> list[_Pla
 
 def _check_none_omits(appeared: list[_Placed], gone: list[_Placed]) -> None:
     keys = {key for each in gone for key in each.record.unknown}
-    for _, record in appeared:
+    for _, record, _ in appeared:
         if omitted := sorted(map(unescape, keys - record.unknown.keys())):
             raise WrongTypeError(
                 f"a stored {record.codec.name} has the fields {', '.join(omitted):.200},"
@@ -341,24 +344,13 @@ def _records(value: Json) -> Iterator[Fields]:
 
 
 def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
-    pending: list[tuple[Hashable, Json]] = [(None, value)]
+    pending: list[tuple[Hashable, tuple[Hashable, ...], Json]] = [(None, (), value)]
     while pending:
-        place, value = pending.pop()
+        place, route, value = pending.pop()
         if isinstance(value, Fields):
-            yield value.codec, _Placed(place, value)
-            pending += _parts([value])
-        else:
-            pending += (((place, key), part) for key, part in _parts([value]))
-
-
-def _by_path(value: Json, skipped: set[int]) -> Iterator[tuple[Hashable, Fields]]:
-    """The records but those with these ids, by their class and the fields that lead to them."""
-    pending: list[tuple[tuple[Hashable, ...], Json]] = [((), value)]
-    while pending:
-        path, value = pending.pop()
-        if isinstance(value, Fields) and id(value) not in skipped:
-            yield (path, value.codec), value
-        pending += (((*path, place), part) for place, part in _by_field([value]))
+            yield value.codec, _Placed(place, value, route)
+            place = None
+        pending += (((place, key), (*route, key), part) for key, part in _parts([value]))
 
 
 def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:

@@ -10,7 +10,7 @@ from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
-from ._replacement import Original
+from ._replacement import Original, left_unstored
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
@@ -128,6 +128,7 @@ class Transaction(View):
         name, fields = objects_of(checked(ref, Ref).target).write_object(value)
         as_read = None if force else self._as_read(ref, fields)
         self._call("put", object=ref.id, type=name, value=fields, asRead=as_read, force=force)
+        self._made[ref.id] = {ref.target: left_unstored(fields)}
 
     def modify(self, ref: Ref[T], change: Callable[[T], T]) -> T:
         """Replaces an object's value by a function of it, and returns the new value."""
@@ -189,7 +190,7 @@ class Transaction(View):
         try:
             if "value" not in stored:
                 raise WrongTypeError(stored["why"])
-            original = Original(ref, stored, self._made.get((ref.id, ref.target), {}))
+            original = Original(ref, stored, self._made.get(ref.id, {}).get(ref.target, {}))
             if successor is not None:
                 original.fit(successor)
             return original.as_read()

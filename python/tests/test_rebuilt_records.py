@@ -50,3 +50,15 @@ class RebuiltRecordsTest(unittest.TestCase):
     def test_a_removed_neighbour_hides_no_loss(self):
         ports = [{"flange": SMALL, "sealed": True}, {"flange": LARGE}]
         self.assert_refused(Tank, {"ports": ports}, lambda old: Tank([Port(old.ports[0].flange)]))
+
+    def test_nor_does_a_changed_copy_in_a_sibling_of_its_holder(self):
+        @dataclass
+        class Cooler:
+            inlet: Port
+            outlet: Port
+
+        def change(old):
+            return Cooler(Port(Flange(65)), Port(replace(old.inlet.flange, bore=25)))
+
+        ports = {"inlet": {"flange": SMALL}, "outlet": {"flange": {"bore": 80}}}
+        self.assert_refused(Cooler, ports, change)

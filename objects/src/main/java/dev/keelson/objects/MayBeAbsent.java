@@ -11,8 +11,7 @@ import java.lang.annotation.Target;
  * Optional}.
  *
  * <p>The field stays absent for as long as it is written as its default. That holds in nested
- * records too. But a rebuilt element stores it if the element may be new, or may replace one that
- * has the field.
+ * records too. But a new or changed element of a collection stores every field.
  *
  * <p>To store the default, use {@link ObjectTransaction#forcePut}. Whatever a constructor changes,
  * such as supplying another default, counts as an edit and is stored.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Carriers {
   /**
    * @param place the field of another record that holds it, with its keys in any maps
+   * @param route that place, and those of the records around it
    * @param isAncestor whether a record of its own type inside it has unknown fields
    */
   private record Carrier(
@@ -29,7 +30,12 @@ final class Carriers {
       Object record,
       CarriedFields unknown,
       Object place,
+      Object route,
       boolean isAncestor) {
+    Carrier alongRoute() {
+      return new Carrier(binding, record, unknown, route, route, isAncestor);
+    }
+
     Object content() {
       return Content.ofValue(binding, record);
     }
@@ -53,6 +59,9 @@ final class Carriers {
   /** The places of the record that is being read, and of those around it. */
   private final List<String> path = new ArrayList<>();
 
+  /** The same, each with its keys. */
+  private final List<Object> route = new ArrayList<>();
+
   /** The places that have a record with unknown fields in them, at any depth. */
   private final Set<String> leadToUnknown = new HashSet<>();
 
@@ -74,6 +83,7 @@ final class Carriers {
   Object read(RecordBinding binding, Decoding in) {
     int earlier = withUnknown.getOrDefault(binding.declared(), 0);
     path.add(in.holder == null ? "" : in.holder.place());
+    route.add(List.of(path.getLast(), keys));
     List<Object> outerKeys = keys;
     keys = List.of();
     Object record = binding.construct(in);
@@ -86,7 +96,8 @@ final class Carriers {
                   binding,
                   record,
                   in.lastUnknownFields,
-                  List.of(path.getLast(), keys),
+                  route.getLast(),
+                  List.copyOf(route),
                   withUnknown.getOrDefault(binding.declared(), 0) > earlier));
       if (!in.lastUnknownFields.isEmpty()) {
         withUnknown.merge(binding.declared(), 1, Integer::sum);
@@ -94,6 +105,7 @@ final class Carriers {
       }
     }
     path.removeLast();
+    route.removeLast();
     return record;
   }
 
@@ -118,6 +130,16 @@ final class Carriers {
     }
     List<Carrier> appeared = appeared(before, after);
     checkNoneOmits(appeared, unmatched(before, after, Carrier::unknown));
+    checkPlaces(before, after, appeared);
+    checkPlaces(alongRoutes(before), alongRoutes(after), alongRoutes(appeared));
+  }
+
+  private static List<Carrier> alongRoutes(List<Carrier> records) {
+    return records.stream().map(Carrier::alongRoute).toList();
+  }
+
+  private static void checkPlaces(
+      List<Carrier> before, List<Carrier> after, List<Carrier> appeared) {
     leftTheirPlaces(before, after).stream()
         .collect(Collectors.groupingBy(Carrier::place))
         .forEach(

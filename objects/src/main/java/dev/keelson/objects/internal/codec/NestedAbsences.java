@@ -2,7 +2,6 @@ package dev.keelson.objects.internal.codec;
 
 import dev.keelson.objects.internal.cbor.Cbor;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,15 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Finds the fields of nested records that a write leaves absent: those that every stored record
  * lacks which the written one may be. The Python package has the same rule.
  *
  * <p>An instance that was read from the stored value is known. Otherwise a field, a map's key or an
- * unchanged element says which record is replaced. The remaining records of a collection may each
- * be any that left it, unless they outnumber those, so that some are certainly new. A changed
- * record may also be an equal one that left another place.
+ * unchanged element says which record is replaced. A changed record may also be an equal one that
+ * left another place. Any other record may be new, and stores every field.
  */
 final class NestedAbsences {
   /** A record or a collection in some bytes. */
@@ -49,15 +48,6 @@ final class NestedAbsences {
   /** The place that all the elements of a collection share. */
   private static final Object ELEMENTS = new Object();
 
-  /** The fields that lead to some items, whatever their indexes and keys. Compared by identity. */
-  private static final class Path {
-    private final Map<Object, Path> steps = new HashMap<>();
-
-    Path then(Object step) {
-      return steps.computeIfAbsent(step instanceof MapKey ? ELEMENTS : step, absent -> new Path());
-    }
-  }
-
   /** The written records that certainly replace a stored one, each with that one. */
   private final Map<Item, Item> counterparts = new HashMap<>();
 
@@ -78,63 +68,41 @@ final class NestedAbsences {
   private Map<Integer, List<Absence>> compare(
       Item written, Item stored, Map<Integer, Integer> readFrom) {
     fitParts(written, stored);
-    Path root = new Path();
-    Map<Object, Group<Item>> paths = new HashMap<>();
-    forEachRecord(written, root, (path, record) -> Group.in(paths, path).after.add(record));
-    forEachRecord(stored, root, (path, record) -> Group.in(paths, path).before.add(record));
-    pairInstances(paths.values(), stored.bytes, readFrom);
-    Set<Item> replaced = new HashSet<>(counterparts.values());
+    Set<Item> before = new HashSet<>();
+    forEachRecord(stored, before::add);
+
+    // An instance that is passed on overrules places and values.
+    Map<Item, Item> known = new HashMap<>();
+    forEachRecord(
+        written,
+        record -> {
+          Item source = new Item(record.binding, stored.bytes, readFrom.getOrDefault(record.at, 0));
+          if (before.contains(source)) {
+            known.put(record, source);
+          }
+        });
+    counterparts.values().removeAll(new HashSet<>(known.values()));
+    counterparts.putAll(known);
+
     Set<Item> unchanged = unchanged();
     Map<Object, List<Absence>> ofMoved = new HashMap<>();
-    for (Group<Item> records : paths.values()) {
-      for (Item old : records.before) {
-        if (!unchanged.contains(old)) {
-          ofMoved.merge(old.content(), absencesOf(old), NestedAbsences::common);
-        }
+    for (Item old : before) {
+      if (!unchanged.contains(old)) {
+        ofMoved.merge(old.content(), absencesOf(old), NestedAbsences::common);
       }
     }
     Map<Integer, List<Absence>> found = new HashMap<>();
-    for (Group<Item> records : paths.values()) {
-      List<Item> leavers = records.before.stream().filter(old -> !replaced.contains(old)).toList();
-      long arrivals =
-          records.after.stream().filter(record -> !counterparts.containsKey(record)).count();
-      List<Absence> ofLeavers =
-          arrivals > leavers.size()
-              ? List.of()
-              : leavers.stream()
-                  .map(NestedAbsences::absencesOf)
-                  .reduce(NestedAbsences::common)
-                  .orElse(List.of());
-      for (Item record : records.after) {
-        List<Absence> absences =
-            counterparts.get(record) instanceof Item old ? absencesOf(old) : ofLeavers;
-        if (!absences.isEmpty() && !unchanged.contains(record)) {
-          absences = common(absences, ofMoved.getOrDefault(record.content(), absences));
-        }
-        if (!absences.isEmpty()) {
-          found.put(record.at, absences);
-        }
-      }
-    }
+    counterparts.forEach(
+        (record, old) -> {
+          List<Absence> absences = absencesOf(old);
+          if (!absences.isEmpty() && !unchanged.contains(record)) {
+            absences = common(absences, ofMoved.getOrDefault(record.content(), absences));
+          }
+          if (!absences.isEmpty()) {
+            found.put(record.at, absences);
+          }
+        });
     return found;
-  }
-
-  /** An instance that is passed on overrules places and values. */
-  private void pairInstances(
-      Collection<Group<Item>> groups, byte[] stored, Map<Integer, Integer> readFrom) {
-    Set<Item> sources = new HashSet<>();
-    groups.forEach(records -> sources.addAll(records.before));
-    Map<Item, Item> known = new HashMap<>();
-    for (Group<Item> records : groups) {
-      for (Item record : records.after) {
-        Item source = new Item(record.binding, stored, readFrom.getOrDefault(record.at, 0));
-        if (sources.contains(source)) {
-          known.put(record, source);
-        }
-      }
-    }
-    counterparts.values().removeAll(new HashSet<>(known.values()));
-    counterparts.putAll(known);
   }
 
   /** The written and stored records that equal their counterparts. */
@@ -154,16 +122,15 @@ final class NestedAbsences {
     return some.stream().filter(others::contains).toList();
   }
 
-  private void forEachRecord(Item item, Path path, BiConsumer<Path, Item> records) {
+  private void forEachRecord(Item item, Consumer<Item> records) {
     DeepStack.check(++depth);
     forEachPart(
         item,
         (place, part) -> {
-          Path inner = path.then(place).then(part.binding);
           if (part.binding instanceof RecordBinding) {
-            records.accept(inner, part);
+            records.accept(part);
           }
-          forEachRecord(part, inner, records);
+          forEachRecord(part, records);
         });
     depth--;
   }
