@@ -16,7 +16,7 @@ The bound is now for the connection, and the nodes take only free room.
 
 The same tester found two gaps, since a change was looked at once and remembered only in memory: [an older snapshot](index-read-in-an-old-snapshot.md) and [a restart](split-forgotten-at-restart.md).
 
-**What stays.** Nodes beyond the bound are not fetched: `IndexOutgrowsItsShare` in `rigs/known-bugs`. Without the bound a growing index pushes out what was read.
+**What stays.** Nodes that exceed the free room are not fetched. The bound of an eighth [went later](what-stays-unreadable-offline.md).
 Fetching only the nodes with keys that were read takes comparing keys, which the byte layer cannot do. The rule that needs no memory, to want all children of each cached branch, brings a whole index for one look-up.
 
 **Not taken.** Fetching all children of each changed branch needs no comparison, but would in time bring all of a growing index to every laptop.
@@ -24,4 +24,4 @@ Fetching only the nodes with keys that were read takes comparing keys, which the
 **Tests.** `IndexOfflineTest`.
 
 **Cost.** Only with a cache file: a few round trips in the background for each split beside what was read. A branch that splits brings all its children. The picture can be a second behind after an index has changed.
-A cache that is full, or has spent an eighth on such nodes, follows no more splits, so those ranges must be read again.
+A cache that is full follows no more splits, so those ranges must be read again.

@@ -1,6 +1,6 @@
 # Two ways in which what was read stays unreadable offline
 
-Both were known issues of 0.5.0, and are still open. Each is a refusal, and no wrong answer.
+Both were known issues of 0.5.0, and the first is still open. Each is a refusal, and no wrong answer.
 
 ## A change whose value has not come
 
@@ -18,10 +18,15 @@ That laptop had four writers, and [it is fixed](another-threads-commit-left-a-ga
 
 ## An index that outgrows its share
 
-Nodes to which colleagues' splits have moved keys are fetched up to an eighth of the cache: `IndexOutgrowsItsShare`.
+Nodes to which colleagues' splits have moved keys were fetched up to an eighth of the cache.
 
-**Tried:** letting them take all free room. That program then passed, and so did every test in `IndexOfflineTest`.
+**Tried:** letting them take all free room. The tester's program then passed, and so did every test in `IndexOfflineTest`.
 But a growing index now filled the cache with nodes that nobody had read, and the next read pushed out parts that had been read and would have fitted.
 `aGrowingIndexPushesOutNothingThatWasRead` now goes on to such a read, and failed. The change was undone.
 
-**Still to try:** evict such nodes first. The cache file would have to mark them, or after a restart they would count as read.
+**Fixed** by also evicting them first. Pages that came only for nodes beyond the eighth go before any other, the newest first, unless the program has read them.
+The cache file lists them, or after a restart they would count as read.
+
+**Cost:** beside a growing index, a laptop may download until its cache is full, and decoded values give way. Nodes that exceed the free room are still not fetched: the cache has overflowed.
+
+**Test:** `IndexOfflineTest.newNodesMayTakeAllFreeRoomAndGiveItBackFirst`.

@@ -112,7 +112,8 @@ public record ClientOptions(
    *       grows, and the client logs why.
    *   <li>If the disk hangs, commits and edits wait for it during the first 6 s at most, and then
    *       go on without it. {@code connect}, {@code close} and reads of pages that are still to be
-   *       loaded wait until it answers.
+   *       loaded throw {@link UnavailableException} once it has done nothing for the timeout, or
+   *       for 3 s if that is longer.
    *   <li>If a save fails, the client logs it, counts it in {@link ClientStats#failedCacheSaves}
    *       and tries again at the next save.
    *   <li>If the save in {@code close} fails, that throws after doing everything else. It erases a

@@ -221,9 +221,8 @@ public interface Database extends AutoCloseable {
    *   <li>While online, even an idle client fetches changed values in the background, within a few
    *       seconds. A view shows the last commit for which they have all arrived.
    *   <li>A part of an index that was read stays readable as others split and merge its nodes,
-   *       while the added nodes fit in the cache's free space and in an eighth of the cache. Each
-   *       counts as full until it is deleted or evicted. Objects that new entries refer to are not
-   *       fetched.
+   *       while the added nodes fit in the cache's free space. Each counts as full until it is
+   *       deleted or evicted. Objects that new entries refer to are not fetched.
    *   <li>A view never hides the client's own commits or edits. It may be a few seconds older than
    *       what the client has read since. A transaction waits up to a second for the background
    *       fetches. So does an open snapshot or {@code begin} after each fetch and when it closes,

@@ -145,6 +145,34 @@ class IndexOfflineTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void newNodesMayTakeAllFreeRoomAndGiveItBackFirst(boolean restarts) {
+    record Part(String text) {}
+    padding = " ".repeat(145);
+    List<Ref<Part>> parts =
+        colleague.update(
+            tx -> Stream.generate(() -> tx.create(new Part("p".repeat(500)))).limit(4500).toList());
+    add(IntStream.range(0, 200).map(i -> 100 * i));
+    ClientOptions options = options().withCacheBytes(4 << 20);
+    Keelson laptop = Keelson.connect(options);
+    try {
+      laptop.read(view -> view.getAll(parts.subList(0, 200)));
+      laptop.read(view -> view.get(stamp).number() + list(view, 0, 20_000).size());
+      add(IntStream.range(0, 10_000).map(i -> 2 * i + 1));
+      assertThat(list(viewWith(nextStamp(), laptop), 0, 20_000)).isEqualTo(List.copyOf(keys));
+
+      if (restarts) {
+        laptop.close();
+        laptop = Keelson.connect(options);
+      }
+      laptop.read(view -> view.getAll(parts.subList(200, parts.size())));
+      assertThat(viewWith(nextStamp(), laptop).getAll(parts)).hasSameSizeAs(parts);
+    } finally {
+      laptop.close();
+    }
+  }
+
   @Test
   void aQueueThatStaysShortIsFollowedLongAfterItsNodesHaveAddedUpToTheShare() {
     padding = " ".repeat(200);

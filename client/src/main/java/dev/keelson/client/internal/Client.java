@@ -112,7 +112,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     session.addParticipant(refiller);
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
-    cacheFile = path == null ? null : CacheFile.open(path, session);
+    cacheFile = path == null ? null : CacheFile.open(path, session, timeoutNanos);
   }
 
   /** Connects over real sockets. */
@@ -343,16 +343,19 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     watches.close();
     long patienceNanos = Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS);
     locks.close(patienceNanos);
-    catchUpLargeFile();
+    try {
+      catchUpLargeFile();
+    } catch (UnavailableException e) {
+      LOG.log(Level.DEBUG, "Closing before the cache file is loaded", e);
+    }
     refiller.awaitPresent(session.platform.nanoTime() + patienceNanos);
     session.releasePins(patienceNanos);
     session.close();
-    try {
-      if (cacheFile != null) {
-        cacheFile.close();
-      }
-    } finally {
-      session.runInOrder(() -> session.cache().clear());
+    Runnable clear = () -> session.runInOrder(() -> session.cache().clear());
+    if (cacheFile == null) {
+      clear.run();
+    } else {
+      cacheFile.close(clear);
     }
   }
 

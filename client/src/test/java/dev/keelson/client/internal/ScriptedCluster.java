@@ -131,6 +131,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   @Override
   public void close() {
     clearRules();
+    threadsToHang.set(0);
     clients.forEach(Database::close);
     clock.close();
   }

@@ -737,7 +737,7 @@ public final class Cache {
 
   /** Tells whether there was anything to evict. */
   private boolean evict() {
-    return remove(eviction.evict());
+    return picture.indexes.dropSurplusPage() || remove(eviction.evict());
   }
 
   private boolean remove(Eviction.@Nullable Victim victim) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the other indexes on the same fields. Guarded by the client's lock.
  */
 public final class ChangedIndexes {
-  /** The nodes that it adds may take this share of the cache, since an index can grow for ever. */
+  /** Added nodes beyond this share of the cache go first, since an index can grow for ever. */
   private static final int CACHE_SHARE = 8;
 
   private static final int ENTRIES_A_NODE = 64;
@@ -71,11 +72,14 @@ public final class ChangedIndexes {
   /** The nodes that were needed and not wanted, and the most that they are likely to take. */
   private final Map<Long, Long> added = new HashMap<>();
 
-  /** How much of the share those take. */
+  /** The sum of those sizes. */
   private long addedBytes;
 
   /** The part of that which the cache does not hold yet. */
   private long awaitedBytes;
+
+  /** The pages that were fetched only for nodes beyond the share, the oldest first. */
+  private final SequencedSet<Long> surplus = new LinkedHashSet<>();
 
   // The heap that is held by changed and by inViews. A version that is in both counts twice.
   private long changedBytes;
@@ -87,7 +91,7 @@ public final class ChangedIndexes {
 
   /** The heap that all these notes take, which counts towards the cache's bound. */
   long bytes() {
-    return changedBytes + inViewsBytes + (long) added.size() * ENTRY_BYTES;
+    return changedBytes + inViewsBytes + ((long) added.size() + surplus.size()) * ENTRY_BYTES;
   }
 
   void clear() {
@@ -95,6 +99,7 @@ public final class ChangedIndexes {
     inViews.clear();
     stripesInUse.clear();
     added.clear();
+    surplus.clear();
     changedBytes = 0;
     inViewsBytes = 0;
     recount();
@@ -218,6 +223,7 @@ public final class ChangedIndexes {
   /** Lets go of the branches of views that have ended, and of added nodes that are deleted. */
   void tidy() {
     forgetEndedViews();
+    surplus.removeIf(id -> !isSurplus(id));
     PageMasks nodes = new PageMasks();
     added.keySet().forEach(nodes::add);
     for (int i = 0; i < nodes.pageCount(); i++) {
@@ -237,7 +243,43 @@ public final class ChangedIndexes {
         inViews.values().stream().mapToLong(List::size).sum() * (ENTRY_BYTES + CHILD_BYTES);
   }
 
-  /** Takes the pages that {@link #tidy} has dropped. */
+  /** Evicts the newest page of nodes beyond the share that nobody has read, if there is one. */
+  boolean dropSurplusPage() {
+    for (long id : surplus.reversed()) {
+      if (cache.page(id) instanceof Page page && isSurplus(id)) {
+        for (long rest = page.known(); rest != 0; rest &= rest - 1) {
+          added.remove(Ids.of(id, Long.numberOfTrailingZeros(rest)));
+        }
+        surplus.remove(id);
+        cache.drop(page);
+        dropped.add(id);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Those pages, for the cache file. The next run would otherwise take them for read. */
+  public long[] surplusPages() {
+    return surplus.stream().mapToLong(id -> id).filter(this::isSurplus).toArray();
+  }
+
+  public void restoreSurplus(List<Long> pages) {
+    surplus.addAll(pages);
+  }
+
+  private boolean isSurplus(long id) {
+    return cache.page(id) instanceof Page page
+        ? page.uses == 0 && cache.watchedSlots(id) == 0
+        : cache.unloaded.contains(id);
+  }
+
+  /** The program has read or prefetched something on this page. */
+  void onUsed(long page) {
+    surplus.remove(page);
+  }
+
+  /** Takes the pages that it has dropped. */
   public Set<Long> takeDropped() {
     Set<Long> taken = Set.copyOf(dropped);
     dropped.clear();
@@ -307,9 +349,12 @@ public final class ChangedIndexes {
 
   /** Nobody has read the node, so it may push nothing out. */
   private boolean findsRoom(long id, long bytes) {
-    if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE
-        || !cache.savedPageFits(awaitedBytes + bytes)) {
+    if (!cache.savedPageFits(awaitedBytes + bytes)) {
       return false;
+    }
+    if (addedBytes + bytes > cache.budgetBytes() / CACHE_SHARE
+        && cache.page(Ids.page(id)) == null) {
+      surplus.add(Ids.page(id));
     }
     added.put(id, bytes);
     addedBytes += bytes;

@@ -242,6 +242,7 @@ public final class OfflinePicture {
   /** Those of these objects whose values at a view's snapshot are cached become wanted. */
   public void onUsed(long pageId, long slots, long snapshot) {
     if (isKept && cache.page(pageId) instanceof Page page) {
+      indexes.onUsed(pageId);
       for (long rest = slots & ~page.wantedSlots(); rest != 0; rest &= rest - 1) {
         long id = Ids.of(pageId, Long.numberOfTrailingZeros(rest));
         if (cache.find(id, snapshot) instanceof Copy copy && !copy.isWithheld()) {

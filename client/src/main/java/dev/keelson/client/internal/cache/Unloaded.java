@@ -1,7 +1,8 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +13,10 @@ public final class Unloaded {
   /** Guarded by the client's lock. */
   private PageMasks pages = new PageMasks();
 
-  private volatile @Nullable LongConsumer loader;
+  private volatile @Nullable Consumer<long[]> loader;
 
-  /** The loader must {@link #take} the page that it is given. Call it before the cache is used. */
-  public void begin(long[] ids, LongConsumer loader) {
+  /** The loader must {@link #take} the pages that it is given. Call it before the cache is used. */
+  public void begin(long[] ids, Consumer<long[]> loader) {
     for (long id : ids) {
       pages.add(Ids.of(id, 0));
     }
@@ -24,14 +25,14 @@ public final class Unloaded {
 
   /** Loads a page if it is still to be loaded. The caller must not hold the client's lock. */
   public void load(long page) {
-    if (loader instanceof LongConsumer current) {
-      current.accept(page);
+    if (loader instanceof Consumer<long[]> current) {
+      current.accept(new long[] {page});
     }
   }
 
   public void loadAll(PageMasks objects) {
-    for (int i = 0; loader != null && i < objects.pageCount(); i++) {
-      load(objects.page(i));
+    if (loader instanceof Consumer<long[]> current) {
+      current.accept(IntStream.range(0, objects.pageCount()).mapToLong(objects::page).toArray());
     }
   }
 

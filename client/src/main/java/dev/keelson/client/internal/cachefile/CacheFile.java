@@ -67,6 +67,7 @@ public final class CacheFile implements Session.Participant {
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
   private final DiskTask loader;
+  private final DiskWatchdog watchdog;
 
   /** Guards the note. It is taken inside the file's lock, and the client's lock inside it. */
   private final ClientLock noteLock = new ClientLock();
@@ -97,27 +98,42 @@ public final class CacheFile implements Session.Participant {
   private volatile boolean revoked;
   private boolean closed;
 
-  private CacheFile(FileClaim claim, Session session) throws IOException {
+  private CacheFile(FileClaim claim, Session session, DiskWatchdog watchdog) throws IOException {
+    this.watchdog = watchdog;
     this.path = claim.path;
     this.session = session;
     this.claim = claim;
     this.saving = session.cache();
-    this.log = new PageLog(path, saving.budget);
+    this.log = new PageLog(path, saving.budget, watchdog::onProgress);
     this.savedEarliestView = log.earliestView();
     this.ownCommit = new OwnCommitNote(path);
     this.ownWorkSaver =
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
-    this.loader = new DiskTask(session.platform, THREAD, LOAD_PATIENCE_NANOS, this::finishLoading);
+    this.loader = new DiskTask(session.platform, THREAD, LOAD_PATIENCE_NANOS, this::loadRest);
   }
 
   /** Fills the cache of a session that has not started, and goes on saving it. */
-  public static CacheFile open(Path given, Session session) {
+  public static CacheFile open(Path given, Session session, long timeoutNanos) {
+    DiskWatchdog watchdog = new DiskWatchdog(session.platform, THREAD, given, timeoutNanos);
+    return watchdog.call(() -> claimAndLoad(given, session, watchdog), CacheFile::release);
+  }
+
+  /** Lets go of a file that was opened too late for its client. */
+  private void release() {
+    try (claim) {
+      abandon();
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot close the cache file " + path, e);
+    }
+  }
+
+  private static CacheFile claimAndLoad(Path given, Session session, DiskWatchdog watchdog) {
     try {
       FileClaim claim = FileClaim.take(given);
       try {
-        return load(claim, session);
+        return load(claim, session, watchdog);
       } catch (IOException | RuntimeException | Error e) {
         claim.close();
         throw e;
@@ -154,6 +170,18 @@ public final class CacheFile implements Session.Participant {
 
   /** Loads now what is still to be loaded in the background. */
   public void finishLoading() {
+    if (session.cache().unloaded.isLoading()) {
+      watchdog.run(this::loadRest);
+    }
+  }
+
+  private void loadNow(Cache cache, long[] ids) {
+    if (session.callInOrder(() -> Arrays.stream(ids).anyMatch(cache.unloaded::contains))) {
+      watchdog.run(() -> Arrays.stream(ids).forEach(id -> loadPage(cache, id)));
+    }
+  }
+
+  private void loadRest() {
     Cache cache = session.cache();
     if (cache.unloaded.isLoading()) {
       long[] ids;
@@ -179,8 +207,22 @@ public final class CacheFile implements Session.Participant {
     return false;
   }
 
-  /** Saves what has changed and lets go of the file. Throws if that save fails. */
-  public void close() {
+  /**
+   * Saves what has changed, lets go of the file, and then runs a last step in any case. Throws if
+   * that save fails, or if the disk hangs. The work then goes on in the background.
+   */
+  public void close(Runnable lastStep) {
+    watchdog.run(
+        () -> {
+          try {
+            saveAndClose();
+          } finally {
+            lastStep.run();
+          }
+        });
+  }
+
+  private void saveAndClose() {
     try (var held = fileLock.acquire()) {
       if (!closed) {
         closed = true;
@@ -252,7 +294,7 @@ public final class CacheFile implements Session.Participant {
 
   private void erase() {
     try {
-      close();
+      saveAndClose();
     } catch (KeelsonException e) {
       LOG.log(Level.WARNING, e.getMessage(), e);
     }
@@ -279,8 +321,9 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private static CacheFile load(FileClaim claim, Session session) throws IOException {
-    CacheFile opened = new CacheFile(claim, session);
+  private static CacheFile load(FileClaim claim, Session session, DiskWatchdog watchdog)
+      throws IOException {
+    CacheFile opened = new CacheFile(claim, session, watchdog);
     try {
       opened.load();
     } catch (IOException | RuntimeException | Error e) {
@@ -315,14 +358,18 @@ public final class CacheFile implements Session.Participant {
     }
     for (SavedPages.Branch branch : log.branches()) {
       List<Long> children = Arrays.stream(branch.children()).boxed().toList();
-      saving.picture.indexes.compareLater(
-          new ChangedIndexes.Before(branch.id(), children, branch.until()));
+      if (branch.id() == SavedPages.Branch.SURPLUS) {
+        saving.picture.indexes.restoreSurplus(children);
+      } else {
+        saving.picture.indexes.compareLater(
+            new ChangedIndexes.Before(branch.id(), children, branch.until()));
+      }
     }
     PageLog.Stamp stamp = log.stamp();
     saving.moveTo(stamp.identity(), stamp.epoch(), stamp.through());
     long[] ids = log.pageIds();
     Cache cache = saving;
-    cache.unloaded.begin(ids, id -> loadPage(cache, id));
+    cache.unloaded.begin(ids, some -> loadNow(cache, some));
     hadPages = ids.length > 0;
     loadedAtOnce = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
     if (loadedAtOnce) {

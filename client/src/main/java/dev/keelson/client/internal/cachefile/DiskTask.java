@@ -56,7 +56,7 @@ final class DiskTask {
   }
 
   /** An interrupt stays set. */
-  private static boolean awaitUninterruptibly(Platform.Signal signal, long deadlineNanos) {
+  static boolean awaitUninterruptibly(Platform.Signal signal, long deadlineNanos) {
     boolean interrupted = false;
     boolean isRaised = signal.await(deadlineNanos);
     while (!isRaised && Thread.interrupted()) {

@@ -69,6 +69,7 @@ final class PageLog implements AutoCloseable {
 
   private final Path path;
   private final Account account;
+  private final Runnable onProgress;
   private RecordFile file;
 
   /** The size that the file should have when it is opened again, or {@link #OPEN}. */
@@ -109,10 +110,15 @@ final class PageLog implements AutoCloseable {
   private long failedAtBytes;
 
   PageLog(Path path, Budget budget) throws IOException {
+    this(path, budget, () -> {});
+  }
+
+  PageLog(Path path, Budget budget, Runnable onProgress) throws IOException {
+    this.onProgress = onProgress;
     this.path = path;
     this.account = budget.fileIndex;
     this.cacheBytes = budget.cacheBytes();
-    this.file = new RecordFile(path);
+    this.file = new RecordFile(path, onProgress);
     try {
       if (!(file.readLast() instanceof byte[] last
           && (last[0] == SavedPages.CHECKPOINT_TAG || last[0] == SavedPages.DIRECTORY_TAG)
@@ -293,7 +299,7 @@ final class PageLog implements AutoCloseable {
   void reopen() throws IOException {
     if (closedAtBytes != OPEN) {
       file.close();
-      file = new RecordFile(path);
+      file = new RecordFile(path, onProgress);
       isNameSynced = false;
       if (file.size() != closedAtBytes) {
         clear();
@@ -345,7 +351,7 @@ final class PageLog implements AutoCloseable {
 
   private SequencedMap<Long, Located> copyTo(Path draft) throws IOException {
     SequencedMap<Long, Located> copied = new LinkedHashMap<>();
-    try (RecordFile to = new RecordFile(draft)) {
+    try (RecordFile to = new RecordFile(draft, onProgress)) {
       for (long id : pages.keySet()) {
         if (find(id) instanceof PageRecords page) {
           page.moveValues(file, to);

@@ -65,6 +65,10 @@ final class Save {
       long[] children = before.children().stream().mapToLong(id -> id).toArray();
       branches.add(new SavedPages.Branch(before.id(), children, before.until()));
     }
+    long[] surplus = cache.picture.indexes.surplusPages();
+    if (surplus.length > 0) {
+      branches.add(new SavedPages.Branch(SavedPages.Branch.SURPLUS, surplus, 0));
+    }
     cache.picture.touched.clear();
     for (Page page : listed) {
       if (page.newest() > picture) {

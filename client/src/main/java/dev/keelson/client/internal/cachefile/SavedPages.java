@@ -91,7 +91,12 @@ public sealed interface SavedPages {
   record Place(long id, long position, int bytes) {}
 
   /** The children that a node of an index had up to a commit. */
-  record Branch(long id, long[] children, long until) {}
+  record Branch(long id, long[] children, long until) {
+    /**
+     * In place of an id, since format 5: the children are pages of unread nodes, which go first.
+     */
+    static final long SURPLUS = Long.MAX_VALUE;
+  }
 
   /** A whole page. Format 1 had no other kind. */
   @Tag(1)

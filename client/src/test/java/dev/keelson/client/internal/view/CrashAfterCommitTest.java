@@ -118,6 +118,19 @@ class CrashAfterCommitTest extends LaptopTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aCrashBeforeALateSaveOfVeryManyPagesLeavesTheRestReadable() throws IOException {
+    long[] ids = onePerPage(1001);
+    Database laptop = returningLaptop();
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(1);
+    laptop.write(tx -> Arrays.stream(ids).forEach(id -> tx.overwrite(id, bytes(1))));
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  @Test
   void aViewRefusesJustWhatTheUnsavedCommitsWrote() throws IOException {
     long[] ids = onePerPage(3);
     Database laptop = returningLaptop();

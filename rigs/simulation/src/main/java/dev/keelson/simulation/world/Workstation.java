@@ -123,6 +123,16 @@ public final class Workstation implements Platform {
     program.after(wakeMicros(), () -> resume(fiber));
   }
 
+  /** A crashed program has no threads, but its client is still closed to let go of its files. */
+  @Override
+  public void startPreemptible(String name, Runnable task) {
+    if (program.isGone()) {
+      task.run();
+    } else {
+      start(name, task);
+    }
+  }
+
   @Override
   public Object currentThread() {
     return Objects.requireNonNull(running, "only a workstation's thread can call the client");

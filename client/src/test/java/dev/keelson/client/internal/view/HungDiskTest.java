@@ -1,0 +1,53 @@
+package dev.keelson.client.internal.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.UnavailableException;
+import dev.keelson.protocol.Ids;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** A call that needs the cache file's disk gives up if that hangs, and works once it answers. */
+class HungDiskTest extends LaptopTest {
+  @Test
+  void connectGivesUp() {
+    assertGivesUp(this::connect);
+    assertThat(read(connect(), X)).isZero();
+  }
+
+  @Test
+  void closeGivesUp() {
+    Database laptop = connect();
+    read(laptop, X);
+    assertGivesUp(laptop::close);
+    laptop.close();
+    assertThat(afterCrash(file(), view -> showsThePresent(view, X))).isTrue();
+  }
+
+  @Test
+  void aReadOfAPageThatIsStillToBeLoadedGivesUp() {
+    long[] meshes = LongStream.range(50, 55).map(page -> Ids.of(page, 0)).toArray();
+    change(8 << 20, meshes);
+    try (Database first = cluster.connect(options())) {
+      first.read(view -> view.getMany(meshes));
+      read(first, X);
+    }
+    Database laptop = connect();
+    assertGivesUp(() -> laptop.offline().get(X));
+    assertThat(value(laptop.offline(), X)).isZero();
+  }
+
+  private Database connect() {
+    return cluster.connect(options().withTimeout(Duration.ofSeconds(3)));
+  }
+
+  private void assertGivesUp(ThrowingCallable call) {
+    cluster.threadsToHang.set(Integer.MAX_VALUE);
+    assertThatThrownBy(call).isInstanceOf(UnavailableException.class).hasMessageContaining("disk");
+    cluster.threadsToHang.set(0);
+  }
+}
