@@ -41,6 +41,8 @@ public enum Anomaly {
   WATCH_MISSED,
   /** An error reached a caller with no fault to excuse it. */
   CALLER_ERROR,
+  /** In a fault that callers should not notice, a client waited for longer than a call may. */
+  LONG_PAUSE,
   /** A crash, a hang or a failure to recover. */
   INCIDENT
 }

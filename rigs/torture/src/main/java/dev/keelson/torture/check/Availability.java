@@ -28,6 +28,9 @@ final class Availability {
    */
   private static final long STALE_REFUSAL_MICROS = 2_000_000;
 
+  /** No call may fail, and each ends within the default timeout and a second to resolve it. */
+  private static final long LONGEST_PAUSE_MICROS = 31_000_000;
+
   private static final String EVERY_CLIENT = "every client";
 
   private final History history;
@@ -37,7 +40,10 @@ final class Availability {
   Availability(History history) {
     this.history = history;
     this.faults = history.events(Fault.class);
-    this.noGrowth = history.events(NoGrowth.class);
+    this.noGrowth =
+        history.events(NoGrowth.class).stream()
+            .sorted(Comparator.comparingLong(full -> full.span().from()))
+            .toList();
   }
 
   void checkErrors(Findings findings) {
@@ -55,6 +61,15 @@ final class Availability {
         checkError(findings, error.client(), error.event().span(), error.event().detail());
       }
     }
+  }
+
+  static void checkPauses(Map<Fault, Long> pauses, Findings findings) {
+    pauses.forEach(
+        (fault, micros) -> {
+          if (fault.tolerated() && micros > LONGEST_PAUSE_MICROS) {
+            findings.add(Anomaly.LONG_PAUSE, () -> micros / 1000 + " ms in " + fault);
+          }
+        });
   }
 
   private void checkError(Findings findings, String client, Span call, String detail) {
@@ -96,7 +111,12 @@ final class Availability {
 
   /** How much of a gap a full disk explains. That is none unless the client wanted room there. */
   private long microsWithoutRoom(Span gap, Predicate<String> isClient) {
-    long micros = noGrowth.stream().map(NoGrowth::span).distinct().mapToLong(gap::microsIn).sum();
+    long micros = 0;
+    long counted = gap.from(); // The shards' spans overlap, and no moment may count twice.
+    for (NoGrowth full : noGrowth) {
+      micros += new Span(counted, gap.to()).microsIn(full.span());
+      counted = Math.max(counted, full.span().to());
+    }
     return micros > 0 && wantedRoom(new Span(gap.from(), gap.to() + STALE_REFUSAL_MICROS), isClient)
         ? micros
         : 0;

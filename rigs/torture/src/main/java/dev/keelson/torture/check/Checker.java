@@ -45,6 +45,7 @@ public final class Checker {
     availability.checkErrors(findings);
 
     Map<Fault, Long> pauses = availability.clientPauses();
+    Availability.checkPauses(pauses, findings);
     long longestPause =
         pauses.isEmpty()
             ? availability.longestGapMicros()

@@ -123,7 +123,7 @@ public final class Rig implements AutoCloseable {
     return status(node).map(status -> gauge(status, name)).orElse(0L);
   }
 
-  private static long gauge(NodeStatus status, String name) {
+  static long gauge(NodeStatus status, String name) {
     return status.gauges().stream()
         .filter(gauge -> gauge.name().equals(name))
         .mapToLong(NodeStatus.Measure::value)

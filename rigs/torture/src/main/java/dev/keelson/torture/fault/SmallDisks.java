@@ -2,12 +2,17 @@ package dev.keelson.torture.fault;
 
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.HistoryFile;
 import dev.keelson.torture.workload.Cargo;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /** Some nodes whose disks are a tenth of the others', and how far they fill. */
 final class SmallDisks {
@@ -21,18 +26,22 @@ final class SmallDisks {
 
   private static final long LOOK_MILLIS = 200;
 
+  /** A node's gauges may be this old. */
+  private static final long GAUGE_AGE_MICROS = 100_000;
+
   private final Strike.Scene scene;
   private final Rig rig;
   private final List<Integer> nodes;
   private long written;
-  private long peakBytes;
-  private boolean wasFull;
+  private final Thread watcher = Thread.ofPlatform().daemon().unstarted(this::watch);
+  private volatile boolean isWatchOver;
 
-  /** The time of the last look before a disk was found full. */
-  private long roomyUntil;
+  // Only the watcher writes these.
+  private final AtomicLong peakBytes = new AtomicLong();
+  private volatile boolean wasFull;
 
-  /** The shards that have had a replica on a small disk since then. */
-  private final Set<Integer> shards = new TreeSet<>();
+  /** The shards that have had a replica on a full disk. */
+  private final Set<Integer> everFull = ConcurrentHashMap.newKeySet();
 
   SmallDisks(Strike.Scene scene, List<Integer> nodes) {
     this.scene = scene;
@@ -56,40 +65,31 @@ final class SmallDisks {
     }
   }
 
-  /**
-   * Offers each node twice what a small disk holds, until it is refused, and says what came of it.
-   */
+  /** Offers each node twice what a small disk holds, and says what came of it. */
   String overfill(Cargo cargo) throws InterruptedException {
     long wanted = 2 * LIMIT_BYTES * rig.members.size() / rig.replication;
-    roomyUntil = scene.history().now();
-    shards.addAll(shardsOnSmallDisks());
-    Set<Integer> everOnSmallDisks = new TreeSet<>(shards);
+    watcher.start();
     for (long offered = 0; offered < wanted; offered += Cargo.LOAD_BYTES) {
       written += cargo.load();
-      look();
-      everOnSmallDisks.addAll(shards);
-      if (wasFull && cargo.findsNoRoom()) {
-        break;
-      }
     }
+    Thread.sleep(LOOKS_WHEN_FULL * LOOK_MILLIS);
     for (int shard : cargo.refusingShards()) {
-      if (!everOnSmallDisks.contains(shard)) {
+      if (!everFull.contains(shard)) {
         scene
             .history()
             .add(
                 new Event.Incident(
-                    "Shard " + shard + " refused to grow, though it is on no small disk"));
+                    "Shard " + shard + " refused to grow, though it was on no full disk"));
       }
-    }
-    for (int looks = 0; looks < LOOKS_WHEN_FULL; looks++) {
-      Thread.sleep(LOOK_MILLIS);
-      look();
     }
     String outcome =
         "%d MiB written, up to %d of %d MiB used, %s"
             .formatted(
-                written >> 20, peakBytes >> 20, LIMIT_BYTES >> 20, wasFull ? "full" : "never full");
-    if (peakBytes > MOST_BYTES) {
+                written >> 20,
+                peakBytes.get() >> 20,
+                LIMIT_BYTES >> 20,
+                wasFull ? "full" : "never full");
+    if (peakBytes.get() > MOST_BYTES) {
       scene.history().add(new Event.Incident("A node went far past its disk's limit: " + outcome));
     }
     return outcome;
@@ -101,14 +101,14 @@ final class SmallDisks {
     return written * Math.min(rig.replication, others) / others > Rig.SHARE_BYTES * 9 / 10;
   }
 
-  /** Waits until no disk is full, and records for how long one was. */
   void awaitRoom() throws InterruptedException {
     Rig.await("the small disks to have room", this::full);
-    if (wasFull) {
-      Event.Span span = new Event.Span(roomyUntil, scene.history().now());
-      shards.addAll(shardsOnSmallDisks());
-      shards.forEach(shard -> scene.history().add(new Event.NoGrowth(span, shard)));
-    }
+  }
+
+  /** From now on no refusal is excused. */
+  void stopWatching() throws InterruptedException {
+    isWatchOver = true;
+    watcher.join();
   }
 
   private List<String> full() {
@@ -118,24 +118,33 @@ final class SmallDisks {
         .toList();
   }
 
-  private void look() {
-    peakBytes = Math.max(peakBytes, usedBytes());
-    long now = scene.history().now();
-    wasFull |= !full().isEmpty();
-    if (!wasFull) {
-      roomyUntil = now;
-      shards.clear();
+  /** Records when each shard is on a full disk. A node that does not answer counts as unchanged. */
+  private void watch() {
+    HistoryFile history = scene.history();
+    FullShards spans = new FullShards(history.now(), history::add);
+    Map<Integer, NodeStatus> latest = new HashMap<>();
+    while (!isWatchOver) {
+      long from = history.now() - GAUGE_AGE_MICROS;
+      nodes.forEach(node -> rig.status(node).ifPresent(status -> latest.put(node, status)));
+      Set<Integer> full = new TreeSet<>();
+      latest.forEach(
+          (node, status) -> {
+            peakBytes.accumulateAndGet(Rig.gauge(status, "disk_used_bytes"), Math::max);
+            if (Rig.gauge(status, "disk_full") != 0) {
+              wasFull = true;
+              full.addAll(shardsOn(node, status));
+            }
+          });
+      everFull.addAll(full);
+      spans.onLook(new Event.Span(from, history.now()), full);
+      LockSupport.parkNanos(LOOK_MILLIS * 1_000_000);
     }
-    shards.addAll(shardsOnSmallDisks());
+    spans.onLook(new Event.Span(history.now(), history.now()), Set.of());
   }
 
-  private List<Integer> shardsOnSmallDisks() {
-    return nodes.stream()
-        .flatMap(node -> rig.status(node).stream())
-        .flatMap(status -> status.shards().stream())
-        .filter(
-            shard ->
-                nodes.contains(shard.moving()) || !Collections.disjoint(nodes, shard.replicas()))
+  private static List<Integer> shardsOn(int node, NodeStatus status) {
+    return status.shards().stream()
+        .filter(shard -> shard.moving() == node || shard.replicas().contains(node))
         .map(NodeStatus.Shard::shard)
         .toList();
   }

@@ -315,10 +315,14 @@ final class Strike {
     SmallDisks disks = new SmallDisks(scene, small);
     disks.install();
     Cargo cargo = scene.supervisor.cargo(rig.addresses(), random);
-    notes.add(disks.overfill(cargo));
     crowdsOutHistory = !tolerated;
-    Rig.await("deletions to pass", cargo::delete);
-    disks.awaitRoom();
+    try {
+      notes.add(disks.overfill(cargo));
+      Rig.await("deletions to pass", cargo::delete);
+      disks.awaitRoom();
+    } finally {
+      disks.stopWatching();
+    }
     rig.awaitWhole();
     scene.awaitCommits();
     int other = nodes.getLast();

@@ -4,7 +4,10 @@ import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.OverloadedException;
 import dev.keelson.client.Transaction;
+import dev.keelson.torture.history.Event;
+import dev.keelson.torture.history.HistoryFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ public final class Cargo {
 
   private final ClientOptions options;
   private final Database database;
+  private final HistoryFile history;
   private final RandomGenerator random;
 
   /** The objects of each run of a body, whether or not it committed. */
@@ -34,11 +38,11 @@ public final class Cargo {
 
   private final Set<Integer> refusingShards = new TreeSet<>();
   private long goneBy;
-  private int refusalsInARow;
 
-  Cargo(ClientOptions options, Database database, RandomGenerator random) {
+  Cargo(ClientOptions options, Database database, HistoryFile history, RandomGenerator random) {
     this.options = options;
     this.database = database;
+    this.history = history;
     this.random = random;
   }
 
@@ -48,25 +52,23 @@ public final class Cargo {
    */
   public long load() {
     long written = 0;
+    long called = history.now();
     try (Database loader = Database.connect(options.withTimeout(PATIENCE))) {
       for (int i = 0; i < COMMITS_PER_LOAD; i++) {
         loader.write(this::createGroup);
-        refusalsInARow = 0;
         written += (long) OBJECT_BYTES * OBJECTS_PER_COMMIT;
       }
     } catch (KeelsonException refused) {
       Matcher noRoom = NO_ROOM.matcher(String.valueOf(refused.getMessage()));
       if (noRoom.find()) { // The next load may find another shard.
-        refusalsInARow++;
         refusingShards.add(Integer.parseInt(noRoom.group(1)));
+      } else if (!(refused instanceof OverloadedException)) { // It loads as fast as it can.
+        history.add(
+            new Event.Ended(
+                0, Event.Result.FAILED, called, called, history.now(), 0, refused.toString()));
       }
     }
     return written;
-  }
-
-  /** Whether the last loads found no shard that may grow. */
-  public boolean findsNoRoom() {
-    return refusalsInARow >= 2;
   }
 
   /** The shards that have refused a load for lack of space. */

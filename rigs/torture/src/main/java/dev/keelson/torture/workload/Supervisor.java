@@ -126,7 +126,7 @@ public final class Supervisor implements AutoCloseable {
   /** Objects to fill disks with, none of which is written yet. */
   public Cargo cargo(List<String> addresses, RandomGenerator random) {
     return new Cargo(
-        optionsFor("loader", addresses).withTimeout(LOADING_TIMEOUT), database, random);
+        optionsFor("loader", addresses).withTimeout(LOADING_TIMEOUT), database, history, random);
   }
 
   /** Lets the history begin as late as this commit. */

@@ -465,6 +465,30 @@ class CheckerTest {
   }
 
   @Test
+  void aPauseLongerThanACallFailsTheRunUnlessItsFaultIsAnOutage() {
+    add("bob", new Event.Fault("kill", "", new Span(2 * SECOND, 30 * SECOND), true, ""));
+    add("bob", new Event.Fault("kill-all", "", new Span(33 * SECOND, 60 * SECOND), false, ""));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10, SECOND);
+    new Tx(3).appends(X, 2).ends(COMMITTED, SECOND, 32 * SECOND);
+    new Tx(4).appends(X, 3).ends(COMMITTED, 32 * SECOND, 64 * SECOND);
+    new Tx(5).appends(X, 4).ends(COMMITTED, 64 * SECOND, 96 * SECOND);
+    assertThat(audit(5, SETUP).violations()).isZero();
+
+    add("bob", new Event.Fault("kill", "", new Span(65 * SECOND, 90 * SECOND), true, ""));
+    assertThat(check(Duration.ZERO).anomalies()).isEqualTo(Map.of(Anomaly.LONG_PAUSE, 1L));
+  }
+
+  @Test
+  void shardsThatAreFullTogetherShortenAPauseOnlyOnce() {
+    add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
+    add("bob", new Event.NoGrowth(new Span(13 * SECOND, 17 * SECOND), 1));
+    add("bob", new Event.NoGrowth(new Span(10 * SECOND, 15 * SECOND), 0));
+    new Tx(2).appends(X, SETUP).ends(COMMITTED, 10 * SECOND, 11 * SECOND);
+    new Tx(3).appends(X, 2).ends(COMMITTED, 11 * SECOND, 23 * SECOND);
+    assertThat(audit(3, SETUP).longestPauseMs()).isEqualTo(6000);
+  }
+
+  @Test
   void aFullDiskHidesNoReadThatStalls() {
     add("bob", new Event.Fault("small-disks", "", new Span(SECOND, 30 * SECOND), true, ""));
     add("bob", new Event.NoGrowth(new Span(10 * SECOND, 20 * SECOND), 0));
