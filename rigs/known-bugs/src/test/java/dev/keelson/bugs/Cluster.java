@@ -94,6 +94,13 @@ public final class Cluster {
     return this;
   }
 
+  /** Starts one node, and does not wait for it. */
+  public void launch(int node) throws Exception {
+    must(
+        "cd '%s/node-%d'; $K node --config $PWD/keelson.toml > output 2>&1 & echo $! > pid"
+            .formatted(folder, node));
+  }
+
   /** Runs a command of {@code keelson}, and returns its output. Only {@code status} may fail. */
   public String cli(String... arguments) throws Exception {
     Ran ran = run(Stream.concat(Stream.of("./keelson"), Stream.of(arguments)).toList());

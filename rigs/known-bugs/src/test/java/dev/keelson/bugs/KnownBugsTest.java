@@ -18,11 +18,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The manual's known issues and costs link to the programs in {@code cases}, which assert the right
  * behaviour of real processes. Every one is expected to fail. Once it passes, this test fails until
- * the issue is taken off that page.
+ * the issue is taken off that page. The programs in {@code fixed} must pass.
  */
 class KnownBugsTest {
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
@@ -51,10 +52,24 @@ class KnownBugsTest {
   @MethodSource("listed")
   @Execution(ExecutionMode.CONCURRENT)
   void failsAsExpected(String name, @TempDir Path folder) throws Exception {
+    Cluster.Ran ran = run("cases." + name, folder);
+    assertThat(ran.code()).as(ran.text()).isIn(Rig.WRONG, Rig.RIGHT_BY_LUCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ClosedSnapshotIsPinnedAgain", "SnapshotInMemoryAlone", "SnapshotOnOneDisk"})
+  @Execution(ExecutionMode.CONCURRENT)
+  void staysFixed(String name, @TempDir Path folder) throws Exception {
+    Cluster.Ran ran = run("fixed." + name, folder);
+    assertThat(ran.code()).as(ran.text()).isEqualTo(Rig.RIGHT);
+  }
+
+  private static Cluster.Ran run(String name, Path folder) throws Exception {
     install(folder);
     Path output = folder.resolve("output");
     Process process =
-        Rig.java(folder, "-Xmx768m", "dev.keelson.bugs.cases." + name)
+        Rig.java(folder, "-Xmx768m", "dev.keelson.bugs." + name)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -72,7 +87,7 @@ class KnownBugsTest {
     String said = Files.readString(output);
     System.out.println(name + ":\n" + said);
     assertThat(hasEnded).as(said).isTrue();
-    assertThat(process.exitValue()).as(said).isIn(Rig.WRONG, Rig.RIGHT_BY_LUCK);
+    return new Cluster.Ran(process.exitValue(), said);
   }
 
   /** Lays the launcher and its jars out as the archive does. */
