@@ -19,3 +19,4 @@ With the fix applied only from that snapshot on, so that the faults before it st
 A view that cycles through more than either bound, on a cache that is smaller still, fetches as before.
 
 **Test.** `RepeatedReadsTest`. A first script with an index, in a plain transaction, passed without the fix. A stack trace from the seed then showed the editing session.
+That script needs a colleague who commits during the search. It then takes over a minute without the fix, and 60 fetches for 199 keys with it. Two tighter bounds were guessed first, and were wrong: 40 fetches, and no identical request three times.

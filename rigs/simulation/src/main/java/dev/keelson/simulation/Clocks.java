@@ -53,21 +53,51 @@ final class Clocks implements Tap {
 
   private static final long WATCH_MICROS = 50 * MILLIS;
 
+  /** How far a time may be behind the truth, and ahead of it. Neither is negative. */
+  record Margin(long behindMillis, long aheadMillis) {
+    static final Margin NONE = eitherWay(0);
+
+    static Margin eitherWay(long millis) {
+      return new Margin(millis, millis);
+    }
+
+    static Margin of(long errorMillis) {
+      return new Margin(Math.max(0, -errorMillis), Math.max(0, errorMillis));
+    }
+
+    Margin or(Margin other) {
+      return new Margin(
+          Math.max(behindMillis, other.behindMillis), Math.max(aheadMillis, other.aheadMillis));
+    }
+
+    Margin plus(long millis) {
+      return new Margin(behindMillis + millis, aheadMillis + millis);
+    }
+
+    long widestMillis() {
+      return Math.max(behindMillis, aheadMillis);
+    }
+  }
+
   /** A stretch of true time, and how wrong the times given in it may be. */
-  record Spell(long fromMicros, long toMicros, long errorMillis) {
+  record Spell(long fromMicros, long toMicros, Margin margin) {
+    Spell(long fromMicros, long toMicros) {
+      this(fromMicros, toMicros, Margin.NONE);
+    }
+
     /** The earliest time that a clock may have shown in it. */
     long earliestMicros() {
-      return fromMicros - errorMillis * MILLIS;
+      return fromMicros - margin.behindMillis * MILLIS;
     }
 
     /** Whether a clock may have shown this time in it, or skipped it. */
     boolean reaches(long micros) {
-      return earliestMicros() <= micros && micros <= toMicros + errorMillis * MILLIS;
+      return earliestMicros() <= micros && micros <= toMicros + margin.aheadMillis * MILLIS;
     }
 
     /** Whether this time is too late for a jump in the spell to leave it in doubt. */
     boolean isLongBefore(long micros) {
-      return micros > toMicros + Math.max(errorMillis * MILLIS, DOUBT_MICROS);
+      return micros > toMicros + Math.max(margin.aheadMillis * MILLIS, DOUBT_MICROS);
     }
   }
 
@@ -127,11 +157,15 @@ final class Clocks implements Tap {
   }
 
   /** How far from the truth a time may be that was given in one of these spells, or in none. */
-  long errorMillis(Predicate<Spell> during) {
+  Margin margin(Predicate<Spell> during) {
     return misdating.stream()
         .filter(during)
-        .mapToLong(Spell::errorMillis)
-        .reduce(1 + (skewed ? SKEW_MILLIS : 0), Math::max);
+        .map(Spell::margin)
+        .reduce(Margin.eitherWay(1 + (skewed ? SKEW_MILLIS : 0)), Margin::or);
+  }
+
+  long errorMillis(Predicate<Spell> during) {
+    return margin(during).widestMillis();
   }
 
   /** Whether times may have jumped in one of these spells, so that some name no single commit. */
@@ -165,7 +199,7 @@ final class Clocks implements Tap {
   public boolean passes(int from, int to, PeerMessage message) {
     if (message instanceof PeerMessage.AskTime ask) {
       onAsking(from, to, ask);
-    } else if (message instanceof PeerMessage.TellTime answer && errorOf(from) > SKEW_MILLIS) {
+    } else if (message instanceof PeerMessage.TellTime answer && isWrong(from)) {
       wrongAnswers.put(answer, errorOf(from));
     }
     return true;
@@ -186,8 +220,9 @@ final class Clocks implements Tap {
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
       }
-      if (latelyErrorOf(to) > 0) {
-        excuseError(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis, 2 * ECHO_MICROS);
+      if (lately.containsKey(to)) {
+        excuseError(
+            Margin.eitherWay(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis), 2 * ECHO_MICROS);
       }
     }
   }
@@ -208,7 +243,7 @@ final class Clocks implements Tap {
     }
     asker.questions.put(ask.askedMillis(), now);
     if (lastAsker != null && (!asker.equals(lastAsker) || asker.roundMicros == now)) {
-      leaderChanges.add(new Spell(lastAsker.lastAskMicros, now, 0));
+      leaderChanges.add(new Spell(lastAsker.lastAskMicros, now));
     }
     lastAsker = asker;
     if (now != asker.lastAskMicros) {
@@ -224,7 +259,7 @@ final class Clocks implements Tap {
       asker.heardMostMicros = now;
     } else if (mayGiveUp(from, asker, heard.size() > rightAmong(heard))
         || now - asker.heardMostMicros >= PATIENCE_MICROS) {
-      undating.add(new Spell(now - SECONDS / 2, now + SECONDS / 2, 0));
+      undating.add(new Spell(now - SECONDS / 2, now + SECONDS / 2));
     }
   }
 
@@ -232,7 +267,7 @@ final class Clocks implements Tap {
   private void onWrongAnswer(int leader, Asker asker) {
     if (rightAmong(heardBy(leader, asker)) <= halfOfClocks(asker)
         && mayGiveUp(leader, asker, true)) {
-      undating.add(new Spell(world.nowMicros(), world.nowMicros() + SECONDS / 4, 0));
+      undating.add(new Spell(world.nowMicros(), world.nowMicros() + SECONDS / 4));
     }
   }
 
@@ -264,22 +299,23 @@ final class Clocks implements Tap {
   }
 
   private long rightAmong(Collection<Integer> nodes) {
-    return nodes.stream().filter(node -> latelyErrorOf(node) == 0).count();
+    return nodes.stream().filter(node -> !lately.containsKey(node)).count();
   }
 
   void set(Machine machine, long errorMillis) {
     world.trace().note(machine, "clock is set", errorMillis);
     machine.setClockError(errorMillis);
-    errors.put(machine, Math.abs(errorMillis));
-    if (Math.abs(errorMillis) > SKEW_MILLIS) {
-      noteWrong(machine.id(), Math.abs(errorMillis));
+    errors.put(machine, errorMillis);
+    if (isWrong(machine.id())) {
+      noteWrong(machine.id(), errorMillis);
       world.after(0, this::excuseWrongClocks); // It may commit, and crash before the next look.
     }
   }
 
   private void noteWrong(int node, long errorMillis) {
     long now = world.nowMicros();
-    lately.put(node, new Spell(now, now + ECHO_MICROS, Math.max(errorMillis, latelyErrorOf(node))));
+    Margin earlier = lately.get(node) instanceof Spell spell ? spell.margin : Margin.NONE;
+    lately.put(node, new Spell(now, now + ECHO_MICROS, Margin.of(errorMillis).or(earlier)));
     if (!isWatching) {
       isWatching = true;
       world.after(0, this::watch);
@@ -289,7 +325,7 @@ final class Clocks implements Tap {
   /** Notes how wrong times may be, for as long as a wrong clock may have an effect. */
   private void watch() {
     for (Machine machine : cluster.machines()) {
-      if (errorOf(machine.id()) > SKEW_MILLIS) {
+      if (isWrong(machine.id())) {
         noteWrong(machine.id(), errorOf(machine.id()));
       }
     }
@@ -302,10 +338,13 @@ final class Clocks implements Tap {
   }
 
   private void excuseWrongClocks() {
-    long worst = lately.values().stream().mapToLong(Spell::errorMillis).reduce(0, Math::max);
+    Margin worst = lately.values().stream().map(Spell::margin).reduce(Margin.NONE, Margin::or);
     boolean mostAreWrong = cluster.running().stream().anyMatch(this::areMostWrongFor);
     excuseError(
-        mostAreWrong ? worst + SMOOTHED_MILLIS : SKEW_MILLIS + PROMISED_MILLIS, ECHO_MICROS);
+        mostAreWrong
+            ? worst.plus(SMOOTHED_MILLIS)
+            : Margin.eitherWay(SKEW_MILLIS + PROMISED_MILLIS),
+        ECHO_MICROS);
   }
 
   private boolean areMostWrongFor(Machine machine) {
@@ -314,16 +353,16 @@ final class Clocks implements Tap {
     return 2 * wrong > members.size();
   }
 
-  private void excuseError(long millis, long forMicros) {
+  private void excuseError(Margin margin, long forMicros) {
     long now = world.nowMicros();
-    misdating.add(new Spell(now - WATCH_MICROS, now + forMicros, millis));
+    misdating.add(new Spell(now - WATCH_MICROS, now + forMicros, margin));
   }
 
   private long errorOf(int node) {
     return errors.getOrDefault(cluster.machine(node), 0L);
   }
 
-  private long latelyErrorOf(int node) {
-    return lately.get(node) instanceof Spell spell ? spell.errorMillis : 0;
+  private boolean isWrong(int node) {
+    return Math.abs(errorOf(node)) > SKEW_MILLIS;
   }
 }

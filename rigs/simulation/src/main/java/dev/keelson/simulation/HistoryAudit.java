@@ -118,11 +118,11 @@ final class HistoryAudit {
   /** That commit had been sent by then, and the next one had not been answered. */
   private void checkTruth(Instant time, long number) {
     long micros = Clocks.microsOf(time);
-    long errorMicros = (clocks.errorMillis(spell -> spell.reaches(micros)) + 1) * MILLIS;
+    Clocks.Margin margin = clocks.margin(spell -> spell.reaches(micros)).plus(1);
     if (!oracle.wasRewound()
-        && ((number > 0 && !oracle.wasSentBy(number, micros + errorMicros))
+        && ((number > 0 && !oracle.wasSentBy(number, micros + margin.behindMillis() * MILLIS))
             || (number < oracle.history().last()
-                && oracle.wasAnsweredBy(number + 1, micros - errorMicros)))) {
+                && oracle.wasAnsweredBy(number + 1, micros - margin.aheadMillis() * MILLIS)))) {
       throw new Violation("time", time + " led to commit " + number + ", which was not the last");
     }
   }
@@ -185,7 +185,11 @@ final class HistoryAudit {
                 && !oracle.wasAnsweredBy(number, spell.fromMicros());
     if (commit.isDated()) {
       long micros = (commit.time().toEpochMilli() - Cluster.START_MILLIS) * MILLIS;
-      if (!oracle.mayHaveCommittedAt(number, micros, clocks.errorMillis(meanwhile) * MILLIS)) {
+      Clocks.Margin margin = clocks.margin(meanwhile);
+      if (!oracle.mayHaveCommittedBetween(
+          number,
+          micros - margin.aheadMillis() * MILLIS,
+          micros + margin.behindMillis() * MILLIS)) {
         throw new Violation("time", commit + " was made at another time, by most clocks");
       }
     } else if (clocks.mayBeUndated(meanwhile)) {

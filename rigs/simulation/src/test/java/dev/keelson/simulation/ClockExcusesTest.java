@@ -12,6 +12,7 @@ import dev.keelson.simulation.world.Tap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulation's checker of times excuses what the promises allow, and nothing else. */
 class ClockExcusesTest {
@@ -43,6 +44,22 @@ class ClockExcusesTest {
     assertThat(clocks.errorMillis(spell -> spell.reaches(during))).isGreaterThan(5_000);
     assertThat(clocks.errorMillis(spell -> spell.reaches(before)))
         .isLessThanOrEqualTo(Clocks.SKEW_MILLIS + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {86_400_000, -86_400_000})
+  void aStepExcusesNothingInTheOtherDirection(long stepMillis) {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    long passed = scene.world.nowMicros() + stepMillis * MILLIS / 2;
+    long opposite = scene.world.nowMicros() - stepMillis * MILLIS / 2;
+    scene.cluster.machines().forEach(machine -> clocks.set(machine, stepMillis));
+    scene.world.run(SECONDS);
+
+    assertThat(clocks.mayHaveJumped(spell -> spell.reaches(passed))).isTrue();
+    assertThat(clocks.mayHaveJumped(spell -> spell.reaches(opposite))).isFalse();
+    Clocks.Margin margin = clocks.margin(_ -> true);
+    assertThat(stepMillis > 0 ? margin.behindMillis() : margin.aheadMillis()).isEqualTo(2000);
   }
 
   @Test

@@ -38,4 +38,20 @@ final class DistantWritersTest {
     assertThat(changes.stream().map(Supplier::get)).doesNotHaveDuplicates();
     assertThat(planners.getFirst().read(plan)).isEqualTo(100);
   }
+
+  @Test
+  void aThousandReadersASecondAndThePlansWritersAllCommit() {
+    List<User> engineers = Stream.generate(scene::connectAnywhere).limit(100).toList();
+    List<Supplier<Long>> updates = new ArrayList<>();
+    for (int millis = 0; millis < 2000; millis++) {
+      if (millis % 20 == 0) {
+        updates.add(world.pick(planners).startIncrement(plan));
+      }
+      updates.add(world.pick(engineers).start(db -> db.write(tx -> tx.create(tx.get(plan)))));
+      world.run(MILLIS);
+    }
+
+    assertThat(updates.stream().map(Supplier::get)).doesNotHaveDuplicates();
+    assertThat(planners.getFirst().read(plan)).isEqualTo(100);
+  }
 }

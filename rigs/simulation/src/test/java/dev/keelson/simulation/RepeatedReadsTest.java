@@ -1,5 +1,6 @@
 package dev.keelson.simulation;
 
+import static dev.keelson.simulation.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -82,9 +84,16 @@ class RepeatedReadsTest {
     writer.call(db -> Keelson.of(db).update(tx -> removeKeys(tx, 0, KEYS / 2)));
     List<Reply> fetches = fetchesOf(editor);
 
-    assertThat(editor.<Integer>call(_ -> session.raw().clashes().size())).isPositive();
+    scene.cluster.moveAway(editor.workstation, 160 * MILLIS);
+    Supplier<Integer> clashes = editor.start(_ -> session.raw().clashes().size());
+    for (int key = KEYS / 2; key < KEYS / 2 + 40; key++) {
+      int next = key;
+      writer.call(db -> Keelson.of(db).update(tx -> removeKeys(tx, next, next + 1)));
+      scene.world.run(100 * MILLIS);
+    }
 
-    assertThat(fetches.size()).isLessThan(KEYS / 5);
+    assertThat(clashes.get()).isPositive();
+    assertThat(fetches.size()).isLessThan(KEYS / 2);
   }
 
   private static long removeKeys(ObjectTransaction tx, int from, int to) {

@@ -3,8 +3,10 @@ package dev.keelson.simulation;
 import static dev.keelson.simulation.world.World.MILLIS;
 import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.keelson.client.OverloadedException;
 import dev.keelson.protocol.Ids;
 import dev.keelson.server.core.Salvage;
 import dev.keelson.server.host.DamagedBlockException;
@@ -18,6 +20,7 @@ import dev.keelson.simulation.world.Wreck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,29 @@ class SalvageTest {
     small.crash();
 
     assertThat(salvage(scene, small)).isGreaterThanOrEqualTo(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aDiskThatIsMerelyFullGivesTheLastCommitAndNothingThatWasRefused(int seed) throws Exception {
+    Random random = new Random(seed);
+    Scene scene = new Scene(cluster -> cluster.found(3, 4, 3));
+    Machine small = scene.followers().getFirst();
+    work(scene, scene.leader(), random, 30);
+    scene.world.run(3 * SECONDS);
+    small.setCapacity(small.disk().liveBytes() + (seed - 2) * 5L * VALUE_BYTES);
+    assertThatThrownBy(() -> work(scene, scene.leader(), random, 150))
+        .isInstanceOf(OverloadedException.class)
+        .hasMessageContaining("out of disk space");
+    long deleted = Collections.min(objects.keySet());
+    newest = users.getFirst().call(db -> db.write(tx -> tx.delete(deleted)));
+    objects = new HashMap<>(objects);
+    objects.remove(deleted);
+    byCommit.put(newest, objects);
+    scene.world.run(seed * 400L * MILLIS);
+    small.crash();
+
+    assertThat(salvage(scene, small)).isEqualTo(newest);
   }
 
   @ParameterizedTest

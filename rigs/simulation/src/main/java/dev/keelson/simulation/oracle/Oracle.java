@@ -171,9 +171,9 @@ public final class Oracle implements Tap {
   }
 
   /** Whether this time lies between a commit's request and its answer, give or take so much. */
-  public boolean mayHaveCommittedAt(long number, long micros, long errorMicros) {
+  public boolean mayHaveCommittedBetween(long number, long fromMicros, long toMicros) {
     Fate fate = commits.get((int) number - 1);
-    return micros >= fate.sentMicros - errorMicros && micros <= fate.answeredMicros + errorMicros;
+    return toMicros >= fate.sentMicros && fromMicros <= fate.answeredMicros;
   }
 
   public boolean wasSentBy(long number, long micros) {
