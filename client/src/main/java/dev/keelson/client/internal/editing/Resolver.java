@@ -18,6 +18,7 @@ import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
+import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
 import dev.keelson.client.internal.index.Entry;
@@ -77,6 +78,8 @@ final class Resolver {
     if (!(clash.edit() instanceof RecordedEdit edit) || !edit.equals(log.find(edit.serial))) {
       throw new IllegalArgumentException(
           "\"" + clash.edit().label() + "\" is not among this session's edits");
+    } else if (clash.type().equals(Clash.HELD_ID)) {
+      throw new IllegalArgumentException("This clash has no values to merge. Use keepMine.");
     } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {
       throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
     }
@@ -146,7 +149,7 @@ final class Resolver {
     checkAsListed(newest == clash.currentVersion(), newest);
     byte[] theirs = present.value();
 
-    if (IndexNodes.isNode(theirs)
+    if ((IndexNodes.isNode(theirs) && log.objects.latest(id) != null)
         || (theirs == null && changesStructure())
         || (isSum() && theirs != null && log.objects.isDeleted(id))) {
       throw new KeelsonException(
@@ -163,6 +166,10 @@ final class Resolver {
         base == null && unsaved != null && replacedValue() != null
             ? applyWithoutBase(onCopies, mine, theirs)
             : apply(onCopies, base, mine, theirs);
+    if (IndexNodes.isNode(theirs) && !Arrays.equals(merged, theirs)) {
+      throw new IllegalArgumentException(
+          "The object of an index or a set follows from its entries. Use keepMine, and change those.");
+    }
     List<Write> writes = List.of();
     if (unsaved != null || !Arrays.equals(merged, theirs)) {
       writes = List.of(write(merged));
@@ -172,6 +179,12 @@ final class Resolver {
             "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
       } else if (merged != null) {
         state.references.forEach(merged.clone(), this::onReference);
+        TakenIds.checkMerged(
+            state,
+            Renumbering.referencesIn(merged),
+            Stream.of(base, mine, theirs)
+                .filter(Objects::nonNull)
+                .flatMapToLong(Renumbering::referencesIn));
       }
     }
     long[] pairs =
@@ -212,6 +225,8 @@ final class Resolver {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
     long target = merged == null ? Entry.NONE : checkedTarget(merged);
+    TakenIds.checkMerged(
+        state, LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
     if (target != leaf.target && index.type().equals(Membership.NODE)) {
       throw new IllegalArgumentException(
           "An entry of a table follows from its member. Keep the colleague's, and change the member.");
