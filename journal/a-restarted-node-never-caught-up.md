@@ -26,12 +26,34 @@ Simulated, after ten seconds away, to the nearest six seconds:
 **Why it was undone.** The pace counted commits of any size, and was measured once. An independent model tester restarted a real node during a bulk load, which set it at 6 commits a second.
 The load ended, and 600 users made small edits. They got 6 a second in all, and about 900 updates failed. With the node left dead they got 590 a second, and none failed. That is worse than the bug.
 
-Measuring again, or counting bytes, was not built. Either may mend that case, but any limit under what users ask for builds a queue until their calls time out, and one node's absence must fail no update.
 The pace and its field in `Report` are gone. No release had them.
 
-**Left open.** The whole bug: such a node counts only once the load falls.
+**Fix.** Until it has counted, a node reports how far its replicas have applied, and the bytes of work that it has done. Once it has not gained on the log for five seconds, `CatchUpThrottle` gives writers a quarter of that work, averaged over the last 30 s.
+Waiting commits share the credit evenly, so small ones pass large ones. None is refused: after 2 s a commit goes anyway, and one with a reservation goes at once.
+Nobody waits for a node that is silent, has applied nothing for ten seconds, or does under a third of the load. So the load is measured only to give up, and never sets a pace.
 
-**Test.** `CatchUpTest`. Its cases in which the node must count are expected to fail. `smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes` is the tester's, and guards against the regression.
+| run | without | with | writers meanwhile |
+|---|---|---|---|
+| Simulated, links for 35% of one writer's load | not in 150 s | 135 s | 30% |
+| The same, 50% | not in 150 s | 76 s | 34% |
+| The same, 80% | 53 s | 34 s | 46% |
+| The same, 20% | not run | not in 150 s | 79% |
+| The same, 10% | not run | not in 150 s | 99% |
+| Real nodes on four cores, 48 writers, the restarted JVM only interpreting | not in 66 s, and then it refused connections, for a reason not found | 45 s | 9 to 17% for 21 s. None failed or waited over 0.3 s |
+
+Each is one run. The simulated ones allowed a delay of 3 s, which no commit reached.
+
+| what failed | why |
+|---|---|
+| Giving writers a half or a third | Writes that arrive late are fetched again, and a copy goes on only while no decision waits. At 80% it took 52 s and 42 s |
+| Judging sickness by the seconds of log applied in a second | A jump to the shard's floor looks like speed. Writers fell to one commit a second for a node with a tenth of the links |
+| Freeing writers whenever the lag was small | Between two ranges of a copy it is zero |
+
+**Cost.** Writers may get a twelfth of their rate, and a client with a timeout near 2 s may run into it. A node that would have caught up slowly slows them too. `Report` has a new field, which 0.5.0 does not send.
+
+**Left open.** A node that does under a third of the load counts only once the load falls. Nor are writers slowed enough if so many that 2 s each is no limit, or if most hold reservations. It may take over a minute. The six servers were not run again.
+
+**Test.** `CatchUpTest`. `itCountsOnLinksForATenthOfTheLoad` is expected to fail. `smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes` is the tester's, and guards against the regression.
 
 ## Writes still stop on a very slow disk
 

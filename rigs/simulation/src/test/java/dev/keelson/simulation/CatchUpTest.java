@@ -8,10 +8,11 @@ import dev.keelson.simulation.world.Machine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns to a load that is more than its links carry. */
 class CatchUpTest {
@@ -31,6 +32,16 @@ class CatchUpTest {
   @Test
   void itCountsOnLinksForHalfTheLoad() {
     assertItCountsWhileTheLoadLasts(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It is taken for sick, and not waited for",
+      withExceptions = AssertionError.class)
+  void itCountsOnLinksForATenthOfTheLoad() {
+    restartWithLinksOf(10);
+
+    assertThat(countsWithin(120)).isTrue();
   }
 
   @Test

@@ -496,7 +496,8 @@ public final class NodeCore implements NodeLogic {
                 context.tuning().waitingBytes(),
                 shards.isBusy(),
                 shards.reports(),
-                shards.staleCopies(), shards.catchUp()));
+                shards.staleCopies(),
+                shards.catchUp()));
       }
     }
   }

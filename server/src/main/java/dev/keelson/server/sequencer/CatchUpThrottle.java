@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Delays commits so that a {@link LaggingNode} gets a quarter as much new work as it is getting done.
+ * Delays commits so that a {@link LaggingNode} gets a quarter as much new work as it is getting
+ * done.
  *
  * <p>The commits that wait share that credit evenly, so a small one passes large ones. None is
  * refused: one that is not paid for in time goes anyway.

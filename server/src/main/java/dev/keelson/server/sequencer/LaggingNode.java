@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 
 /**
  * Judges from a restarted node's reports whether writers should slow down for it: from when it has
- * stopped gaining on the log until it keeps up with it. They never do for a node that is sick, since
- * they would have to stop.
+ * stopped gaining on the log until it keeps up with it. They never do for a node that is sick,
+ * since they would have to stop.
  */
 final class LaggingNode {
   /** How long it must have failed to gain, or have kept up. A cold process is slow for a while. */

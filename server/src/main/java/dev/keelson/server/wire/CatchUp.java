@@ -15,6 +15,7 @@ public record CatchUp(long appliedMillis, long workBytes) {
 
   /** What a commit costs one replica of a shard that it changes. */
   public static long workOf(Command.Commit commit) {
-    return 1024L * commit.kibibytes() + ID_BYTES * (commit.written().length + commit.deleted().length);
+    return 1024L * commit.kibibytes()
+        + ID_BYTES * (commit.written().length + commit.deleted().length);
   }
 }

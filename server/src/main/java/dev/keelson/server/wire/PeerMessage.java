@@ -365,7 +365,7 @@ public sealed interface PeerMessage {
       boolean busy,
       List<ReplicaReport> replicas,
       List<Integer> staleCopies,
- @Since(value = FormatVersion.V0_6, droppable = true) @Nullable CatchUp catchUp)
+      @Since(value = FormatVersion.V0_6, droppable = true) @Nullable CatchUp catchUp)
       implements ToSequencer {}
 
   /** How full a node's disk is. */

@@ -48,7 +48,15 @@ class LongStepsTest {
         .onMessage(
             2,
             new Report(
-                Cluster.IDENTITY, Fill.ROOMY, 0, 0, Long.MAX_VALUE, false, replicas, List.of(), null));
+                Cluster.IDENTITY,
+                Fill.ROOMY,
+                0,
+                0,
+                Long.MAX_VALUE,
+                false,
+                replicas,
+                List.of(),
+                null));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);
