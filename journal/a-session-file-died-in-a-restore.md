@@ -4,7 +4,7 @@
 
 **Cause.** An edit knew its reads only by version, and those numbers mean other things in another history. And a backup had no record of which edits a copy of the file had saved.
 
-**Fix.** Each read has a digest, as in an alternative, and [seals are objects](seals-are-objects.md). Opening a file that the cluster does not vouch for compares its reads by value (`FileRebase`, `Rebase`), and writes it anew.
+**Fix.** Each read has a digest, as in an alternative, and [seals are objects](seals-are-objects.md). Opening a file that the cluster does not vouch for compares its reads by value (`SessionRebase`, `Rebase`), and writes it anew.
 
 | question | answer |
 |---|---|
@@ -23,7 +23,7 @@ And a rollback that loses no commit can still lose a file's pages. The file pass
 
 **Cost.** An edit in a file takes a SHA-256 of each value that it read, and 8 bytes for it. Opening asks the gateway for its description up to twice. Neither was timed.
 
-**Left.** Plain bytes cannot be searched for ids, so [the user must check them](plain-bytes-barred-a-whole-file.md) if new objects need other ids. A session in memory has no digests.
+**Left.** Plain bytes cannot be searched for ids, so [the user must check them](plain-bytes-barred-a-whole-file.md) if new objects need other ids. Sessions in memory [followed later](a-session-in-memory-died-in-a-restore.md).
 A file of 0.5.0 clashes over all that it read without replacing it.
 
 **Tests.** `SessionFileRestoreTest`, and two on rollbacks in `LastingWorkTest`. The elections were not run: the test gives the file an epoch that the cluster does not know.

@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  * database. It outlasts any time offline. Threads may share it: reads never wait for an edit or a
  * save.
  *
- * <p>A session in memory holds nothing at the servers, and needs no closing. After a restore its
- * edits can be listed and discarded, but not saved.
+ * <p>A session in memory holds nothing at the servers, and needs no closing. After a restore or a
+ * rollback, its next call that needs the cluster carries the edits over, as {@linkplain
+ * Database#edit(java.nio.file.Path) reopening a file} does. Clashes must then be listed anew, and a
+ * merge may have no base. A display that would have to wait for this throws {@link
+ * DatabaseReplacedException}. So do all calls that need the cluster if the database is an unrelated
+ * one, or if a save was in doubt, since the backup may have that save.
  */
 public interface EditingSession extends AutoCloseable {
   /** One unsaved step. */
@@ -88,9 +92,9 @@ public interface EditingSession extends AutoCloseable {
      * others to {@link #keepMine}, which accepts several together. Such a query may not be checked
      * again, so do that just before the save.
      *
-     * <p>An edit of a file also clashes so if it wrote plain bytes, and created or used an object
-     * that had to get another id after a restore. Ids in plain bytes are not changed: {@link
-     * Edit#written} has the new ones, and a further edit can correct the bytes.
+     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and created or
+     * used an object that had to get another id after a restore. Ids in plain bytes are not
+     * changed: {@link Edit#written} has the new ones, and a further edit can correct the bytes.
      */
     public static final String UNVERIFIED = "Unverified";
 

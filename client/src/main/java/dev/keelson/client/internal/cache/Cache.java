@@ -139,6 +139,9 @@ public final class Cache {
 
   private volatile boolean isVoid;
 
+  /** The identity of the earliest database that restores have led from, or 0 if not known yet. */
+  public volatile long origin;
+
   /** Counts the views that have begun. Recency and heat are measured in it. */
   private long clock = 1;
 

@@ -75,7 +75,8 @@ final class Copies {
           "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
               .formatted(taken.getFirst().edit().label()));
     }
-    Renumbering moves = Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state));
+    Renumbering moves =
+        Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state.shared, state.log.cache));
     EditLog next = new EditLog(state.log.cache);
     for (RecordedEdit each : edits) {
       EditRevision edit = new EditRevision(each);

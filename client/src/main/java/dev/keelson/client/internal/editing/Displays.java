@@ -83,8 +83,10 @@ final class Displays {
   private final SessionState state;
   private final Transactions shared;
   private final SaveOutcomes outcomes;
+  private final SessionLock lock;
 
-  Displays(SessionState state, SaveOutcomes outcomes) {
+  Displays(SessionState state, SaveOutcomes outcomes, SessionLock lock) {
+    this.lock = lock;
     this.state = state;
     this.shared = state.shared;
     this.outcomes = outcomes;
@@ -94,14 +96,22 @@ final class Displays {
     state.keeper.checkOpen();
     state.keeper.verify(true);
     while (true) {
+      lock.rebaseIfFree();
       Cache cache = cacheOf(state.log);
+      boolean wasVoid = cache.isVoid();
       try {
         Run<T> run = shared.runner.read(cache, view -> display((Attempt) view, body));
-        state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
-        state.shownEntries.putAll(run.shown.entries, run.snapshot, run.save);
+        // A rebase begins under this monitor, so no number of the old history is noted after it.
+        synchronized (state.shownVersions) {
+          if (cache.isVoid()) {
+            throw new DatabaseReplacedException();
+          }
+          state.shownVersions.putAll(run.shown.versions, run.snapshot, run.save);
+          state.shownEntries.putAll(run.shown.entries, run.snapshot, run.save);
+        }
         return run.result;
       } catch (DatabaseReplacedException e) {
-        if (!cache.isVoid() || (!state.log.isEmpty() && state.log.cache.isVoid())) {
+        if (!cache.isVoid() || (wasVoid && !state.log.isEmpty() && state.log.cache.isVoid())) {
           throw e;
         }
       }
@@ -202,7 +212,7 @@ final class Displays {
   /** What to throw if the cache knows that somebody else has saved these edits. */
   private @Nullable KeelsonException savedElsewhere(EditLog shown) {
     try {
-      if (!shown.isEmpty() && !state.keeper.equals(Keeper.MEMORY)) {
+      if (!shown.isEmpty() && !(state.keeper instanceof MemoryKeeper)) {
         state.keeper.checkUnsavedIn(
             new OfflineView(shared.session, shown.cache, 0, () -> {}), shown);
       }

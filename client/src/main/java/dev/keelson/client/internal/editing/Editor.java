@@ -52,7 +52,7 @@ public final class Editor implements EditingSession {
     outcomes = new SaveOutcomes(state);
     lock = new SessionLock(state, outcomes);
     drafter = new Drafter(state);
-    displays = new Displays(state, outcomes);
+    displays = new Displays(state, outcomes, lock);
     saver = new Saver(state, outcomes, lock);
   }
 

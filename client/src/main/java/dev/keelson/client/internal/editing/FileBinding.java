@@ -51,7 +51,7 @@ final class FileBinding {
 
   /** Whether restores connect such a file's database with this one, so that ids mean the same. */
   boolean isRelatedTo(Lineage lineage) {
-    return lineage.identities().contains(identity()) || lineage.identities().contains(origin);
+    return lineage.isRelatedTo(identity(), origin);
   }
 
   long origin() {
@@ -61,7 +61,7 @@ final class FileBinding {
   /** For a file that is not foreign. */
   void learnOrigin() {
     if (origin == 0) {
-      origin = Lineage.ask(state).identities().getLast();
+      origin = Lineage.ask(state.shared, state.log.cache).origin();
     }
   }
 
@@ -93,7 +93,7 @@ final class FileBinding {
       return true;
     }
     long epoch = state.position().epoch();
-    return log.newIds().allMatch(Lineage.ask(state)::hasPageOf)
+    return log.newIds().allMatch(Lineage.ask(state.shared, state.log.cache)::hasPageOf)
         && (stored.stream().allMatch(each -> each.epoch() == epoch)
             || !state.shared.runner.read(log.cache, view -> Seals.haveMoved(view, log)));
   }

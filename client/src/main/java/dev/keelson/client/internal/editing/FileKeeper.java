@@ -93,7 +93,7 @@ final class FileKeeper implements Keeper {
     try {
       if (shared.session.isOpen()) {
         if (!state.log.isEmpty() && binding.isForeign(true)) {
-          rebase(outcomes);
+          rebaseOnOpening(outcomes);
         }
         outcomes.settle();
         prepareEdit(true);
@@ -309,13 +309,13 @@ final class FileKeeper implements Keeper {
   }
 
   /** A rehearsal is refused, since a save there would take the edits from the live database. */
-  private void rebase(SaveOutcomes outcomes) {
-    Lineage lineage = Lineage.ask(state);
+  private void rebaseOnOpening(SaveOutcomes outcomes) {
+    Lineage lineage = Lineage.ask(shared, state.log.cache);
     if (lineage.database().rehearsal() || !binding.isRelatedTo(lineage)) {
       return;
     }
-    FileRebase rebase = new FileRebase(state);
-    EditLog next = rebase.onto(binding.identity() != lineage.database().identity());
+    SessionRebase rebase = new SessionRebase(state, state.log.cache);
+    EditLog next = rebase.ofFile(binding.identity() != lineage.database().identity());
     long saved =
         saving instanceof Step.Saving interrupted
             ? shared.runner.read(next.cache, view -> Seals.versionOfSave(view, next, interrupted))

@@ -12,12 +12,10 @@ import dev.keelson.client.internal.work.Step;
 
 /**
  * Keeps a session beyond its process. The defaults are for one that lives in memory alone. Callers
- * hold the session's lock, except for {@link #checkOpen}, {@link #verify}, {@link #checkUnsavedIn}
- * and {@link #decide}, which displays use.
+ * hold the session's lock, except for {@link #checkOpen}, {@link #verify}, {@link #needsRebase},
+ * {@link #checkUnsavedIn} and {@link #decide}, which displays use.
  */
 interface Keeper {
-  Keeper MEMORY = new Keeper() {};
-
   /** Throws if the session has been closed. */
   default void checkOpen() {}
 
@@ -32,6 +30,14 @@ interface Keeper {
    * @param mayAsk whether it may wait for the cluster. If not, it goes by what the cache knows.
    */
   default void verify(boolean mayAsk) {}
+
+  /** Whether the client has moved to another history, where {@link #rebase} may follow it. */
+  default boolean needsRebase() {
+    return false;
+  }
+
+  /** Carries the open session over to the client's history, or throws and changes nothing. */
+  default void rebase() {}
 
   /** Throws if the view has the edits already, since somebody else has saved them. */
   default void checkUnsavedIn(View view, EditLog log) {}
@@ -54,9 +60,7 @@ interface Keeper {
   }
 
   /** For an edit that is about to join this log. */
-  default Step.Evidence evidence(Footprint objects, EditLog log, long seal) {
-    return Step.Evidence.NONE;
-  }
+  Step.Evidence evidence(Footprint objects, EditLog log, long seal);
 
   /** Stores an edit that has just joined the session's log, or throws. */
   default void onAdded(RecordedEdit edit) {}

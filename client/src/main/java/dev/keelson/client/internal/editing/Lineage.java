@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Caller;
+import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -13,15 +15,15 @@ import java.util.stream.Stream;
 record Lineage(Reply.Described database) {
   private static final Pattern SOURCE = Pattern.compile("database (\\p{XDigit}{16}) as of commit");
 
-  static Lineage ask(SessionState state) {
-    Caller caller = new Caller(state.shared.session, state.shared.fetcher.newDeadline());
-    return new Lineage(caller.call(state.log.cache, new Request.Describe(), Reply.Described.class));
+  static Lineage ask(Transactions shared, Cache cache) {
+    Caller caller = new Caller(shared.session, shared.fetcher.newDeadline());
+    return new Lineage(caller.call(cache, new Request.Describe(), Reply.Described.class));
   }
 
   /**
    * Its own identity, and then those of the databases that restores have led from, latest first.
    */
-  List<Long> identities() {
+  private List<Long> identities() {
     return Stream.concat(
             Stream.of(database.identity()),
             SOURCE
@@ -29,6 +31,15 @@ record Lineage(Reply.Described database) {
                 .results()
                 .map(match -> HexFormat.fromHexDigitsToLong(match.group(1))))
         .toList();
+  }
+
+  long origin() {
+    return identities().getLast();
+  }
+
+  /** Whether restores connect another database with this one, so that ids mean the same. */
+  boolean isRelatedTo(long identity, long origin) {
+    return identities().contains(identity) || identities().contains(origin);
   }
 
   /** Whether the id's page has been handed out or skipped, so that nobody will be given it. */

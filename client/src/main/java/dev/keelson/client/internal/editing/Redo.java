@@ -31,8 +31,13 @@ final class Redo {
     this.state = state;
     this.drafter = drafter;
     // A key can come back to an entry that was listed long ago, so a clash ends with its edit.
-    Set<Edit> unsaved = new HashSet<>(state.log.edits());
-    this.listed = listed.stream().filter(clash -> unsaved.contains(clash.edit())).toList();
+    this.listed =
+        listed.stream()
+            .filter(
+                clash ->
+                    clash.edit() instanceof RecordedEdit edit
+                        && edit.equalsInHistory(state.log.find(edit.serial)))
+            .toList();
   }
 
   List<Edit> run() {

@@ -78,6 +78,12 @@ final class Resolver {
     if (!(clash.edit() instanceof RecordedEdit edit) || !edit.equals(log.find(edit.serial))) {
       throw new IllegalArgumentException(
           "\"" + clash.edit().label() + "\" is not among this session's edits");
+    } else if (!edit.equalsInHistory(log.find(edit.serial))) {
+      throw new ConflictException(
+          id,
+          clash.versionRead(),
+          0,
+          "Nothing was resolved, because the clash is from before a restore. List the clashes anew.");
     } else if (clash.type().equals(Clash.HELD_ID)) {
       throw new IllegalArgumentException("This clash has no values to merge. Use keepMine.");
     } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {

@@ -82,14 +82,14 @@ final class SaveOutcomes {
     }
   }
 
-  /** Edits of a database that was replaced can never be saved, so no doubt about them matters. */
+  /** A database that was replaced can no longer be asked about a doubt. */
   void settle() {
     if (!state.log.cache.isVoid()) {
       if (state.lastSave.isInDoubt()) {
         ask(state.lastSave);
       }
       state.keeper.noteOutcome();
-    } else if (state.log.isEmpty()) {
+    } else if (state.log.isEmpty() && !state.keeper.needsRebase()) {
       state.lastSave = new SaveAttempt();
       state.log = new EditLog(shared.session.cache());
     }

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
@@ -62,6 +63,18 @@ final class SessionLock {
     }
   }
 
+  /** Follows a restore for a display, unless that would mean waiting for another call. */
+  void rebaseIfFree() {
+    if (state.keeper.needsRebase()) {
+      ifFree(
+          () -> {
+            if (state.keeper.needsRebase()) {
+              state.keeper.rebase();
+            }
+          });
+    }
+  }
+
   private <T> T holding(boolean isOnline, Supplier<T> work) {
     shared.bodies.checkOutside("An editing session");
     Deadline deadline = shared.fetcher.newDeadline();
@@ -79,8 +92,19 @@ final class SessionLock {
       return shared.fetcher.inCall(
           deadline,
           () -> {
-            settle(isOnline);
-            return work.get();
+            while (true) {
+              if (state.keeper.needsRebase() && (isOnline || state.log.isEmpty())) {
+                state.keeper.rebase();
+              }
+              try {
+                settle(isOnline);
+                return work.get();
+              } catch (DatabaseReplacedException e) {
+                if (!isOnline || !state.keeper.needsRebase()) {
+                  throw e;
+                }
+              }
+            }
           });
     } catch (UnavailableException | OverloadedException | InDoubtException e) {
       timeouts.incrementAndGet();

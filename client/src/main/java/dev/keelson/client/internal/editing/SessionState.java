@@ -45,7 +45,7 @@ final class SessionState {
   volatile EditLog log;
 
   /** Is set once, while the session is opened. */
-  volatile Keeper keeper = Keeper.MEMORY;
+  volatile Keeper keeper;
 
   /** Guarded by the session's lock. */
   long lastSerial;
@@ -59,6 +59,7 @@ final class SessionState {
     this.references = references;
     reserver = new EditReserver(this);
     log = new EditLog(shared.session.cache());
+    keeper = new MemoryKeeper(this);
   }
 
   /** Where the log's cache stands. */

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.protocol.Ids;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -22,8 +23,8 @@ final class SpareIds {
   }
 
   /** Other unused ids, from pages that it asks the cluster for. */
-  static LongSupplier fromCluster(SessionState state) {
-    return LongStream.generate(() -> Ids.of(state.shared.takeEmptyPage(state.log.cache), 0))
+  static LongSupplier fromCluster(Transactions shared, Cache cache) {
+    return LongStream.generate(() -> Ids.of(shared.takeEmptyPage(cache), 0))
             .flatMap(first -> LongStream.range(first, first + Ids.SLOTS))
             .iterator()
         ::nextLong;

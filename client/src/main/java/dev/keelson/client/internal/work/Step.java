@@ -124,7 +124,7 @@ public record Step(
   }
 
   /**
-   * What only a stored edit needs.
+   * What an edit needs to outlast its process or its history.
    *
    * @param seal the object in which a save records this edit, from whichever copy of the file; or 0
    * @param run a random number that a session chooses anew after its opening and after each save; 0
@@ -133,9 +133,7 @@ public record Step(
    * @param digests one for the value of each object that was read. A file of 0.5.0 has none.
    */
   public record Evidence(
-      long seal, @Since(FormatVersion.V0_6) long run, List<Write> bases, long[] digests) {
-    public static final Evidence NONE = new Evidence(0, 0, List.of(), new long[0]);
-  }
+      long seal, @Since(FormatVersion.V0_6) long run, List<Write> bases, long[] digests) {}
 
   /** What an edit read and changed of one index. */
   public record IndexUse(

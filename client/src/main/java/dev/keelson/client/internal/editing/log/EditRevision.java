@@ -46,6 +46,7 @@ public final class EditRevision {
   long newestRead;
   long seal;
   boolean keepsBody = true;
+  private int rebases;
 
   public EditRevision(RecordedEdit edit) {
     original = edit;
@@ -73,6 +74,7 @@ public final class EditRevision {
     snapshot = objects.snapshot();
     newestRead = objects.newestRead();
     seal = edit.evidence.seal();
+    rebases = edit.rebases;
   }
 
   public void setSeal(long id) {
@@ -80,7 +82,8 @@ public final class EditRevision {
   }
 
   /** After a rebase: it may have seen any commit so far, under that commit's former number. */
-  public void moveSnapshotToNewestRead() {
+  public void enterNewHistory() {
+    rebases++;
     snapshot = newestRead;
   }
 
@@ -124,6 +127,7 @@ public final class EditRevision {
                 List.copyOf(bases.values()),
                 reads.values().stream().mapToLong(Read::digest).toArray()));
     edit.identity = original.identity;
+    edit.rebases = rebases;
     return edit;
   }
 }

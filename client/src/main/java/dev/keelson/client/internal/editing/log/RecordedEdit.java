@@ -80,6 +80,9 @@ public final class RecordedEdit implements Edit {
    */
   Object identity = new Object();
 
+  /** How often this process has carried it over to another history. */
+  int rebases;
+
   /** Whether a copy of its file has been found to have saved it. */
   volatile boolean isSavedByCopy;
 
@@ -174,6 +177,11 @@ public final class RecordedEdit implements Edit {
   /** See {@link EditRevision#markUnverified}. */
   public boolean isUnverified() {
     return evidence.seal() != 0 && reads.contains(evidence.seal());
+  }
+
+  /** Whether the other is this edit, and their version numbers belong to one history. */
+  public boolean equalsInHistory(@Nullable RecordedEdit other) {
+    return other != null && equals(other) && rebases == other.rebases;
   }
 
   public boolean isSavedByCopy() {

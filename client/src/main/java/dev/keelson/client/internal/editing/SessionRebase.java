@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.Rebase;
@@ -15,67 +16,107 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Carries a file's edits over to another history of their database: one that a restore or a
- * rollback began, or whose past the cluster no longer vouches for. No version number of the file
+ * Carries a session's edits over to another history of their database: one that a restore or a
+ * rollback began, or whose past the cluster no longer vouches for. No version number of the session
  * counts there.
  */
-final class FileRebase {
+final class SessionRebase {
   private final SessionState state;
   private final Transactions shared;
   private final EditLog old;
+  private final Cache present;
 
-  FileRebase(SessionState state) {
+  SessionRebase(SessionState state, Cache present) {
     this.state = state;
+    this.present = present;
     shared = state.shared;
     old = state.log;
   }
 
   /**
-   * An edit whose plain bytes may refer to a new object that cannot keep its id becomes unverified.
+   * Also gives the edits seals that all copies of the file agree on.
    *
    * @param isRestored false if the database still has the identity that the file knows
    */
-  EditLog onto(boolean isRestored) {
-    // A shard's first allocation after a rollback skips the pages that the lost history gave out.
+  EditLog ofFile(boolean isRestored) {
+    Lineage lineage = skipLostPages();
+    LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
+    ObjectSet homeless = homelessIn(lineage);
+    Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
+    catchUp();
+    Function<RecordedEdit, Long> seals =
+        shared
+            .runner
+            .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
+            .value();
+    return revise(
+        (original, edit) -> {
+          moves.apply(edit);
+          edit.setSeal(seals.apply(original));
+          // A save by release 0.5.0 leaves no record in a backup.
+          if ((isRestored && original.evidence.run() == 0)
+              || !Renumbering.canMove(List.of(original), homeless)) {
+            edit.markUnverified();
+          }
+        });
+  }
+
+  /** The edits keep their bodies unless a new object needs another id. */
+  EditLog ofMemory() {
+    ObjectSet homeless = homelessIn(skipLostPages());
+    LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
+    Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
+    catchUp();
+    return revise(
+        (original, edit) -> {
+          if (homeless.pageCount() > 0) {
+            moves.apply(edit);
+          }
+          if (!Renumbering.canMove(List.of(original), homeless)) {
+            edit.setSeal(unusedIds.getAsLong()); // Only the clash needs it. No save writes it.
+            edit.markUnverified();
+          }
+        });
+  }
+
+  /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */
+  private Lineage skipLostPages() {
     old.newIds()
         .boxed()
         .collect(Collectors.toMap(Ids::shard, id -> id, Math::min, TreeMap::new))
         .values()
-        .forEach(id -> shared.allocateNear(old.cache, id));
-    Lineage lineage = Lineage.ask(state);
-    ObjectSet homeless =
-        ObjectSet.of(
-            old.objects
-                .ids()
-                .filter(id -> old.objects.isCreated(id) && !lineage.hasPageOf(id))
-                .toArray());
-    LongSupplier unusedIds = SpareIds.fromCluster(state);
-    Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
-    state.readIndex();
-    Function<RecordedEdit, Long> seals =
-        shared
-            .runner
-            .update(old.cache, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
-            .value();
+        .forEach(id -> shared.allocateNear(present, id));
+    return Lineage.ask(shared, present);
+  }
+
+  /** The new objects that cannot keep their ids. */
+  private ObjectSet homelessIn(Lineage lineage) {
+    return ObjectSet.of(
+        old.objects
+            .ids()
+            .filter(id -> old.objects.isCreated(id) && !lineage.hasPageOf(id))
+            .toArray());
+  }
+
+  private void catchUp() {
+    shared.fetcher.readIndex(present, shared.fetcher.newDeadline());
+  }
+
+  private EditLog revise(BiConsumer<RecordedEdit, EditRevision> change) {
     List<RecordedEdit> edits = old.edits();
-    List<EditRevision> revised = shared.runner.read(old.cache, view -> Rebase.onto(view, edits));
-    EditLog next = new EditLog(old.cache);
+    List<EditRevision> revised = shared.runner.read(present, view -> Rebase.onto(view, edits));
+    EditLog next = new EditLog(present);
     for (int i = 0; i < edits.size(); i++) {
       EditRevision edit = revised.get(i);
-      moves.apply(edit);
-      edit.moveSnapshotToNewestRead();
-      edit.setSeal(seals.apply(edits.get(i)));
-      if (isRestored && edits.get(i).evidence.run() == 0) {
-        edit.markUnverified(); // A save by release 0.5.0 leaves no record in a backup.
-      } else if (!Renumbering.canMove(List.of(edits.get(i)), homeless)) {
-        edit.markUnverified();
-      }
+      edit.enterNewHistory();
+      change.accept(edits.get(i), edit);
       next.add(edit.toEdit());
     }
     return next;
@@ -97,7 +138,7 @@ final class FileRebase {
                 }
               });
     }
-    long now = state.position().number();
+    long now = present.through();
     state.shownVersions.clear();
     long[] numbers = LongStream.of(shown.ids()).map(id -> current.getOrDefault(id, 0L)).toArray();
     state.shownVersions.load(

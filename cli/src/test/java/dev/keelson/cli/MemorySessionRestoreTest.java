@@ -1,0 +1,216 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Clusters.GONE;
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.client.ConflictException;
+import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.EditingSession;
+import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.InDoubtException;
+import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.session.Session;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.BaseView;
+import dev.keelson.objects.Keelson;
+import dev.keelson.objects.ObjectEditingSession;
+import dev.keelson.objects.Ref;
+import dev.keelson.objects.RefSet;
+import dev.keelson.objects.Sum;
+import dev.keelson.protocol.Ids;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A session in memory follows its running client into another history. */
+class MemorySessionRestoreTest extends RestoreFixture {
+  record Pipe(int bore) {}
+
+  Cluster original;
+  Keelson db;
+  Ref<Pipe> main;
+  Ref<Pipe> spare;
+  ObjectEditingSession session;
+
+  @BeforeEach
+  void startOriginal() throws IOException {
+    original = cluster(1);
+    db = Keelson.of(connect(original.options()));
+    main = db.update(tx -> tx.create(new Pipe(1)));
+    spare = db.update(tx -> tx.create(new Pipe(2)));
+    session = db.edit();
+  }
+
+  @Test
+  void onlyEditsThatReadOtherValuesClashAndTheyCanBeRedone() {
+    RefSet<Pipe> pipes = db.update(tx -> tx.createSet(Pipe.class));
+    Sum weight = db.update(tx -> tx.createSum());
+    Path backup = backup(original);
+    setBore(spare, 20);
+    Ref<Pipe> routed = session.update("route", tx -> tx.create(tx.get(main)));
+    session.write("list", tx -> pipes.add(tx, routed));
+    session.write("weigh", tx -> weight.add(tx, 5));
+    session.write("widen", tx -> tx.modify(spare, pipe -> new Pipe(pipe.bore + 5)));
+    replace(original, backup);
+
+    assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(spare.id());
+    assertThat(session.redo()).hasToString("[widen]");
+    session.save();
+    assertThat(List.of(bore(routed), bore(spare))).containsExactly(1, 7);
+    assertThat(db.<Long>read(weight::get)).isEqualTo(5);
+    assertThat(db.<List<Ref<Pipe>>>read(view -> pipes.stream(view).toList()))
+        .containsExactly(routed);
+  }
+
+  @Test
+  void aClashThatWasListedBeforeTheRestoreAcceptsNothingAfterIt() {
+    Path backup = backup(original);
+    session.write("widen", tx -> tx.modify(spare, pipe -> new Pipe(pipe.bore + 5)));
+    for (int bore = 10; bore < 40; bore++) {
+      setBore(spare, bore);
+    }
+    Clash listed = session.clashes().getFirst();
+    replace(original, backup);
+    setBore(spare, 100);
+
+    assertThatThrownBy(session::redo).isInstanceOf(ConflictException.class);
+    assertThatThrownBy(() -> session.raw().keepMine(listed))
+        .hasMessageContaining("before a restore");
+    session.resolve(session.clashes().getFirst(), Pipe.class, (base, mine, theirs) -> mine);
+    session.save();
+    assertThat(bore(spare)).isEqualTo(7);
+  }
+
+  @Test
+  void whatWasShownStillProtectsColleaguesWithOrWithoutEdits() {
+    Path backup = backup(original);
+    for (int bore = 10; bore < 40; bore++) {
+      setBore(main, bore);
+    }
+    List<ObjectEditingSession> sessions = List.of(db.edit(), session);
+    sessions.forEach(each -> each.read(view -> view.get(main)));
+    session.write("route", tx -> tx.create(new Pipe(3)));
+    replace(original, backup);
+    setBore(main, 9);
+
+    for (ObjectEditingSession each : sessions) {
+      assertThat(each.<Pipe>read(view -> view.get(spare))).isEqualTo(new Pipe(2));
+      each.write("widen", tx -> tx.put(main, new Pipe(40)));
+      assertThat(each.clashes()).extracting(Clash::id).containsExactly(main.id());
+    }
+  }
+
+  @Test
+  void plainBytesAreCheckedByTheUserIfTheirObjectNeedsAnotherId() {
+    long onALaterShard = Ids.of(Ids.pageOf(1000, 1L << 27), 0);
+    EditingSession raw = session.raw();
+    raw.write("scan", tx -> ((Tx) tx).createAt(onALaterShard, VALUE));
+    replace(original, backup(original));
+
+    assertThat(raw.clashes()).extracting(Clash::type).containsExactly(Clash.UNVERIFIED);
+    raw.clashes().forEach(raw::keepMine);
+    record Link(Ref<Pipe> to) {}
+    assertThatThrownBy(
+            () ->
+                session.write("link", tx -> tx.create(new Link(Ref.of(Pipe.class, onALaterShard)))))
+        .isInstanceOf(NoSuchObjectException.class);
+    long moved = raw.edits().getFirst().written()[0];
+    raw.save();
+    assertThat(db.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
+        .isEqualTo(VALUE);
+  }
+
+  @Test
+  void editsGoFromOneRestoreOfABackupToAnother() throws IOException {
+    Path backup = backup(original);
+    original.stop();
+    Cluster first = successor(original, original.addresses());
+    keelson("restore", "--promote", GONE, backup, first.at()).succeeds();
+    assertThat(bore(main)).isOne();
+    session.write("match", tx -> tx.put(main, tx.get(spare)));
+    assertThat(session.clashes()).isEmpty();
+    first.stop();
+    Cluster second = successor(first, first.addresses());
+    keelson("restore", "--promote", GONE, "--abandon-later-commits", backup, second.at())
+        .succeeds();
+
+    session.save();
+    assertThat(bore(main)).isEqualTo(2);
+  }
+
+  @Test
+  void anUnrelatedDatabaseTakesNoEdits() throws IOException {
+    session.write("route", tx -> tx.create(new Pipe(3)));
+    original.stop();
+    Cluster other = successor(original, original.addresses());
+    keelson("open", other.at()).succeeds();
+    connect(other.options()).write(tx -> tx.create(VALUE));
+
+    assertThatThrownBy(session::save).isInstanceOf(DatabaseReplacedException.class);
+    assertThatThrownBy(() -> session.read(_ -> 0)).isInstanceOf(DatabaseReplacedException.class);
+    assertThat(session.discard(session.edits().getFirst())).hasSize(1);
+  }
+
+  @Test
+  void aSaveInDoubtIsNotMadeAgain() {
+    session.write("route", tx -> tx.create(new Pipe(3)));
+    assertThatThrownBy(
+            () ->
+                session
+                    .raw()
+                    .save(
+                        tx ->
+                            ((Tx) tx)
+                                .tellBeforeCommit(
+                                    id -> {
+                                      throw new InDoubtException(id);
+                                    },
+                                    Runnable::run)))
+        .isInstanceOf(InDoubtException.class);
+    replace(original, backup(original));
+
+    assertThatThrownBy(session::clashes).isInstanceOf(DatabaseReplacedException.class);
+    assertThat(session.resolve()).isInstanceOf(Outcome.Unknown.class);
+    assertThatThrownBy(session::save)
+        .isInstanceOf(DatabaseReplacedException.class)
+        .hasMessageContaining("in doubt");
+    session.discard(session.edits().getFirst());
+    session.write("widen", tx -> tx.put(main, new Pipe(4)));
+    session.save();
+    assertThat(bore(main)).isEqualTo(4);
+  }
+
+  /** The cluster answers for an epoch that it has forgotten as for one that never was. */
+  @Test
+  void editsOutlastTheClustersMemoryOfTheirEpoch() throws IOException, InterruptedException {
+    Ref<Pipe> routed = session.update("route", tx -> tx.create(tx.get(spare)));
+    Session link = db.raw().read(view -> ((BaseView) view).session);
+    Cache cache = link.cache();
+    original.stop();
+    while (link.isOpen()) {
+      Thread.sleep(1);
+    }
+    link.runInOrder(() -> cache.moveTo(cache.identity(), 12_345, cache.through()));
+    restart(original);
+
+    session.save();
+    assertThat(cache.isVoid()).isTrue();
+    assertThat(bore(routed)).isEqualTo(2);
+  }
+
+  private int bore(Ref<Pipe> pipe) {
+    return db.read(view -> view.get(pipe).bore);
+  }
+
+  private void setBore(Ref<Pipe> pipe, int bore) {
+    db.write(tx -> tx.put(pipe, new Pipe(bore)));
+  }
+}
