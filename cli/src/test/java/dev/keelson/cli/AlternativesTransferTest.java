@@ -502,6 +502,37 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
+  void anImportedQueryClashesIfTheFileHasOtherMembersInItsRange() throws IOException {
+    var byBore = KeyIndex.of(Pipe.class, "bore", Integer.class);
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Table<Pipe> stock = db.update(tx -> tx.createTable(Pipe.class, byBore));
+    List<Integer> bores = List.of(31, 32, 33, 34, 35);
+    db.write(tx -> bores.forEach(bore -> stock.create(tx, new Pipe(bore))));
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      for (int bore : bores) {
+        trial.write(
+            "count " + bore,
+            tx -> tx.create(new Pipe(stock.where(tx, byBore, bore).toList().size())));
+      }
+    }
+    Path export = scratch.resolve("export.jsonl");
+    keelson("export", export, original.at()).succeeds();
+    // One range gains a member, one has another in place of its own, and one loses its member.
+    Files.writeString(
+        export,
+        Files.readString(export)
+            .replace("\"bore\":32", "\"bore\":31")
+            .replace("\"bore\":33", "\"bore\":32"));
+    Cluster other = cluster(1);
+    keelson("import", export, other.at()).succeeds();
+
+    assertThat(connect(other.options()).alternative("trial").clashes())
+        .extracting(clash -> clash.edit().label())
+        .containsOnly("count 31", "count 32", "count 33");
+  }
+
+  @Test
   void anImportedQueryIsStillCheckedByItsResult() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));

@@ -35,6 +35,10 @@ public final class PortableRanges {
     return map(portable, key -> key.renumbered(newIds));
   }
 
+  public static TableKey renumberedEntry(TableKey entry, LongUnaryOperator newIds) {
+    return entry.values().renumbered(newIds).of(newIds.applyAsLong(entry.member()));
+  }
+
   /** The range within its index. */
   public static KeyRange keysOf(KeyRange portable) {
     return map(
@@ -43,7 +47,7 @@ public final class PortableRanges {
             new TableKey(Arrays.copyOfRange(key.bytes(), key.endOfValue(0), key.bytes().length)));
   }
 
-  /** The stripes of an imported table that may have keys in the range. */
+  /** The stripes of a table that may have keys in the range. */
   public static List<IndexId> stripesOf(View view, long table, KeyRange portable) {
     TableKey start = keyAt(portable.from());
     Double position = Objects.requireNonNull(start.prefix(start.endOfValue(0)).number());

@@ -86,7 +86,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
     for (Step.Edit stored : edits) {
       EditRevision edit = new EditRevision(StoredEdits.load(stored));
       forth.apply(edit);
-      PortableQueries.runAgain(edit, imported, forth::idOf);
+      PortableQueries.runAgain(edit, imported, forth::idOf, back::idOf);
       imported.prefetch(edit.reads.keySet().stream().mapToLong(id -> id).toArray());
       edit.reads.replaceAll(
           (id, read) ->

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing.log;
 
 import dev.keelson.client.View;
+import dev.keelson.client.internal.index.Cut;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
 import dev.keelson.client.internal.index.IndexId;
@@ -9,12 +10,14 @@ import dev.keelson.client.internal.index.Node;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.PortableRanges;
+import dev.keelson.client.internal.table.TableKey;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -22,8 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * Carries an edit's queries of tables through an export. The export checks their results, and keeps
- * only their {@link PortableRanges}, under each table's id. The import runs them again on the same
- * members, so that any later change clashes.
+ * only their {@link PortableRanges} and a digest of each, under each table's id. The import runs
+ * them again and compares, so that any later change clashes.
  */
 final class PortableQueries {
   /** How many more entries of a stripe a query may come to rest on, if it stopped among ties. */
@@ -35,7 +38,7 @@ final class PortableQueries {
    * An edit becomes unverified if a result has changed already, its index is gone, or its range
    * would grow too wide.
    *
-   * @param ids hears of each id in the ranges
+   * @param ids hears of each id in the ranges and their entries
    */
   static void export(EditRevision edit, View snapshot, LongUnaryOperator ids) {
     Map<IndexId, IndexUse> stripes = takeFrom(edit);
@@ -83,6 +86,44 @@ final class PortableQueries {
         edit.markUnverified();
       }
     }
+    LongUnaryOperator heard =
+        id -> {
+          var unused = ids.applyAsLong(id);
+          return id;
+        };
+    edit.indexes.forEach(
+        (table, use) -> {
+          if (table.type().equals(IndexId.TABLE)) {
+            for (KeyRange range : rangesOf(use)) {
+              use.looked().put(digest(snapshot, table.root(), range, heard), EntryRead.UNKNOWN);
+            }
+          }
+        });
+  }
+
+  private static List<KeyRange> rangesOf(IndexUse use) {
+    return use.scanned().stream().map(EntryRead::range).distinct().toList();
+  }
+
+  /** Of a range and its entries in any order, as a key for {@link IndexUse#looked}. */
+  private static TableKey digest(View view, long table, KeyRange range, LongUnaryOperator oldIds) {
+    KeyRange old = PortableRanges.renumbered(range, oldIds);
+    long sum = 0;
+    for (Cut end : List.of(old.from(), old.to())) {
+      sum =
+          31 * sum
+              + Evidences.digest(
+                  ((TableKey) Objects.requireNonNull(end.key())).and(end.isAbove()).bytes());
+    }
+    for (IndexId stripe : PortableRanges.stripesOf(view, table, range)) {
+      Node found = scan(view, stripe, PortableRanges.keysOf(range)).found();
+      for (int i = 0; i < found.size(); i++) {
+        sum +=
+            Evidences.digest(
+                PortableRanges.renumberedEntry((TableKey) found.key(i), oldIds).bytes());
+      }
+    }
+    return TableKey.EMPTY.and(sum);
   }
 
   private static boolean hasMore(View view, IndexId stripe, KeyRange portable, long entries) {
@@ -90,14 +131,20 @@ final class PortableQueries {
     return LongStream.rangeClosed(0, entries).allMatch(unused -> scan.next() != null);
   }
 
-  /** For an edit that has its new ids, but for those in its ranges. */
-  static void runAgain(EditRevision edit, View imported, LongUnaryOperator newIds) {
+  /**
+   * For an edit that has its new ids, but for those in its ranges. It becomes unverified if a range
+   * has other entries than it had, as when the file was edited.
+   */
+  static void runAgain(
+      EditRevision edit, View imported, LongUnaryOperator newIds, LongUnaryOperator oldIds) {
     takeFrom(edit)
         .forEach(
             (table, use) -> {
-              for (KeyRange old :
-                  use.scanned().stream().map(EntryRead::range).distinct().toList()) {
+              for (KeyRange old : rangesOf(use)) {
                 KeyRange range = PortableRanges.renumbered(old, newIds);
+                if (!use.looked().containsKey(digest(imported, table.root(), range, oldIds))) {
+                  edit.markUnverified();
+                }
                 for (IndexId stripe : PortableRanges.stripesOf(imported, table.root(), range)) {
                   add(edit, stripe, scan(imported, stripe, PortableRanges.keysOf(range)), use);
                 }
