@@ -1,6 +1,7 @@
 package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.RestoreSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,7 +41,7 @@ public record Original(
   private static final int MAX_EPOCHS = 16;
 
   private static final String RAN_AT = ", which ran at ";
-  private static final String EARLIER = "; that was restored from ";
+  private static final String EARLIER = RestoreSource.EARLIER;
 
   /** A database keeps only a brief source, so past this length the earliest are left out. */
   private static final int MAX_CHARS = 1 << 15;

@@ -13,20 +13,24 @@ import java.util.stream.Stream;
  * @param run a random number of the run that is under way or was killed, or 0
  * @param replaced the databases that it takes the place of. Its nodes have a revoked client erase a
  *     cache of any database that the source names, and so of these
+ * @param gone those of which this run has named nodes as out of reach, and the operator has
+ *     declared them gone. Its nodes retire these, and no others
  * @param unreached the addresses that did not answer, which its nodes go on calling
  */
-public record PromotionNotes(long run, List<Long> replaced, List<String> unreached) {
+public record PromotionNotes(
+    long run, List<Long> replaced, List<Long> gone, List<String> unreached) {
   static final Pattern NOTE =
-      Pattern.compile(" \\[(promotion|replaces database|unreached) (\\S+)]");
+      Pattern.compile(" \\[(promotion|replaces database|gone|unreached) (\\S+)]");
 
   public PromotionNotes(long run, List<Long> replaced) {
-    this(run, replaced, List.of());
+    this(run, replaced, List.of(), List.of());
   }
 
   static PromotionNotes in(String text) {
     return new PromotionNotes(
         numbers("promotion", text).findFirst().orElse(0L),
         numbers("replaces database", text).toList(),
+        numbers("gone", text).toList(),
         values("unreached", text).toList());
   }
 
@@ -42,12 +46,16 @@ public record PromotionNotes(long run, List<Long> replaced, List<String> unreach
   }
 
   public PromotionNotes withRun(long other) {
-    return new PromotionNotes(other, replaced, unreached);
+    return new PromotionNotes(other, replaced, gone, unreached);
   }
 
-  public PromotionNotes replacing(Collection<Long> more, List<String> nowUnreached) {
+  public PromotionNotes replacing(
+      Collection<Long> more, List<Long> nowGone, List<String> nowUnreached) {
     return new PromotionNotes(
-        run, Stream.concat(replaced.stream(), more.stream()).distinct().toList(), nowUnreached);
+        run,
+        Stream.concat(replaced.stream(), more.stream()).distinct().toList(),
+        nowGone,
+        nowUnreached);
   }
 
   String text() {
@@ -55,6 +63,7 @@ public record PromotionNotes(long run, List<Long> replaced, List<String> unreach
         + replaced.stream()
             .map(" [replaces database %016x]"::formatted)
             .collect(Collectors.joining())
+        + gone.stream().map(" [gone %016x]"::formatted).collect(Collectors.joining())
         + unreached.stream().map(" [unreached %s]"::formatted).collect(Collectors.joining());
   }
 }

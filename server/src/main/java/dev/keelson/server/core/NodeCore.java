@@ -377,7 +377,7 @@ public final class NodeCore implements NodeLogic {
     }
     return new Predecessors(
         ledger.identity(),
-        RestoreSource.databasesIn(ledger.source()),
+        RestoreSource.declaredGoneIn(ledger.source()),
         RestoreSource.addressesIn(ledger.source()),
         ledger.topology().nodes().stream().map(Topology.Node::address).toList());
   }

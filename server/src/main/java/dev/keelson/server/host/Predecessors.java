@@ -3,7 +3,8 @@ package dev.keelson.server.host;
 import java.util.List;
 
 /**
- * The databases that a promoted restore has replaced, and that must not run beside it.
+ * The databases that the operator declared gone to promote a restore, and that must not run beside
+ * it.
  *
  * @param successor the promoted one
  * @param addresses where their nodes may run

@@ -9,7 +9,11 @@ import java.util.stream.Stream;
  * What nodes read from a {@link Ledger#source}, which {@code restore} and {@code promote} write.
  */
 public final class RestoreSource {
+  /** What follows this is the source of the database that was backed up. */
+  public static final String EARLIER = "; that was restored from ";
+
   private static final Pattern DATABASE = Pattern.compile("database (\\p{XDigit}{16})");
+  private static final Pattern GONE = Pattern.compile(" \\[gone (\\p{XDigit}{16})]");
   private static final Pattern ADDRESSES =
       Pattern.compile("(?<=, which ran at )[^;]+|(?<= \\[unreached )\\S+(?=])");
 
@@ -17,8 +21,16 @@ public final class RestoreSource {
 
   /** The databases that the restored one came from, or has replaced. */
   public static List<Long> databasesIn(String source) {
-    return DATABASE
-        .matcher(source)
+    return identities(DATABASE, source);
+  }
+
+  /** Those that the operator declared gone at this database's own promotion. */
+  public static List<Long> declaredGoneIn(String source) {
+    return identities(GONE, source.split(EARLIER, 2)[0]);
+  }
+
+  private static List<Long> identities(Pattern note, String source) {
+    return note.matcher(source)
         .results()
         .map(found -> HexFormat.fromHexDigitsToLong(found.group(1)))
         .toList();

@@ -6,9 +6,9 @@ import dev.keelson.server.host.Predecessors;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
+import java.io.EOFException;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.NoRouteToHostException;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Retires the nodes that come back after a promotion has taken them to be gone. They know nothing
  * of the promoted database, so it keeps calling their addresses. Whatever else answers there is
- * left alone: a node must have a certificate of this authority, and a replaced database's identity.
+ * left alone: a node must have a certificate of this authority, and the identity of a database that
+ * was declared gone.
  */
 final class PredecessorWatch {
   /** How long a restarted node leaves for such a call, before it stands for election. */
@@ -97,13 +98,15 @@ final class PredecessorWatch {
           address,
           node.commitNumber());
       return false;
-    } catch (ConnectException
-        | NoRouteToHostException
+    } catch (SocketException
+        | EOFException
         | SocketTimeoutException
         | UnknownHostException nobody) {
       return false;
     } catch (IOException other) {
-      return true;
+      // A forwarder with nobody behind it hangs up during the handshake.
+      return !(other.getCause() instanceof EOFException
+          || other.getCause() instanceof SocketException);
     }
   }
 }

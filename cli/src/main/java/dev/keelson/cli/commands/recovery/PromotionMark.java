@@ -7,6 +7,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Shows in a rehearsal's ledger that one run of {@code promote} is at work on it. A run places its
@@ -16,8 +17,8 @@ import java.util.List;
  * <p>A rehearsal whose cluster version is before 0.6 takes no mark.
  */
 final class PromotionMark implements AutoCloseable {
-  /** A source has room for this many. */
-  private static final int MAX_ADDRESSES = 50;
+  /** A source has room for this many addresses, and as many databases. */
+  private static final int MAX_UNREACHED = 50;
 
   private final AdminClient rehearsal;
   private final boolean takesNotes;
@@ -57,8 +58,13 @@ final class PromotionMark implements AutoCloseable {
   }
 
   /** Call it before the first node is retired. */
-  void noteReplaced(Collection<Long> databases, List<String> unreached) {
-    write(notes().replacing(databases, unreached.stream().limit(MAX_ADDRESSES).toList()));
+  void noteReplaced(Collection<Long> databases, Stream<Long> gone, List<String> unreached) {
+    write(
+        notes()
+            .replacing(
+                databases,
+                gone.distinct().limit(MAX_UNREACHED).toList(),
+                unreached.stream().limit(MAX_UNREACHED).toList()));
   }
 
   void promote(long commitNumber, boolean sameBaselines) {

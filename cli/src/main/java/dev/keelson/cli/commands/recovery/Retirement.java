@@ -80,6 +80,7 @@ final class Retirement {
     try (AdminClient brief = AdminClient.connect(cluster.withTimeout(StatusPoll.PATIENCE));
         AdminClient patient = AdminClient.connect(cluster)) {
       Rivals rivals;
+      Siblings siblings;
       try {
         do {
           rivals =
@@ -94,15 +95,17 @@ final class Retirement {
                 .filter(Retirement::canBeSuspended)
                 .forEach(node -> toResume.add(node.address()));
           }
-          check(rivals);
+          siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
+          check(rivals, siblings);
           checkWord(rivals);
         } while (suspendAny(rivals, patient));
         shutOut(rivals, folder);
-        Siblings siblings = new Siblings(rivals, folder.issuersOf(cluster.credentials()));
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
         mark.noteReplaced(
-            Stream.concat(running, siblings.databases()).toList(), rivals.unreachedBeyondBackup());
+            Stream.concat(running, siblings.databases()).toList(),
+            Stream.concat(rivals.databasesOfMissing(), siblings.unreached().stream()),
+            rivals.unreachedBeyondBackup());
         retireAll(rivals, patient);
       } finally {
         if (!toResume.isEmpty() && mark.isOvertaken()) {
@@ -112,11 +115,14 @@ final class Retirement {
         }
       }
       rivals.reached().forEach(node -> awaitStop(node.address(), brief));
+      siblings
+          .unreached()
+          .forEach(database -> out.printf("Gone, by your word: database %016x.%n", database));
       report(rivals);
     }
   }
 
-  private void check(Rivals rivals) {
+  private void check(Rivals rivals, Siblings siblings) {
     List<String> ahead = rivals.ahead();
     // What the rehearsal has dropped is among the changes that the operator keeps.
     List<String> baselines =
@@ -163,6 +169,20 @@ final class Retirement {
       objections.add(
           "These nodes of the original cannot be retired: %s. If they came back out of the restored cluster's reach, two databases would take commits. Start them, or make sure that they never run again and give --unreached-are-gone."
               .formatted(String.join("; ", missing)));
+    }
+    if (!siblings.unreached().isEmpty()
+        && !(declared.unreachedAreGone && declared.abandonLaterCommits)) {
+      List<String> silent = rivals.unreachedBeyondBackup();
+      objections.add(
+          ("The folder notes other promoted restores of the original, which were not reached and may be in use: %s.%s"
+                  + " Run the command where it reaches them, or give --unreached-are-gone and --abandon-later-commits to give up their commits and stop them for good.")
+              .formatted(
+                  String.join(
+                      ", ",
+                      siblings.unreached().stream().map("database %016x"::formatted).toList()),
+                  silent.isEmpty()
+                      ? ""
+                      : " Nothing answered at " + String.join(", ", silent) + "."));
     }
     if (!objections.isEmpty()) {
       throw new CommandException(REFUSED + String.join(" ", objections));

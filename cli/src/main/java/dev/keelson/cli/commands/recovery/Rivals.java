@@ -8,6 +8,7 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +44,8 @@ final class Rivals {
    * @param runs whether a node is there all the same, which may be a rival
    */
   private record Unreached(String address, String reason, boolean runs) implements Finding {}
+
+  private record Missing(long database, String inWords) {}
 
   private final AdminClient admin;
   private final ClientOptions cluster;
@@ -309,22 +312,55 @@ final class Rivals {
     return originalsOf(node).mapToLong(Original::commitNumber).max().orElse(-1);
   }
 
-  /** The nodes that were not reached, in words. A database's own nodes know its members best. */
+  /**
+   * Whether a node of this database was reached, or one of a live database that has replaced it.
+   */
+  boolean accountsFor(long database) {
+    return rivals.stream()
+        .map(Reached::log)
+        .anyMatch(
+            log ->
+                log.identity() == database
+                    || (!log.rehearsal()
+                        && RestoreSource.databasesIn(log.source()).contains(database)));
+  }
+
+  /** The nodes that were not reached, in words. */
   Set<String> missing() {
-    Set<String> missing = new LinkedHashSet<>();
+    return findMissing().stream()
+        .map(Missing::inWords)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** The databases that those belong to. */
+  Stream<Long> databasesOfMissing() {
+    return findMissing().stream().map(Missing::database);
+  }
+
+  /** A database's own nodes know its members best. */
+  private List<Missing> findMissing() {
+    List<Missing> missing = new ArrayList<>();
     for (Reached rival : rivals) {
       rival.log().members().stream()
           .filter(member -> !hasRival(rival.log().identity(), member.node()))
-          .forEach(member -> missing.add(describeMissing(member.address())));
+          .forEach(
+              member ->
+                  missing.add(
+                      new Missing(rival.log().identity(), describeMissing(member.address()))));
     }
     for (Original original : originals) {
       List<Reached> reached = rivalsOf(original.database()).toList();
       if (reached.isEmpty() && original.addresses().isEmpty()) {
         missing.add(
-            "those of database %016x, which the backup does not name"
-                .formatted(original.database()));
+            new Missing(
+                original.database(),
+                "those of database %016x, which the backup does not name"
+                    .formatted(original.database())));
       } else if (reached.isEmpty()) {
-        original.addresses().forEach(address -> missing.add(describeMissing(address)));
+        original
+            .addresses()
+            .forEach(
+                address -> missing.add(new Missing(original.database(), describeMissing(address))));
       } else if (reached.stream().anyMatch(node -> !node.log().rehearsal())) {
         break; // Its own promotion has dealt with the earlier ones.
       }

@@ -17,10 +17,12 @@ final class Siblings {
   /** A source has room for the identities of this many. */
   private static final int MAX_NAMED = 500;
 
+  private final Rivals rivals;
   private final List<ClusterFolder> folders;
   private final List<PromotedRestore> all = new ArrayList<>();
 
   Siblings(Rivals rivals, List<ClusterFolder> folders) throws IOException {
+    this.rivals = rivals;
     this.folders = folders;
     for (ClusterFolder folder : folders) {
       all.addAll(folder.promotions());
@@ -32,6 +34,11 @@ final class Siblings {
   /** The identities of the latest. */
   Stream<Long> databases() {
     return all.reversed().stream().map(PromotedRestore::database).distinct().limit(MAX_NAMED);
+  }
+
+  /** Those that only a folder tells of. Any may be in use, with commits of its own. */
+  List<Long> unreached() {
+    return databases().filter(database -> !rivals.accountsFor(database)).toList();
   }
 
   /** Moves the rehearsal's new ids past theirs, and notes it in the folders as the next of them. */
