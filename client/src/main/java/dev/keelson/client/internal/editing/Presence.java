@@ -30,7 +30,7 @@ final class Presence {
       return fetcher.readIndex(cache, deadline);
     }
     session.checkNotClosed();
-    wasOffline &= !session.isOpen();
+    wasOffline &= !session.hearsGateway();
     while (!wasOffline) {
       long leftNanos = deadline.endNanos() - session.platform.nanoTime();
       boolean isLast = leftNanos <= PATIENCE_NANOS;
@@ -38,10 +38,10 @@ final class Presence {
         return fetcher.readIndex(
             cache, isLast ? deadline : new Deadline(session.platform, PATIENCE_NANOS));
       } catch (UnavailableException | OverloadedException e) {
-        if (Thread.currentThread().isInterrupted() || (isLast && session.isOpen())) {
+        if (Thread.currentThread().isInterrupted() || (isLast && session.hearsGateway())) {
           throw e;
         }
-        wasOffline = !session.isOpen();
+        wasOffline = !session.hearsGateway();
       } catch (AccessDeniedException e) {
         if (!session.meetsOnlyStrangers()) {
           throw e;

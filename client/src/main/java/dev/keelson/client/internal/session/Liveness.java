@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * or 4.5 s if no call is waiting or answers have been slow.
  *
  * <p>Where answers queue, every limit is a multiple of their delay. Fixed limits would make clients
- * ping, probe and reconnect just when the nodes have no time for it.
+ * ping, probe and reconnect just when the nodes have no time for it. It takes two slow answers in a
+ * row to show a queue, since an outage ends in one too. After a single one, a silent gateway is
+ * still left for another that answers promptly.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
@@ -50,7 +52,12 @@ public final class Liveness {
   private static final int PASSES = 3;
 
   /** How long slow answers have lately taken. Each tick with a prompt one halves it. */
+  private int slowTicks;
+
+  /** The same, of those that followed another slow answer. It is at most {@link #slowTicks}. */
   private int queueTicks;
+
+  private boolean lastAnswerWasSlow;
 
   private boolean heard;
   private boolean heardInLastTick;
@@ -98,16 +105,25 @@ public final class Liveness {
     stalledTicks = 0;
   }
 
-  /** Some node has answered after this long. */
+  /** Some node has answered after this long, which may have been an outage of the network. */
+  void onSilenceEnded(int ticks) {
+    if (ticks >= SLOW_TICKS) {
+      slowTicks = Math.clamp(ticks, slowTicks, MAX_QUEUE_TICKS);
+    }
+  }
+
+  /** Some node has answered after this long, and the answer before was slow. */
   void onAnsweredAfter(int ticks) {
+    onSilenceEnded(ticks);
     if (ticks >= SLOW_TICKS) {
       queueTicks = Math.clamp(ticks, queueTicks, MAX_QUEUE_TICKS);
     }
   }
 
   void onReply(Reply reply) {
-    queueTicks = heard ? queueTicks : queueTicks / 2;
-    onAnsweredAfter(silentTicks);
+    if (!heard) {
+      noteDelay();
+    }
     if (connecting) {
       silentTicks = 0; // The time to connect is no silence of the gateway's.
     } else if (silentTicks >= longestSilence) {
@@ -127,6 +143,17 @@ public final class Liveness {
       stalledTicks = 0;
       ticksSinceQuorum = 0;
     }
+  }
+
+  private void noteDelay() {
+    slowTicks /= 2;
+    queueTicks /= 2;
+    if (lastAnswerWasSlow) {
+      onAnsweredAfter(silentTicks);
+    } else {
+      onSilenceEnded(silentTicks);
+    }
+    lastAnswerWasSlow = silentTicks >= SLOW_TICKS;
   }
 
   /** Whether a gateway that gives this reply reaches the sequencer. */
@@ -160,8 +187,9 @@ public final class Liveness {
     }
 
     // With no other node to turn to, leaving only helps a call that waits on a dead network.
-    int openTicks = SILENT_TICKS * (workDue && queueTicks == 0 ? 1 : MAX_PATIENCE);
-    if (silentTicks >= Math.max(silenceLimit(), connecting ? CONNECTING_TICKS : openTicks)) {
+    int openTicks = SILENT_TICKS * (workDue && slowTicks == 0 ? 1 : MAX_PATIENCE);
+    int limit = Math.max(silenceLimit(), PASSES * slowTicks);
+    if (silentTicks >= Math.max(limit, connecting ? CONNECTING_TICKS : openTicks)) {
       return FELL_SILENT;
     }
     return isStalled() ? "it cannot reach a quorum" : null;
@@ -170,6 +198,11 @@ public final class Liveness {
   /** Whether the connection is new, and was silent for the whole of the last tick. */
   boolean isConnectingInSilence() {
     return connecting && !heard && silentTicks > 0 && !heardInLastTick;
+  }
+
+  /** Whether an answer has been due for 0.75 s, however long the client will stay. */
+  boolean isSilent() {
+    return !heard && silentTicks >= SILENT_TICKS;
   }
 
   /** Whether it is time to connect to another gateway, in case this one stays silent. */
@@ -184,7 +217,7 @@ public final class Liveness {
 
   /** Whether a heartbeat should find out if the gateway is still there. */
   boolean wantsPing() {
-    return silentTicks == PING_TICKS + queueTicks / 2; // The whole would sustain itself.
+    return silentTicks == PING_TICKS + assumedQueueTicks() / 2; // The whole would sustain itself.
   }
 
   /**
@@ -193,12 +226,12 @@ public final class Liveness {
    * @param relying whether the client relies on that even while it asks for nothing
    */
   boolean wantsProbe(boolean relying) {
-    return stalledTicks >= PROBE_TICKS + PASSES * queueTicks
+    return stalledTicks >= PROBE_TICKS + PASSES * slowTicks
         || (relying && ticksSinceQuorum >= IDLE_PROBE_TICKS);
   }
 
   private boolean isStalled() {
-    return stalledTicks > STALLED_TICKS * factor() + 2 * PASSES * queueTicks;
+    return stalledTicks > STALLED_TICKS * factor() + 2 * PASSES * slowTicks;
   }
 
   private int silenceLimit() {
@@ -206,7 +239,12 @@ public final class Liveness {
         factor() > 1
             ? SILENT_TICKS * factor()
             : Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 2, SILENT_TICKS);
-    return Math.max(usual, PASSES * queueTicks);
+    return Math.max(usual, PASSES * (connecting ? slowTicks : assumedQueueTicks()));
+  }
+
+  /** A single slow answer counts as the shortest queue, however long it took. */
+  private int assumedQueueTicks() {
+    return Math.max(queueTicks, Math.min(slowTicks, SLOW_TICKS));
   }
 
   private int factor() {

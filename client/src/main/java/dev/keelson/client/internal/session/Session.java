@@ -312,6 +312,13 @@ public final class Session {
     return current != null && current.open;
   }
 
+  /** Whether a session is open and its gateway has not fallen silent. */
+  public boolean hearsGateway() {
+    try (var held = lock()) {
+      return isOpen() && !liveness.isSilent();
+    }
+  }
+
   /** Whether the session reads through a site node. Needs no lock. */
   public boolean hasSite() {
     return connection instanceof Connection current

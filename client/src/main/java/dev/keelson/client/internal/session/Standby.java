@@ -153,10 +153,13 @@ final class Standby implements Platform.Listener {
   private void onAnswered() {
     silentTicks = 0;
     int ticks = (int) ((session.platform.nanoTime() - pingNanos) / Liveness.TICK_NANOS);
-    session.liveness.onAnsweredAfter(ticks);
     slow = ticks >= Liveness.SLOW_TICKS;
-    if (slow && pings == 1 && motive == Motive.NO_ANSWER) {
+    if (pings > 1) {
+      session.liveness.onAnsweredAfter(ticks);
+    } else if (slow && (motive == Motive.NO_ANSWER || motive == Motive.SILENCE)) {
+      session.liveness.onSilenceEnded(ticks);
       ping(); // The first may have waited for the handshake, or for the network to return.
+      return;
     }
     if (motive == Motive.SILENCE) {
       session.platform.schedule(HEAD_START_NANOS, () -> noteUnlessAdopted(() -> answered = true));

@@ -1,0 +1,101 @@
+package dev.keelson.simulation;
+
+import static dev.keelson.simulation.world.World.MILLIS;
+import static dev.keelson.simulation.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
+import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.simulation.Scene.User;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Machine;
+import dev.keelson.simulation.world.Network.Cut;
+import dev.keelson.simulation.world.Tap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client does not take a stall of its network for a queue. All times are simulated. */
+final class AfterANetworkStallTest {
+  private final Scene scene = new Scene();
+  private final User laptop = scene.connect(scene.leader(), Duration.ofSeconds(7));
+  private final long counter = laptop.create(1)[0];
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 5000, 6500})
+  void aFrozenGatewayIsLeft(int stallMillis) {
+    stall(stallMillis);
+    incrementAndFindGateway().program().freeze();
+
+    assertThat(microsFor(() -> laptop.increment(counter))).isLessThan(3 * SECONDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 5000, 6500})
+  void aGatewayThatIsCutOffIsLeft(int stallMillis) {
+    stall(stallMillis);
+    Machine gateway = incrementAndFindGateway();
+    scene.cluster.machines().stream()
+        .filter(other -> !other.equals(gateway))
+        .forEach(other -> scene.cut(gateway, other));
+
+    laptop.increment(counter);
+
+    assertThat(laptop.read(counter)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 2000, 6500})
+  void onlyTheFirstEditOfTheNextOutageWaitsAndForThreeSeconds(int stallMillis) {
+    EditingSession session = laptop.call(Database::edit);
+    long part = laptop.create(1)[0];
+    Runnable edit = () -> laptop.call(_ -> session.write("edit", tx -> tx.put(part, tx.get(part))));
+    edit.run();
+    stall(stallMillis);
+    unplug();
+
+    assertThat(microsFor(edit)).isBetween(2500 * MILLIS, 3500 * MILLIS);
+    assertThat(microsFor(edit)).isLessThan(100 * MILLIS);
+  }
+
+  private void stall(int millis) {
+    unplug();
+    var update = laptop.startIncrement(counter);
+    scene.world.run(millis * MILLIS);
+    scene.cluster.network().mendAll();
+    var _ = update.get();
+  }
+
+  private void unplug() {
+    for (Machine node : scene.cluster.machines()) {
+      scene.cluster.network().cut(laptop.workstation.site(), node.id(), Cut.STALLS);
+      scene.cluster.network().cut(node.id(), laptop.workstation.site(), Cut.STALLS);
+    }
+  }
+
+  private Machine incrementAndFindGateway() {
+    List<Machine> gateways = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onAnswer(Connection connection, Request request, Answer answer) {
+            if (answer.reply() instanceof Reply.Committed) {
+              gateways.add(connection.gateway());
+            }
+          }
+        });
+    laptop.increment(counter);
+    return gateways.getLast();
+  }
+
+  private long microsFor(Runnable call) {
+    long startMicros = scene.world.nowMicros();
+    call.run();
+    return scene.world.nowMicros() - startMicros;
+  }
+}
