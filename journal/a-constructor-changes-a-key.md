@@ -6,7 +6,7 @@
 
 **Fixed** where that program itself enters bytes that it did not write. It reads them through the record and compares the keys (`ObjectCodec.asRead`).
 - `Table.add` stores the constructor's result, as a `put` would. An object that it reads only in part stays as it is.
-- `addIndex` refuses to build over such a member, and names it. A build does not rewrite members, which may be locked or in somebody's session.
+- `addIndex` refuses to build over such a member, and names it. A build does not rewrite members, which may be locked or in somebody's session. That includes a constructor that supplies a new field's default, where 0.5.0 built an index that missed the old members. The message gives the `put` to make.
 
 **Why the rest is open.** It is a write by a program without the constructor, to a table that has the index. This is an argument on paper.
 

@@ -1,15 +1,16 @@
-# A table took a record of another type (partly open)
+# A table takes a record of another type (open)
 
 **How it showed:** It was among the known issues. A program declared the root of a table of cables as one of trays, and added a tray. Other programs then threw on reading that member.
 
-**Cause:** Only the handle had a type. The stored definition had none.
+**Cause:** Only the handle has a type. The stored definition has none.
 
-**Fix:** A definition of format 2 lists the stored names of the records that Java created it for. `create` and `add` refuse a handle whose type has none of them. One shared name is enough, so a later program may add subtypes, or widen a record to a sealed interface.
+**Tried and undone:** The definition listed the records that Java created it for, and `create` and `add` refused a handle whose type had none of them.
+An independent model tester created a table for copper cables, added fibres with a later program, and dropped copper from a third. That one could add nothing, for good. Release 0.5.0 allows it, and it is a right program, so the fix was worse than the bug.
 
-**Turned down:** Comparing with an existing member, which would serve old tables too. It may be of a subtype that this program lacks, or be the stray one, and reading it adds conflicts. Letting the first writer set the names would let a mistaken one lock out the rest.
+**Turned down:**
+- Letting the list grow with each program that adds a member. The program that knows both subtypes may never add one: it may only `put` fibres over copper, or use the bridge or release 0.5.0. The library then sees the same calls from the third program as from the mistaken one.
+- Comparing with an existing member. It may be of a subtype that this program lacks, or be the stray one, and reading it adds conflicts.
 
-**Left:** Tables that were created in format 1 or through the bridge have no names. Nor are the bridge's writes checked: a request names one record, which may be a new subtype.
+What would work is a feature: a stored name for the sealed interface, which programs declare and keep.
 
-**Cost:** `create` and `add` read the definition, which their commit did anyway. An offline edit that has not cached it is not checked. A handle for only a new subtype is refused: declare it with the sealed interface.
-
-**Tests:** `TableMembersTest.aRootOfAnotherTypeAddsNoMember`, `aCopyWithOtherIndexesTakesNoOtherTypeEither` and `aLaterProgramAddsMembersOfANewSubtype`. `aTableOfFormat1TakesNoOtherType` is expected to fail.
+**Tests:** `TableMembersTest.aProgramThatHasDroppedTheFirstSubtypeAddsMembers`. `aRootOfAnotherTypeAddsNoMember` is expected to fail.

@@ -315,7 +315,6 @@ class DataCommandsTest {
                 table,
                 new TableDefinition(
                         ready.format(),
-                        ready.records(),
                         List.of(ready.indexes().getFirst(), building),
                         ready.users())
                     .encode());

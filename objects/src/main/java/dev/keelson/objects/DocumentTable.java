@@ -160,7 +160,7 @@ public final class DocumentTable {
   public static long create(ObjectTransaction tx, List<Declaration> indexes) {
     List<IndexSpec> specs = indexes.stream().map(Declaration::spec).toList();
     try (var held = tx.guard.lock()) {
-      return TableDefinition.create(tx.view(), List.of(), specs);
+      return TableDefinition.create(tx.view(), specs);
     }
   }
 

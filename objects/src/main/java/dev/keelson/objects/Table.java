@@ -13,7 +13,6 @@ import dev.keelson.objects.internal.cbor.Loss;
 import dev.keelson.objects.internal.cbor.WrongType;
 import dev.keelson.objects.internal.codec.Marks;
 import dev.keelson.objects.internal.codec.ObjectCodec;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,19 +67,13 @@ public final class Table<T> implements Handle {
     return members;
   }
 
-  /**
-   * Stores a record as a new member.
-   *
-   * @throws WrongTypeException if {@code T} has none of the records that the table was created for
-   */
+  /** Stores a record as a new member. */
   public Ref<T> create(ObjectTransaction tx, T value) {
-    definitionToJoin(tx);
     return tx.create(members, Marks.with(members.encode(value), id), tx.view()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
   public Ref<T> create(ObjectTransaction tx, T value, Handle near) {
-    definitionToJoin(tx);
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
@@ -95,7 +88,7 @@ public final class Table<T> implements Handle {
    */
   public void add(ObjectTransaction tx, Ref<T> object) {
     try (var held = tx.guard.lock()) {
-      List<IndexSpec> indexes = definitionToJoin(tx).map(TableDefinition::ready).orElse(List.of());
+      List<IndexSpec> indexes = readyIndexes(tx);
       byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
       if (Membership.tableOf(stored) == 0) {
@@ -116,24 +109,13 @@ public final class Table<T> implements Handle {
     }
   }
 
-  /**
-   * Refuses a table that was created for unrelated records. Empty in an offline edit that lacks the
-   * definition.
-   */
-  private Optional<TableDefinition> definitionToJoin(ObjectTransaction tx) {
-    try (var held = tx.guard.lock()) {
-      TableDefinition table = TableReader.of(tx.view()).definitionFor(id, IndexSpec.MEMBERS);
-      if (!table.records().isEmpty()
-          && Collections.disjoint(table.records(), members.storedNames())) {
-        throw new WrongTypeException(
-            "%s was created for %s, and takes no %s. Check the type in its Root or field"
-                .formatted(
-                    this, String.join(" or ", table.records()), members.type().getSimpleName()));
-      }
-      return Optional.of(table);
+  /** None in an offline edit that lacks the definition. */
+  private List<IndexSpec> readyIndexes(ObjectTransaction tx) {
+    try {
+      return TableReader.of(tx.view()).definitionFor(id, IndexSpec.MEMBERS).ready();
     } catch (UnavailableException notCached) {
       if (tx.view() instanceof Draft edit && edit.isOffline()) {
-        return Optional.empty();
+        return List.of();
       }
       throw notCached;
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -266,6 +267,27 @@ class TableKeysTest {
     assertThat(found(view -> drawings.where(view, byNumber, "D-1"))).containsExactly(loose);
     assertThatThrownBy(() -> store(drawings, new CapitalDrawing("D-1")))
         .isInstanceOf(DuplicateKeyException.class);
+  }
+
+  @Test
+  void anIndexOverAConstructorsDefaultIsBuiltAsTheRefusalAdvises() {
+    record Plate(String tag) {}
+    @StoredAs("Plate")
+    record GradedPlate(String tag, @MayBeAbsent @Nullable String grade) {
+      GradedPlate {
+        grade = grade == null ? "A" : grade;
+      }
+    }
+    var byGrade = KeyIndex.of(GradedPlate.class, "grade", String.class);
+    Table<GradedPlate> plates = db.update(tx -> tx.createTable(GradedPlate.class));
+    store(plates, new Plate("p"));
+    store(plates, new GradedPlate("q", "B"));
+    assertThatThrownBy(() -> db.addIndex(plates, byGrade))
+        .hasMessageContaining("tx.put(member, tx.get(member))");
+
+    db.write(tx -> plates.all(tx).forEach(member -> tx.put(member, tx.get(member))));
+    db.addIndex(plates, byGrade);
+    assertThat(found(view -> plates.where(view, byGrade, "A"))).hasSize(1);
   }
 
   @Test

@@ -191,33 +191,13 @@ class TableMembersTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It looks like a program that has only later subtypes",
+      withExceptions = AssertionError.class)
   void aRootOfAnotherTypeAddsNoMember() {
     db.write(tx -> tx.setRoot(CURRENT, cables));
     var mistaken = Root.ofTable(CURRENT.name(), Tray.class);
     assertThatThrownBy(() -> db.write(tx -> tx.root(mistaken).create(tx, new Tray(riser))))
-        .isInstanceOf(WrongTypeException.class);
-  }
-
-  @Test
-  void aCopyWithOtherIndexesTakesNoOtherTypeEither() {
-    db.copy(cables, CURRENT, Shared.of());
-    db.dropIndex(db.read(view -> view.root(CURRENT)), DECK);
-    Table<Tray> mistaken = db.read(view -> view.root(Root.ofTable(CURRENT.name(), Tray.class)));
-    Tray tray = new Tray(riser);
-    assertThatThrownBy(() -> db.write(tx -> mistaken.add(tx, tx.create(tray))))
-        .isInstanceOf(WrongTypeException.class);
-    assertThatThrownBy(() -> db.edit().write("add", tx -> mistaken.create(tx, tray, riser)))
-        .isInstanceOf(WrongTypeException.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Format 1 does not name the records",
-      withExceptions = AssertionError.class)
-  void aTableOfFormat1TakesNoOtherType() {
-    TableFormatTest.rewriteInFormat1(db, cables.id());
-    Table<Tray> mistaken = Root.ofTable("any", Tray.class).handle(cables.id());
-    assertThatThrownBy(() -> db.write(tx -> mistaken.create(tx, new Tray(riser))))
         .isInstanceOf(WrongTypeException.class);
   }
 
@@ -234,6 +214,16 @@ class TableMembersTest {
     db.write(tx -> lines.create(tx, new Fibre()));
     assertThat(db.<List<Line>>read(view -> lines.all(view).map(view::get).toList()))
         .containsExactlyInAnyOrder(new Copper(RISER.decks), new Fibre());
+  }
+
+  @Test
+  void aProgramThatHasDroppedTheFirstSubtypeAddsMembers() {
+    Table<Fibre> fibres = Root.ofTable("any", Fibre.class).handle(cables.id());
+    db.write(tx -> fibres.create(tx, new Fibre()));
+    db.write(tx -> fibres.add(tx, tx.create(new Fibre())));
+    Table<Line> lines = Root.ofTable("any", Line.class).handle(cables.id());
+    assertThat(db.<List<Line>>read(view -> lines.all(view).map(view::get).toList()))
+        .containsExactlyInAnyOrder(new Copper(RISER.decks), new Fibre(), new Fibre());
   }
 
   record Area(double x0, double y0, double x1, double y1) {}

@@ -212,10 +212,7 @@ public final class IndexBuilder {
   private static List<StoredIndex> attach(Transaction tx, long table) {
     Upkeep.bypass(tx);
     if (TableDefinition.find(tx, table) instanceof TableDefinition loaded && loaded.isDetached()) {
-      tx.put(
-          table,
-          TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.records(), loaded.ready())
-              .encode());
+      tx.put(table, TableDefinition.withEmptyTrees(tx, loaded.format(), loaded.ready()).encode());
       Upkeep.noteTable(tx);
     }
     return TableDefinition.read(tx, table).maintained();
@@ -300,8 +297,9 @@ public final class IndexBuilder {
   private static void checkReadsAsStored(IndexSpec spec, long member, byte[] stored, byte[] read) {
     if (!spec.hasSameKeysIn(stored, read)) {
       throw new IllegalArgumentException(
-          ("Object %d does not fit the %s: its record's constructor changes the stored key. Read and"
-                  + " put each member, which stores the constructor's result, and call addIndex again.")
+          ("Object %d does not fit the %s: its record's constructor changes the stored key, or supplies"
+                  + " an absent one. Store that with tx.put(member, tx.get(member)) for each member, and call"
+                  + " addIndex again.")
               .formatted(member, spec));
     }
   }

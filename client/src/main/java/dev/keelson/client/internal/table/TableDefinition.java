@@ -16,13 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The object that a table's id names. Every commit that writes a member reads it.
  *
- * @param records the stored names of the records that it was created for, or none if those are not
- *     known. A later program may have more
  * @param users the object that lists the tables with declared references to its members, or 0 if
  *     the definition is {@linkplain #detached detached}
  */
-public record TableDefinition(
-    TableFormat format, List<String> records, List<StoredIndex> indexes, long users) {
+public record TableDefinition(TableFormat format, List<StoredIndex> indexes, long users) {
   /** Writers maintain an index unless it is being dropped. Queries use it only when it is ready. */
   public enum State {
     /**
@@ -80,21 +77,18 @@ public record TableDefinition(
   }
 
   /** Creates an empty table, and returns its id. */
-  public static long create(Transaction tx, List<String> records, List<IndexSpec> specs) {
+  public static long create(Transaction tx, List<IndexSpec> specs) {
     TableDefinition table =
         withEmptyTrees(
             tx,
             TableFormat.ofNewTable(tx),
-            records,
             Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
     return tx.create(table.encode(), table.users);
   }
 
-  static TableDefinition withEmptyTrees(
-      Transaction tx, TableFormat format, List<String> records, List<IndexSpec> specs) {
+  static TableDefinition withEmptyTrees(Transaction tx, TableFormat format, List<IndexSpec> specs) {
     return new TableDefinition(
         format,
-        records,
         specs.stream()
             .map(spec -> spec.storedIn(format))
             .distinct()
@@ -119,7 +113,6 @@ public record TableDefinition(
   public TableDefinition detached() {
     return new TableDefinition(
         format,
-        records,
         ready().stream().map(spec -> new StoredIndex(spec, State.READY, List.of())).toList(),
         0);
   }
@@ -177,16 +170,16 @@ public record TableDefinition(
   }
 
   TableDefinition in(TableFormat other) {
-    return new TableDefinition(other, records, indexes, users);
+    return new TableDefinition(other, indexes, users);
   }
 
   TableDefinition with(StoredIndex index) {
     return new TableDefinition(
-        format, records, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
+        format, Stream.concat(indexes.stream(), Stream.of(index)).toList(), users);
   }
 
   TableDefinition without(StoredIndex index) {
     return new TableDefinition(
-        format, records, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
+        format, indexes.stream().filter(other -> !other.isAsFarAs(index)).toList(), users);
   }
 }

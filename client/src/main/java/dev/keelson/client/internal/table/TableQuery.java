@@ -60,7 +60,7 @@ public record TableQuery(long table, IndexSpec spec, Condition condition) {
   public void write(Output out) {
     out.writeVarLong(table);
     var index = new StoredIndex(spec, State.READY, List.of());
-    write(out, new TableDefinition(TableFormat.TYPED, List.of(), List.of(index), 0).encode());
+    write(out, new TableDefinition(TableFormat.TYPED, List.of(index), 0).encode());
     switch (condition) {
       case Prefix prefix -> {
         out.writeByte(PREFIX);

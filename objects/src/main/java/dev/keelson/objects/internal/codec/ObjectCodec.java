@@ -11,7 +11,6 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Loss;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -267,14 +266,6 @@ public final class ObjectCodec<T> implements Decoder<T> {
     } catch (WrongTypeException | IllegalArgumentException unreadable) {
       return stored;
     }
-  }
-
-  /** The stored names of the records that this type can write. */
-  public List<String> storedNames() {
-    return family().members().stream()
-        .filter(record -> !record.isFallback())
-        .map(RecordBinding::name)
-        .toList();
   }
 
   /** Encodes a new object. */

@@ -39,7 +39,6 @@ public final class TableCodec {
     ObjectNode fields = JsonNodeFactory.instance.objectNode();
     if (table.format() != TableFormat.UNTYPED) {
       fields.put("format", table.format().number);
-      table.records().forEach(name -> fields.withArrayProperty("records").add(name));
     }
     ArrayNode indexes = fields.putArray("indexes");
     if (table.needsTypes()) {
@@ -147,10 +146,7 @@ public final class TableCodec {
               ids(index.path("roots"))));
     }
     return new TableDefinition(
-        format,
-        fields.path("records").valueStream().map(JsonNode::asText).toList(),
-        List.copyOf(indexes),
-        fields.has("users") ? id(fields.path("users")) : 0);
+        format, List.copyOf(indexes), fields.has("users") ? id(fields.path("users")) : 0);
   }
 
   /** A library that cannot maintain one of a table's indexes must not write its members. */
