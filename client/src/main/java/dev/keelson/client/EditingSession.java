@@ -265,13 +265,14 @@ public interface EditingSession extends AutoCloseable {
    * <p>An object that keeps its id may still stand for something else, as the second of two hangers
    * does when their frames shift. So the redo throws the same if a later edit holds such an id
    * instead of looking it up, until the user accepts a {@link Clash#HELD_ID} clash. It does not ask
-   * if the object, and all in its edit that refers to it, is unchanged, and it is either the only
-   * one of its type or has moved to another position. To tell who holds an id, the bodies also run
-   * with other ids, and must then make the same changes. So a body that stores the time counts as
+   * if the object is its edit's only one of its type, refers to no such object, and is unchanged,
+   * as is all in its edit that refers to it. To tell who holds an id, the bodies also run with
+   * other ids, and must then make the same changes. So a body that stores the time counts as
    * holding one.
    *
-   * <p>After the redo, a new edit that holds such an id throws the same, until the next {@link
-   * #read} or save. From then on, the id simply names the redone object.
+   * <p>After the redo, a new edit, a merge or the body of a save that holds such an id throws the
+   * same, until a {@link #read} has met the id or the edits are saved. From then on, the id simply
+   * names the redone object.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.

@@ -271,6 +271,9 @@ class EntryClashTest {
     session.write("widen", tx -> tx.modify(copies.getLast(), old -> new Pipe(10 * old.bore)));
     bob.write(tx -> tx.put(bores, new Bores(List.of(12, 13))));
 
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .hasMessageContaining("relies on the id");
+    session.keepMine(session.clashes().getLast());
     session.redo(session.clashes());
     session.save();
     assertThat(copies.stream().map(copy -> bob.read(view -> view.find(copy))))

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.EnumSource.Mode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit may look up a redone object, but relies on its old id only if the user agrees. */
@@ -27,6 +28,10 @@ class HeldIdsTest {
     CHANGE,
     REFER,
     FILE,
+    ADD_TO_SET,
+    REMOVE_FROM_SET,
+    CHANGE_AFTER_ANOTHER_QUERY,
+    TEST_IN_SET,
     CHANGE_IF_FOUND,
     PICK_FROM_ALL
   }
@@ -35,6 +40,7 @@ class HeldIdsTest {
     INDEX,
     TABLE,
     SET,
+    ROOT,
     PLAN
   }
 
@@ -47,27 +53,15 @@ class HeldIdsTest {
   final RefSet<Hanger> set = bob.update(tx -> tx.createSet(Hanger.class));
   final Index<Integer, Hanger> byFrame =
       bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+  final Table<Start> otherTable = bob.update(tx -> tx.createTable(Start.class));
+  final Root<Ref<Hanger>> root = Root.of("last " + start.id(), Hanger.class);
   final ObjectEditingSession session = ann.edit();
 
   @ParameterizedTest
   @EnumSource
   void anyUseOfAHeldIdIsRefused(Use use) {
     Ref<Hanger> at20 = hang(2).getLast();
-    session.write(
-        "use",
-        tx -> {
-          switch (use) {
-            case CHANGE -> strengthen(tx, at20);
-            case REFER -> tx.create(new Plan(List.of(at20)));
-            case FILE -> byFrame.put(tx, -20, at20);
-            case CHANGE_IF_FOUND -> tx.find(at20).ifPresent(_ -> strengthen(tx, at20));
-            case PICK_FROM_ALL ->
-                tx.get(plan)
-                    .hangers
-                    .forEach(
-                        each -> tx.modify(each, old -> new Hanger(old.frame, each.equals(at20))));
-          }
-        });
+    session.write("use", tx -> use(tx, use, at20));
     moveTo(15);
 
     assertThat(refusedClash().edit().label()).isEqualTo("use");
@@ -130,10 +124,10 @@ class HeldIdsTest {
   }
 
   @Test
-  void aNewEditHoldsARedoneIdOnlyAfterADisplay() {
-    Ref<Hanger> second = hang(2).getLast();
-    moveTo(15);
-    session.redo(session.clashes());
+  void aNewEditHoldsARedoneIdOnlyAfterADisplayOfIt() {
+    Ref<Hanger> second = hangAndRedo();
+    session.read(view -> view.get(start));
+    session.offline().get(start);
 
     assertThatThrownBy(() -> session.write("strengthen", tx -> strengthen(tx, second)))
         .isInstanceOf(NoSuchObjectException.class);
@@ -158,10 +152,103 @@ class HeldIdsTest {
     assertThat(refusedClash().id()).isEqualTo(at20.id());
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = Mode.EXCLUDE, names = "PICK_FROM_ALL")
+  void aNewEditThatHoldsARedoneIdIsRefused(Use use) {
+    Ref<Hanger> held = hangAndRedo();
+    assertThatThrownBy(() -> session.write("use", tx -> use(tx, use, held)))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = Mode.EXCLUDE,
+      names = {"PICK_FROM_ALL", "FILE", "TEST_IN_SET"})
+  void aSavesBodyThatHoldsARedoneIdIsRefused(Use use) {
+    Ref<Hanger> held = hangAndRedo();
+    assertThatThrownBy(() -> session.save(tx -> use(tx, use, held)))
+        .isInstanceOf(NoSuchObjectException.class);
+    session.save();
+    assertThat(saved(List.of(held))).containsExactly(new Hanger(25, false));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSavesBodyMayLookARedoneObjectUp(LookUp way) {
+    Ref<Hanger> second = hangAndRedo();
+    session.save(tx -> strengthen(tx, last(tx, way)));
+    assertThat(saved(List.of(second))).containsExactly(new Hanger(25, true));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewEditMayHoldWhatADisplayHasLookedUp(LookUp way) {
+    hangAndRedo();
+    Ref<Hanger> shown = session.read(view -> last(view, way));
+    session.write("strengthen", tx -> strengthen(tx, shown));
+    session.save();
+    assertThat(saved(List.of(shown))).containsExactly(new Hanger(25, true));
+  }
+
+  @Test
+  void aMergeThatHoldsARedoneIdIsRefused() {
+    Ref<Plan> other = bob.update(tx -> tx.create(new Plan(List.of())));
+    Ref<Hanger> held = hangAndRedo();
+    session.write("plan", tx -> tx.put(other, new Plan(tx.get(plan).hangers.subList(0, 1))));
+    bob.write(tx -> tx.put(other, new Plan(List.of(tx.create(new Hanger(0, false))))));
+    Clash clash = session.clashes().getFirst();
+
+    assertThatThrownBy(
+            () -> session.resolve(clash, Plan.class, (_, _, _) -> new Plan(List.of(held))))
+        .isInstanceOf(NoSuchObjectException.class);
+    session.resolve(clash, Plan.class, (_, mine, _) -> mine);
+    assertThat(session.clashes()).isEmpty();
+  }
+
+  @Test
+  void whatRefersToADoubtfulObjectIsDoubtful() {
+    record Bracket(Ref<Hanger> on) {}
+    record Bolt(Ref<Bracket> in) {}
+    hang(2);
+    Ref<Bolt> bolt =
+        session.update(
+            "bolt", tx -> tx.create(new Bolt(tx.create(new Bracket(last(tx, LookUp.PLAN))))));
+    session.write("remove the bolt at 20", tx -> tx.delete(bolt));
+    moveTo(15);
+
+    Clash clash = refusedClash();
+    assertThat(clash.id()).isEqualTo(bolt.id());
+    session.keepMine(clash);
+    assertThat(session.redo()).hasSize(3);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "It looks like an unchanged copy at another position, which a later edit may hold",
+      value = "Its body runs once, and has read the id",
       withExceptions = AssertionError.class)
+  void aNewEditThatPicksFromAllByAHeldIdIsRefused() {
+    aNewEditThatHoldsARedoneIdIsRefused(Use.PICK_FROM_ALL);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It reads a leaf that has the id", withExceptions = AssertionError.class)
+  void aSavesBodyThatFilesAHeldIdBesideItsEntryIsRefused() {
+    aSavesBodyThatHoldsARedoneIdIsRefused(Use.FILE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It equals a reference from the display",
+      withExceptions = AssertionError.class)
+  void aReferenceFromBeforeTheRedoIsRefusedAfterADisplayAndASave() {
+    Ref<Hanger> held = hangAndRedo();
+    session.read(view -> view.get(plan));
+    session.save();
+    assertThatThrownBy(() -> session.write("strengthen", tx -> strengthen(tx, held)))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
   void aNumberThatPassesToASiblingIsNotTakenForTheObject() {
     record Numbered(int number) {}
     Ref<Numbered> second =
@@ -199,15 +286,45 @@ class HeldIdsTest {
           made.forEach(each -> byFrame.put(tx, tx.get(each).frame, each));
           made.forEach(each -> set.add(tx, each));
           tx.put(plan, new Plan(made));
+          tx.setRoot(root, made.getLast());
           return made;
         });
   }
 
-  private Ref<Hanger> last(ObjectTransaction tx, LookUp way) {
+  private void use(ObjectTransaction tx, Use use, Ref<Hanger> held) {
+    switch (use) {
+      case CHANGE -> strengthen(tx, held);
+      case REFER -> tx.create(new Plan(List.of(held)));
+      case FILE -> byFrame.put(tx, -20, held);
+      case ADD_TO_SET -> set.add(tx, held);
+      case REMOVE_FROM_SET -> set.remove(tx, held);
+      case CHANGE_AFTER_ANOTHER_QUERY -> {
+        assertThat(otherTable.all(tx)).isEmpty();
+        strengthen(tx, held);
+      }
+      case TEST_IN_SET -> tx.create(new Hanger(0, set.contains(tx, held)));
+      case CHANGE_IF_FOUND -> tx.find(held).ifPresent(_ -> strengthen(tx, held));
+      case PICK_FROM_ALL ->
+          tx.get(plan)
+              .hangers
+              .forEach(each -> tx.modify(each, old -> new Hanger(old.frame, each.equals(held))));
+    }
+  }
+
+  /** Returns the hanger that was at frame 20, and is now at 25. */
+  private Ref<Hanger> hangAndRedo() {
+    Ref<Hanger> second = hang(2).getLast();
+    moveTo(15);
+    session.redo(session.clashes());
+    return second;
+  }
+
+  private Ref<Hanger> last(ObjectView tx, LookUp way) {
     return switch (way) {
       case INDEX -> byFrame.descendingRange(tx, null, null).findFirst().orElseThrow().getValue();
       case TABLE -> table.all(tx).filter(each -> tx.get(each).frame >= 20).findAny().orElseThrow();
       case SET -> set.stream(tx).filter(each -> tx.get(each).frame >= 20).findAny().orElseThrow();
+      case ROOT -> tx.root(root);
       case PLAN -> tx.get(plan).hangers.getLast();
     };
   }

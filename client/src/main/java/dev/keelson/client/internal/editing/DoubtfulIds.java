@@ -8,25 +8,28 @@ import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.protocol.Write;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which of the ids that a redone body has kept may now stand for something else. That is all
- * of them, but for an object whose value is unchanged, as are the edit's entries and objects that
- * refer to it, and which does not owe its id to its position: it is the only one of its kind, or it
- * was found by its value at another position.
+ * Tells which of the ids that the bodies of one redo have kept may now stand for something else.
+ * That is all of them, but for the only object of its kind in an edit, if it refers to no doubtful
+ * object and is unchanged, as are the edit's entries and objects that refer to it.
  */
 final class DoubtfulIds {
-  private DoubtfulIds() {}
+  private final Set<Long> soFar = new HashSet<>();
 
-  static Set<Long> between(RecordedEdit before, RecordedEdit after) {
+  /** Is given the redone edits in order. */
+  Set<Long> between(RecordedEdit before, RecordedEdit after) {
     Set<Long> doubtful = new HashSet<>();
     Map<Object, List<Long>> former = byKind(before);
     if (former.isEmpty()) {
@@ -34,21 +37,36 @@ final class DoubtfulIds {
     }
     Map<Long, Set<Object>> was = descriptions(before);
     Map<Long, Set<Object>> is = descriptions(after);
+    Queue<Long> found = new ArrayDeque<>();
+    Map<Long, List<Long>> referrers = new HashMap<>();
     byKind(after)
         .forEach(
             (kind, ids) -> {
-              List<Long> old = former.getOrDefault(kind, List.of());
-              boolean hasSiblings = ids.size() > 1 || old.size() > 1;
-              for (int n = 0; n < ids.size(); n++) {
-                long id = ids.get(n);
-                boolean isByPosition = hasSiblings && n < old.size() && old.get(n) == id;
-                if (was.containsKey(id)
-                    && (isByPosition || !Objects.equals(was.get(id), is.get(id)))) {
-                  doubtful.add(id);
+              boolean hasSiblings =
+                  ids.size() > 1 || former.getOrDefault(kind, List.of()).size() > 1;
+              for (long id : ids.stream().filter(was::containsKey).toList()) {
+                List<Long> targets = targetsOf(after.value(id));
+                targets.forEach(
+                    target ->
+                        referrers.computeIfAbsent(target, unused -> new ArrayList<>()).add(id));
+                if (hasSiblings
+                    || !Objects.equals(was.get(id), is.get(id))
+                    || targets.stream().anyMatch(soFar::contains)) {
+                  found.add(id);
                 }
               }
             });
+    while (found.poll() instanceof Long id) {
+      if (doubtful.add(id)) {
+        found.addAll(referrers.getOrDefault(id, List.of()));
+      }
+    }
+    soFar.addAll(doubtful);
     return doubtful;
+  }
+
+  private static List<Long> targetsOf(byte @Nullable [] value) {
+    return value == null ? List.of() : Renumbering.referencesIn(value).boxed().toList();
   }
 
   /**

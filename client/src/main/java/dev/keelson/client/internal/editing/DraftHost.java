@@ -3,6 +3,7 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.IndexUse;
@@ -43,6 +44,11 @@ final class DraftHost implements Draft.Host, Structures {
   /** See {@code RecordedEdit.sumsRead}. */
   final Map<Long, List<Long>> sumsRead = new HashMap<>();
 
+  /**
+   * The members that the body's queries have read, which include all unsaved ones that they gave.
+   */
+  final PageMasks queried = new PageMasks();
+
   Step.Growth growth = Step.Growth.NONE;
 
   /** For each part of a sum that the body has deleted, that sum. */
@@ -78,7 +84,7 @@ final class DraftHost implements Draft.Host, Structures {
   Creations run(Consumer<Transaction> body, boolean checksConstraints) {
     draft.run(
         tx -> {
-          body.accept(tx);
+          draft.followQueries(queried::add, () -> body.accept(tx));
           withCandidates.forEach(RecordedQuery::onBodyEnded);
           ids.onEnded(tx);
           prepareUpkeep(checksConstraints);

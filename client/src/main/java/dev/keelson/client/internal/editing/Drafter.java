@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the bodies of edits, and records them. The caller holds the session's lock. */
@@ -127,7 +128,7 @@ final class Drafter {
                 TakenIds.checkNotHeld(state, edit, id -> isCommitted(draft, id));
               }
               if (redone == null) {
-                state.heldIds.check(edit);
+                state.heldIds.check(edit, host.queried);
               }
               add(edit);
               draft.keep();
@@ -165,6 +166,13 @@ final class Drafter {
               .filter(id -> id != Entry.NONE)
               .forEach(id -> onReference(draft, id));
         }
+        uses.forEach(
+            (index, use) ->
+                Stream.of(use.changed(), use.looked())
+                    .flatMapToLong(entries -> UsedIds.membersIn(index, entries))
+                    // A set may be asked about, or rid of, what was gone before.
+                    .filter(id -> !state.abandoned.contains(id))
+                    .forEach(id -> onReference(draft, id)));
       }
       Footprint objects = draft.footprint();
       long[] replaced = new long[objects.writes().size()];

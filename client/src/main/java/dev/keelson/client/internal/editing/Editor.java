@@ -91,7 +91,6 @@ public final class Editor implements EditingSession {
   public <T extends @Nullable Object> T read(Function<View, T> body) {
     shared.bodies.checkOutside("An editing session");
     T result = shared.fetcher.<T>inCall(shared.fetcher.newDeadline(), () -> displays.<T>read(body));
-    state.heldIds.onDisplayed();
     storeSights();
     return result;
   }
@@ -99,7 +98,6 @@ public final class Editor implements EditingSession {
   @Override
   public View offline() {
     storeSights(); // Those of earlier offline views, which have no end.
-    state.heldIds.onDisplayed();
     return displays.offline();
   }
 

@@ -2,10 +2,11 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.NoSuchObjectException;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
-import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.index.IndexId;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps edits from using a {@linkplain DoubtfulIds doubtful id} that the program holds, until the
  * user has agreed. None of this is stored, since neither bodies nor what they hold outlast the
- * program. The caller holds the session's lock, except in {@link #onDisplayed}.
+ * program. The caller holds the session's lock, except in a display.
  */
 final class HeldIds {
   private record Question(Clash clash, Set<Long> ids) {}
@@ -29,7 +30,7 @@ final class HeldIds {
   /** The ids that the next redo may pass on, whoever holds them. */
   private final Set<Long> accepted = new HashSet<>();
 
-  /** The doubtful ids that redos have passed on since the last display. */
+  /** The doubtful ids that redos have passed on, and that no display has met since. */
   private final Set<Long> undisplayed = ConcurrentHashMap.newKeySet();
 
   /** Why the last redo was refused. */
@@ -77,33 +78,53 @@ final class HeldIds {
     open = null;
   }
 
-  /** From now on, the program may have any of the ids from a display. */
-  void onDisplayed() {
-    undisplayed.clear();
+  boolean hasUndisplayed() {
+    return !undisplayed.isEmpty();
   }
 
-  /** Refuses a new edit that has a doubtful id from neither a display nor what it read. */
-  void check(RecordedEdit edit) {
+  /** From now on, the program may have the id from a display. */
+  void onDisplayed(long id) {
+    undisplayed.remove(id);
+  }
+
+  /**
+   * Refuses a new edit that has a doubtful id from neither a display nor what it read.
+   *
+   * @param queried the members that its queries of tables have read
+   */
+  void check(RecordedEdit edit, PageMasks queried) {
+    EditLog log = state.log;
+    if (log.isEmpty()) {
+      undisplayed.clear();
+    }
     if (undisplayed.isEmpty()) {
       return;
     }
-    EditLog log = state.log;
     Set<Long> held =
-        UsedIds.heldBy(state, edit, id -> undisplayed.contains(id) && log.objects.isCreated(id));
+        UsedIds.heldBy(state, edit, id -> undisplayed.contains(id) && !queried.contains(id));
     edit.indexes.forEach(
         (index, use) -> {
-          if (index.type().equals(Membership.NODE) && use.canClash()) {
-            held.removeIf(id -> log.objects.tableOf(id) != 0);
-          }
+          // A set gives for a key only the id that it was asked about.
+          Stream<Object> looked =
+              index.type().equals(IndexId.SET) ? Stream.empty() : use.looked().keySet().stream();
           Stream<Object> scanned =
               use.scanned().stream()
                   .flatMap(
                       read -> IntStream.range(0, read.found().size()).mapToObj(read.found()::key));
-          Stream.concat(use.looked().keySet().stream(), scanned)
+          Stream.concat(looked, scanned)
               .flatMap(key -> Stream.ofNullable(log.soFar().find(index, key)))
               .map(UnsavedStructures.KeyState::id)
               .forEach(held::remove);
         });
+    check(held);
+  }
+
+  /** The same for a merge, or the body of a save, that holds these ids. */
+  void check(Set<Long> ids) {
+    List<Long> held =
+        ids.stream()
+            .filter(id -> undisplayed.contains(id) && state.log.objects.isCreated(id))
+            .toList();
     if (!held.isEmpty()) {
       throw new NoSuchObjectException(
           ("Object %d may stand for something else since the redo, so this edit was not made. Look"

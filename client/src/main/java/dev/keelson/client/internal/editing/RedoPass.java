@@ -71,6 +71,7 @@ final class RedoPass {
     clashes.forEach(clash -> clashing.add(clash.edit()));
     Withdrawn withdrawn = new Withdrawn();
     Withdrawn doubted = new Withdrawn();
+    DoubtfulIds doubts = new DoubtfulIds();
     boolean hasSources =
         state.log.edits().stream().anyMatch(edit -> !edit.creations.sources().isEmpty());
     for (RecordedEdit edit : state.log.edits()) {
@@ -89,7 +90,7 @@ final class RedoPass {
       if (doubted.support(edit) || doubted.support(again)) {
         dependents.add(edit);
       }
-      Set<Long> ids = DoubtfulIds.between(edit, again);
+      Set<Long> ids = doubts.between(edit, again);
       ids.removeIf(state.heldIds::isAccepted);
       if (doubtful.addAll(ids) || dependents.contains(edit)) {
         doubted.add(again);

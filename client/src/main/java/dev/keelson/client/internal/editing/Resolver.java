@@ -179,8 +179,7 @@ final class Resolver {
             "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
       } else if (merged != null) {
         state.references.forEach(merged.clone(), this::onReference);
-        TakenIds.checkMerged(
-            state,
+        checkNotHeld(
             Renumbering.referencesIn(merged),
             Stream.of(base, mine, theirs)
                 .filter(Objects::nonNull)
@@ -225,8 +224,7 @@ final class Resolver {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
     long target = merged == null ? Entry.NONE : checkedTarget(merged);
-    TakenIds.checkMerged(
-        state, LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
+    checkNotHeld(LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
     if (target != leaf.target && index.type().equals(Membership.NODE)) {
       throw new IllegalArgumentException(
           "An entry of a table follows from its member. Keep the colleague's, and change the member.");
@@ -244,6 +242,15 @@ final class Resolver {
       snapshot = Math.min(snapshot, clash.currentVersion()); // The member may have changed since.
     }
     return record(footprint(List.of(), new long[0], leaf.version), Map.of(index, use), List.of());
+  }
+
+  /** A merge holds the ids in its result that were in none of the values that it was given. */
+  private void checkNotHeld(LongStream result, LongStream given) {
+    Set<Long> held = new HashSet<>();
+    result.forEach(held::add);
+    given.forEach(held::remove);
+    TakenIds.checkMerged(state, held);
+    state.heldIds.check(held);
   }
 
   /** The committed entries that a key was displayed with, or that the edits found under it. */

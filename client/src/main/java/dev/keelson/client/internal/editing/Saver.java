@@ -172,13 +172,7 @@ final class Saver {
     log.structures.writeRootsIn(tx);
     changes.applyIn(tx);
     if (last != null) {
-      TakenIds.runChecked(
-          state,
-          tx,
-          () -> {
-            last.accept(tx);
-            tx.takeAdditions().applyIn(tx);
-          });
+      SaveBody.run(state, tx, last);
       if (state.abandoned.pageCount() > 0) {
         tx.forEachReference(
             state.references,

@@ -6,14 +6,9 @@ import dev.keelson.client.SnapshotTooOldException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.StoredVersions;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
-import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.txn.Footprint;
 import dev.keelson.client.internal.txn.Tx;
-import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -34,51 +29,27 @@ final class TakenIds {
     refuse(UsedIds.heldBy(state, edit, id -> state.givenUp.contains(id) && isTaken.test(id)));
   }
 
-  /** The same for the ids in a merge's result, given those in the values that it merged. */
-  static void checkMerged(SessionState state, LongStream result, LongStream given) {
+  /** The same for the ids that a merge holds. */
+  static void checkMerged(SessionState state, Set<Long> held) {
     if (state.givenUp.pageCount() > 0) {
-      Set<Long> used = new TreeSet<>();
-      result.filter(state.givenUp::contains).forEach(used::add);
-      given.forEach(used::remove);
-      used.removeIf(id -> !state.isCommitted(id));
+      Set<Long> used = new TreeSet<>(held);
+      used.removeIf(id -> !state.givenUp.contains(id) || !state.isCommitted(id));
       refuse(used);
     }
   }
 
-  /** The same for the body of a save, which this runs. The transaction has the edits' writes. */
-  static void runChecked(SessionState state, Tx tx, Runnable body) {
-    if (state.givenUp.pageCount() == 0 || !(state.keeper instanceof FileKeeper)) {
-      body.run();
-      return;
-    }
-    Map<Long, Integer> before = countReferences(state, tx);
-    Set<Long> used = new TreeSet<>();
-    Set<Long> read = new HashSet<>();
-    Set<Long> found = new HashSet<>();
-    tx.followReads(
-        (id, need) -> {
-          used.add(id);
-          boolean isOwn = tx.hasCreated(id) && !state.log.objects.isCreated(id);
-          if (need == BaseView.Need.VALUE && tx.at.exists() && !isOwn && read.add(id)) {
-            Renumbering.referencesIn(tx.at.copyOfValue()).forEach(found::add);
-          }
-        },
-        body);
-    countReferences(state, tx)
-        .forEach(
-            (id, count) -> {
-              if (count > before.getOrDefault(id, 0)) {
-                used.add(id);
-              }
-            });
-    used.removeIf(id -> !state.givenUp.contains(id) || found.contains(id) || tx.version(id) == 0);
-    refuse(used);
+  /** Whether the body of a save needs {@link #checkSaved}. */
+  static boolean mayBeHeld(SessionState state) {
+    return state.givenUp.pageCount() > 0 && state.keeper instanceof FileKeeper;
   }
 
-  private static Map<Long, Integer> countReferences(SessionState state, Tx tx) {
-    Map<Long, Integer> counts = new HashMap<>();
-    tx.forEachReference(state.references, id -> counts.merge(id, 1, Integer::sum));
-    return counts;
+  /** The same for the ids that the body of a save holds. */
+  static void checkSaved(SessionState state, Tx tx, Set<Long> held) {
+    if (mayBeHeld(state)) {
+      Set<Long> used = new TreeSet<>(held);
+      used.removeIf(id -> !state.givenUp.contains(id) || tx.version(id) == 0);
+      refuse(used);
+    }
   }
 
   private static void refuse(Set<Long> used) {

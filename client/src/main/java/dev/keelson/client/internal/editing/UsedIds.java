@@ -6,7 +6,9 @@ import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.UnsavedObjects;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.protocol.Write;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +27,7 @@ final class UsedIds {
     edit.reads.forEach(used::add);
     edit.objects.readUnsaved().forEach(used::add);
     writtenBy(edit).forEach(used::add);
+    edit.indexes.forEach((index, use) -> membersIn(index, use.looked()).forEach(used::add));
     used.removeIf(id -> !matters.test(id));
     return used;
   }
@@ -69,6 +72,13 @@ final class UsedIds {
     return found.build();
   }
 
+  /** The keys of a set are ids, also where they have no entry. Any other index gives none. */
+  static LongStream membersIn(IndexId index, Map<Object, Long> entries) {
+    return index.type().equals(IndexId.SET)
+        ? entries.keySet().stream().mapToLong(key -> (Long) key)
+        : LongStream.empty();
+  }
+
   /** What it changes, and what its values and entries refer to. */
   static LongStream writtenBy(RecordedEdit edit) {
     LongStream.Builder written = LongStream.builder();
@@ -81,6 +91,7 @@ final class UsedIds {
         (index, use) -> {
           written.add(index.root());
           use.changed().values().forEach(written::add);
+          membersIn(index, use.changed()).forEach(written);
         });
     return written.build();
   }
