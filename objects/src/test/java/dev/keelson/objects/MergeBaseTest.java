@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge's base is what the session's value was made from, so a merge by field loses nothing. */
 class MergeBaseTest {
@@ -107,6 +108,28 @@ class MergeBaseTest {
       assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 10)))
           .isEqualTo(Optional.of(versions.getFirst()).filter(_ -> source == Source.DISPLAY));
     }
+  }
+
+  @Test
+  void aValueThatTheBodyReadAndKeptHasThatAsItsBase() {
+    var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
+    assertThat(baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(80, old.length)))
+        .contains(new Pipe(50, 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It reads and stores just what the test above does",
+      withExceptions = AssertionError.class)
+  void aValueFromTheDisplayThatEqualsTheColleaguesDoesNotHaveThatAsItsBase() {
+    var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
+    assertThat(
+            baseOf(
+                Pipe.class,
+                versions,
+                Source.DISPLAY_AFTER_A_CHECK,
+                old -> new Pipe(80, old.length + 1)))
+        .isIn(Optional.empty(), Optional.of(new Pipe(50, 1)));
   }
 
   @Test
