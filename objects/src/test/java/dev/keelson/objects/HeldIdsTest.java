@@ -7,7 +7,12 @@ import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -191,6 +196,41 @@ class HeldIdsTest {
   }
 
   @Test
+  void theOrderOfASetOrAMapIsNoHeldId() {
+    record Loads(Set<Ref<Hanger>> all, Map<Ref<Hanger>, Integer> frames) {}
+    redoAfter(
+        tx -> {
+          Map<Ref<Hanger>, Integer> frames = new LinkedHashMap<>();
+          table.all(tx).forEach(each -> frames.put(each, tx.get(each).frame));
+          tx.create(new Loads(frames.keySet(), frames));
+        });
+  }
+
+  @Test
+  void creatingInTheOrderOfIdsHoldsNone() {
+    record Clip(Ref<Hanger> on) {}
+    record Screw(Ref<Clip> in) {}
+    redoAfter(tx -> table.all(tx).forEach(each -> tx.create(new Screw(tx.create(new Clip(each))))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Other ids give another list",
+      withExceptions = NoSuchObjectException.class)
+  void aListInTheOrderOfIdsHoldsNone() {
+    redoAfter(tx -> tx.create(new Plan(table.all(tx).toList())));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each run makes other changes",
+      withExceptions = NoSuchObjectException.class)
+  void aRandomValueIsNoHeldId() {
+    record Tag(Ref<Hanger> on, UUID code) {}
+    redoAfter(tx -> tx.create(new Tag(last(tx, LookUp.PLAN), UUID.randomUUID())));
+  }
+
+  @Test
   void aMergeThatHoldsARedoneIdIsRefused() {
     Ref<Plan> other = bob.update(tx -> tx.create(new Plan(List.of())));
     Ref<Hanger> held = hangAndRedo();
@@ -309,6 +349,16 @@ class HeldIdsTest {
               .hangers
               .forEach(each -> tx.modify(each, old -> new Hanger(old.frame, each.equals(held))));
     }
+  }
+
+  /** The last hanger is not redone, so other ids for the rest change their order. */
+  private void redoAfter(Consumer<ObjectTransaction> body) {
+    hang(3);
+    session.write("one more", tx -> table.create(tx, new Hanger(1000, false)));
+    session.write("use", body);
+    moveTo(15);
+    assertThat(session.redo(session.clashes())).map(Edit::label).containsExactly("hang", "use");
+    session.save();
   }
 
   /** Returns the hanger that was at frame 20, and is now at 25. */

@@ -7,10 +7,12 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.index.IndexId;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongPredicate;
 
@@ -69,15 +71,37 @@ final class Redo {
             realIds.put(tried.created().get(n), real.created().get(n));
           }
         }
-        if (pass.dependents.contains(edit)
-            && (tried == null
-                || !Renumbering.changesOf(tried.edit(), realIds)
-                    .equals(Renumbering.changesOf(real.edit(), Map.of())))) {
+        if (pass.dependents.contains(edit) && (tried == null || !isSame(tried, real, realIds))) {
           Set<Long> used = UsedIds.of(real.edit(), pass.doubtful::contains);
           throw state.heldIds.refuse(edit, used.isEmpty() ? pass.doubtful : used);
         }
       }
     }
+  }
+
+  /**
+   * A body that goes through a table or a set creates its objects in the order of ids. So if they
+   * differ by position, this pairs them by value in {@code realIds}.
+   */
+  private static boolean isSame(
+      Drafter.Result tried, Drafter.Result real, Map<Long, Long> realIds) {
+    Set<Object> changes = Renumbering.changesOf(real.edit(), Map.of());
+    if (changes.equals(Renumbering.changesOf(tried.edit(), realIds))) {
+      return true;
+    }
+    Map<Object, Queue<Long>> byValue = new HashMap<>();
+    for (long id : real.created()) {
+      Object value = Renumbering.contentOf(real.edit().value(id), Map.of());
+      byValue.computeIfAbsent(value, unused -> new ArrayDeque<>()).add(id);
+    }
+    for (long id : tried.created()) {
+      Queue<Long> alike = byValue.get(Renumbering.contentOf(tried.edit().value(id), realIds));
+      if (alike == null || alike.isEmpty()) {
+        return false;
+      }
+      realIds.put(id, alike.remove());
+    }
+    return changes.equals(Renumbering.changesOf(tried.edit(), realIds));
   }
 
   /** The present clashes. Throws if one is with something that was neither listed nor shown. */

@@ -35,6 +35,9 @@ public interface StoredForms {
   /** The stored name of a value's type, or empty for plain bytes. */
   String typeOf(byte[] value);
 
+  /** A typed value in a form that can only be compared, in which sets and maps have no order. */
+  Object withoutOrder(byte[] value);
+
   /** Whether an element of a collection in one value has another position in a later one. */
   boolean hasMovedElement(byte[] before, byte[] after);
 

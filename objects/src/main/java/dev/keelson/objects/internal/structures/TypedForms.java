@@ -13,7 +13,9 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -53,6 +55,33 @@ public final class TypedForms implements TableForms {
     } catch (WrongTypeException e) {
       return ""; // Plain bytes that begin as a document does.
     }
+  }
+
+  @Override
+  public Object withoutOrder(byte[] value) {
+    try {
+      Document document = Document.decode(value);
+      return List.of(document.type(), withoutOrder(document.fields()));
+    } catch (WrongTypeException unreadable) {
+      return ByteBuffer.wrap(value);
+    }
+  }
+
+  private static Object withoutOrder(JsonNode node) {
+    if (node.isObject()) {
+      Map<String, Object> fields = new HashMap<>();
+      for (Map.Entry<String, JsonNode> field : node.properties()) {
+        fields.put(field.getKey(), withoutOrder(field.getValue()));
+      }
+      return fields;
+    } else if (node.isArray()) {
+      List<Object> elements = new ArrayList<>();
+      for (JsonNode element : node) {
+        elements.add(withoutOrder(element));
+      }
+      return Document.isSet(node) ? new HashSet<>(elements) : elements;
+    }
+    return node;
   }
 
   /** Plain bytes may hold anything. */

@@ -24,6 +24,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the objects of edits other ids, also in the references of typed values and in entries. */
 public final class Renumbering {
@@ -67,8 +68,7 @@ public final class Renumbering {
     Renumbering to = new Renumbering(id -> ids.getOrDefault(id, id), false);
     Set<Object> changes = new HashSet<>();
     for (Write write : edit.objects.writes()) {
-      changes.add(
-          List.of(to.idOf(write.id()), write.kind(), Evidences.digest(to.relinked(write.value()))));
+      changes.add(List.of(to.idOf(write.id()), write.kind(), contentOf(write.value(), ids)));
     }
     edit.added.forEach((sum, amount) -> changes.add(List.of(to.idOf(sum), amount)));
     edit.indexes.forEach(
@@ -84,6 +84,14 @@ public final class Renumbering {
                               to.idOf(id))));
         });
     return changes;
+  }
+
+  /** The same for one value. The order of a set or a map may follow the ids, so it is left out. */
+  public static Object contentOf(byte @Nullable [] value, Map<Long, Long> ids) {
+    TableForms forms = TableForms.installed();
+    return value != null && isTyped(value)
+        ? forms.withoutOrder(forms.relink(value, id -> ids.getOrDefault(id, id)))
+        : Evidences.digest(value);
   }
 
   /** None for plain bytes. */
