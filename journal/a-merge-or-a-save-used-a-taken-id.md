@@ -11,3 +11,6 @@
 **Left.** As in an edit, a body that also reads a reference to the copy's object is not refused. In a save, that includes any entry of a leaf that it reads.
 
 **Test.** `SessionCopiesTest.neitherASaveNorAMergeUsesAHeldReference`.
+
+**A removal from a set** still took out the copy's object, as an independent model tester found. Its id is only in the entry's key, and the check looked at values. Keys now count too (`UsedIds.membersIn`), and a save's changes to sets are checked before the library reads their leaves (`SaveBody`).
+The test is `SessionCopiesTest.aHeldReferenceDoesNotRemoveTheCopysObjectFromASet`.

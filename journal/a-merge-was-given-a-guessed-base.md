@@ -19,6 +19,15 @@ Release 0.5.0 documented a null base, but its manual never showed one. So:
 Always giving what was read: that undoes a colleague's change if the body only checked the object. Comparing plain bytes by position: "25" would seem made from "20" rather than from "10".
 
 **Cost.** More bases are null, all for edits over a version that was not displayed. That includes a body that reads the object and then stores a value from the display, since it cannot be told from one that sets a field back.
-A value computed from the display that happens to equal the one that was read counts as made from that.
+
+**Open.** An independent model tester showed a lost change where a value from the display happens to equal the one that was read. Ada displays a length of 1, and Bo makes it 2.
+
+| Ada's body | reads | stores | right base |
+|---|---|---|---|
+| Widens what it reads | (50, 2) | (80, 2) | (50, 2) |
+| Checks that the pipe exists, widens it, and adds 1 to the displayed length | (50, 2) | (80, 2) | (50, 1) |
+
+The library sees the same calls and bytes. The first must have what it read as its base, so the second gets that too, and a merge that adds both changes drops Ada's. A null base for both would refuse every merge after an ordinary `modify` of an undisplayed version.
+`MergeBaseTest` has the pair, of which the second is expected to fail.
 
 **Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`, which no longer excuses any seed.

@@ -15,5 +15,3 @@ A colleague shifted the start, so the redo made 20 and 30. The later edit for fr
 So the test that expected the id to stay, for frames that go from 10 and 20 to 20 and 30, now expects the refusal, and that an unchanged support keeps its id.
 
 **Test.** `RedoIdsTest.aHangerIsKnownByItsFrameThoughTheKindsDiffer`.
-
-`Counterparts` has since been [replaced](a-later-edit-held-a-redone-id.md).

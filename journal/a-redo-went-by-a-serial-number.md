@@ -36,4 +36,4 @@ One that read 20,000 small objects took 87 ms against 32 ms on 0.5.0, and one th
 
 **Tests.** `RedoIdsTest`, and `RedoModelTest`, which crosses five ways to get the frames with ten ways to store them. All six of its seeds fail without the fix. It also showed the mix-up with parallel maps and with maps of records.
 
-**An independent model tester's verdict.** The remaining cases do look alike to the library, but a refusal is possible: when the body's reads differ, and a later edit uses a created id that it did not look up. That would refuse redos which keep their ids today, as promised, so it needs a way to accept them. That [has replaced these rules](a-later-edit-held-a-redone-id.md).
+**An independent model tester's verdict.** The remaining cases do look alike to the library, but a refusal is possible: when the body's reads differ, and a later edit uses a created id that it did not look up. That would refuse redos which keep their ids today, as promised, so it needs a way to accept them. It is untried.

@@ -1,6 +1,6 @@
 # Which new object is the same after a redo
 
-The rule chosen here was [replaced](redo-handed-an-id-to-another-object.md), and is [back with a guard](a-later-edit-held-a-redone-id.md).
+The rule chosen here has since been [replaced](redo-handed-an-id-to-another-object.md).
 
 **The problem.** Ids went by position. An edit copied the pipes `a` and `b`, a colleague replaced `a` by a later `c`, and after the redo the reference to the copy of `b` led to the copy of `c`.
 

@@ -20,5 +20,3 @@ What an object stands for is still invisible if it is stored only in a parallel 
 Each edit hashes what its body reads.
 
 **Test.** `RedoIdsTest`.
-
-`Counterparts` has since been [replaced](a-later-edit-held-a-redone-id.md).

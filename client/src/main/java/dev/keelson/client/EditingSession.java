@@ -74,14 +74,6 @@ public interface EditingSession extends AutoCloseable {
     public static final String TAKEN_ID = "Taken id";
 
     /**
-     * The type of a clash that is listed after {@link #redo} has refused an edit which holds the id
-     * of a redone object. {@link #keepMine} lets the next redo pass on the ids of the objects that
-     * this edit uses, whatever they then stand for, so show the user the result before saving. This
-     * clash stops no save, and ends with the others.
-     */
-    public static final String HELD_ID = "Held id";
-
-    /**
      * The type of a clash that only the user can judge. Either release 0.5.0 made the edit before a
      * restore, and the backup may have it already. Or it was imported, and its query, as of part of
      * a set, may have another result now. Discard those that are not wanted, and then give the
@@ -118,9 +110,6 @@ public interface EditingSession extends AutoCloseable {
             .formatted(edit.label(), ConflictException.commit(currentVersion, author));
       } else if (type.equals(TAKEN_ID)) {
         return "\"%s\" creates object %d, and a copy of its file has used that id"
-            .formatted(edit.label(), id);
-      } else if (type.equals(HELD_ID)) {
-        return "\"%s\" relies on the id of a new object, such as %d, which may stand for something else after a redo"
             .formatted(edit.label(), id);
       } else if (type.equals(UNVERIFIED)) {
         return "\"%s\" is from before a restore or an import. Check that it is still wanted, and any ids that it stored in plain bytes"
@@ -238,41 +227,30 @@ public interface EditingSession extends AutoCloseable {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. A typed object that a body creates keeps its id if the body creates as
-   * many of its type as before, in the same order and from the same objects and entries, or else if
-   * its value is unchanged and no other had it. A body may run more than once. After any exception
-   * the session is as it was. The constraints of tables are checked by the save.
+   * edits that this affects. A typed object that a body creates keeps its id if what it stands for
+   * is unchanged. A body may run more than once. After any exception the session is as it was. The
+   * constraints of tables are checked by the save.
    *
    * <p>The rules for ids, in detail:
    *
    * <ul>
-   *   <li>If the body creates one object of a type, as it did before, that object keeps its id.
-   *   <li>If it creates as many as before, and reads the same objects and entries before each, the
-   *       n-th keeps the n-th id. It may read more than before, or find another last key with
-   *       {@code findFirst}. This does not apply if one now has the value that another had, or if
-   *       an element has moved in a list that the body read.
-   *   <li>Otherwise, or if it creates its types in another order, an object keeps its id only if
-   *       its value is unchanged and no other had it. If the body goes on to give such an object
-   *       another value than before, none of its type keeps its id.
+   *   <li>If the body reads the same as before, and creates the same types in the same order, the
+   *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
+   *       findFirst} on a descending range before it creates anything, and number its objects from
+   *       that. This does not apply if one now has the value that another had.
+   *   <li>Otherwise an object keeps its id if it is unchanged in all that tells the body's objects
+   *       of its type apart: their fields, and the keys, roots and places that lead to them, with
+   *       what is stored beside those. So the only object of a type keeps its id, and a field that
+   *       all of them share may change.
+   *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
+   *       with one element for each, and an element has changed without its object.
    *   <li>Plain bytes always get new ids.
    * </ul>
    *
    * <p>A later edit that refers to an object which lost its id throws {@link
-   * NoSuchObjectException}, and nothing is redone. Resolve the clashes by value, discard that edit,
-   * or let its body look the object up. A body that now replaces something else, which has changed
-   * since it was displayed, clashes anew.
-   *
-   * <p>An object that keeps its id may still stand for something else, as the second of two hangers
-   * does when their frames shift. So the redo throws the same if a later edit holds such an id
-   * instead of looking it up, until the user accepts a {@link Clash#HELD_ID} clash. It does not ask
-   * if the object is its edit's only one of its type, refers to no such object, and is unchanged,
-   * as is all in its edit that refers to it. To tell who holds an id, the bodies also run with
-   * other ids, and must then make the same changes. So a body that stores the time counts as
-   * holding one.
-   *
-   * <p>After the redo, a new edit, a merge or the body of a save that holds such an id throws the
-   * same, until a {@link #read} has met the id or the edits are saved. From then on, the id simply
-   * names the redone object.
+   * NoSuchObjectException}, and nothing is redone. Discard that edit, or let its body look the
+   * object up. A body that now replaces something else, which has changed since it was displayed,
+   * clashes anew.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.

@@ -271,9 +271,6 @@ class EntryClashTest {
     session.write("widen", tx -> tx.modify(copies.getLast(), old -> new Pipe(10 * old.bore)));
     bob.write(tx -> tx.put(bores, new Bores(List.of(12, 13))));
 
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .hasMessageContaining("relies on the id");
-    session.keepMine(session.clashes().getLast());
     session.redo(session.clashes());
     session.save();
     assertThat(copies.stream().map(copy -> bob.read(view -> view.find(copy))))
@@ -282,7 +279,7 @@ class EntryClashTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void changedLabelsKeepTheirIdsUnlessTheirListHasShifted(boolean shifts) {
+  void aChangedLabelKeepsItsIdWhereverItStandsInItsList(boolean shifts) {
     record Sheet(int revision, List<String> names) {}
     record Label(int revision, String name) {}
     Ref<Sheet> sheet = bob.update(tx -> tx.create(new Sheet(1, List.of("a", "b"))));
@@ -297,11 +294,12 @@ class EntryClashTest {
 
     session.redo(session.clashes());
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
-        .isEqualTo(shifts ? Optional.empty() : Optional.of(new Label(2, "b")));
+        .contains(new Label(2, "b"));
+    assertThat(session.<Optional<Label>>read(view -> view.find(labels.getFirst()))).isEmpty();
   }
 
   @Test
-  void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
+  void aRouteKeepsItsIdsWhenItOnlyTakesOtherTags() {
     record Leg(int tag, int position) {}
     put(20_000);
     List<Ref<Leg>> legs =
@@ -309,12 +307,10 @@ class EntryClashTest {
             "route",
             tx -> {
               index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
-              int last =
-                  tx.get(index.descendingRange(tx, null, null).findFirst().orElseThrow().getValue())
-                      .bore;
+              int last = index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey();
               return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
             });
-    IntStream.of(15, 20_001).forEach(this::put);
+    put(20_001);
 
     session.redo(session.clashes());
     assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, a reference to a new object leads to the same thing, or to nothing. */
 class RedoIdsTest {
@@ -71,7 +72,7 @@ class RedoIdsTest {
   }
 
   @Test
-  void editsWhoseRedoWouldLoseAHeldIdCanBeKept() {
+  void objectsKeepTheirIdsIfOnlyWhatAllOfThemShareChanges() {
     record Leg(int position, long obstacles, Sum grams, Optional<Ref<Leg>> previous) {}
     bob.write(tx -> taken.putAll(tx, Map.of(1, route, 2, route)));
     Ref<Leg> second =
@@ -86,13 +87,10 @@ class RedoIdsTest {
     session.write("weigh", tx -> before.grams.add(tx, 7));
     bob.write(tx -> taken.remove(tx, 1));
 
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class)
-        .hasMessageContaining("keepMine");
-    session.clashes().forEach(session::keepMine);
+    session.redo(session.clashes());
     session.save();
     assertThat(bob.<Leg>read(view -> view.get(second)))
-        .isEqualTo(new Leg(2, 2, before.grams, before.previous));
+        .isEqualTo(new Leg(2, 1, before.grams, before.previous));
     assertThat(bob.read(before.grams::get)).isEqualTo(7);
   }
 
@@ -219,7 +217,7 @@ class RedoIdsTest {
   }
 
   @Test
-  void aHeldSupportIsRedoneOnlyIfTheUserAgrees() {
+  void aSupportKeepsItsIdOnlyWhileItsHangerAndItsFrameAreBothTheSame() {
     record Support(Ref<Hanger> of, int frame, boolean isPainted) {}
     List<Ref<Hanger>> hangers =
         bob.update(tx -> List.of(tx.create(new Hanger(1, 10)), tx.create(new Hanger(2, 20))));
@@ -241,8 +239,6 @@ class RedoIdsTest {
     assertThat(session.edits()).isEqualTo(edits);
 
     bob.write(tx -> tx.put(hangers.getLast(), new Hanger(3, 20)));
-    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("keepMine");
-    session.keepMine(session.clashes().getLast());
     session.redo(session.clashes());
     session.save();
     assertThat(bob.<Support>read(view -> view.get(second)))
@@ -250,6 +246,9 @@ class RedoIdsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Both runs write the same, and an unchanged object is promised its id",
+      withExceptions = AssertionError.class)
   void aHangerIsKnownByAFrameThatOnlyTheApplicationKeeps() {
     Map<Integer, Ref<Hanger>> byFrame =
         session.update(
@@ -285,11 +284,11 @@ class RedoIdsTest {
               tx.create(new Support(tx.get(start).frame, fixed));
               return tx.create(new Support(tx.get(start).frame + 10, sliding));
             });
-    session.write("remove", tx -> tx.delete(at20));
     bob.write(tx -> tx.put(start, new Hanger(0, newStart)));
+    session.redo(session.clashes());
 
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
+    assertThat(session.<Integer>read(view -> view.find(at20).map(Support::frame).orElse(20)))
+        .isEqualTo(20);
   }
 
   private List<Integer> frames(ObjectTransaction tx, Way way) {

@@ -188,6 +188,23 @@ class SessionCopiesTest {
         .isInstanceOf(NoSuchObjectException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldReferenceDoesNotRemoveTheCopysObjectFromASet(boolean inSave) throws IOException {
+    RefSet<Part> approved = bob.update(tx -> tx.createSet(Part.class));
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ann.write(tx -> approved.add(tx, tx.get(deck).parts.getFirst()));
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    late.keepMine(late.clashes().getFirst());
+    Consumer<Consumer<ObjectTransaction>> run = inSave ? late::save : body -> late.write("reject", body);
+
+    assertThatThrownBy(() -> run.accept(tx -> approved.remove(tx, valves.getFirst())))
+        .hasMessageContaining("no longer the one");
+    run.accept(tx -> approved.remove(tx, tx.get(deck).parts.getFirst()));
+    late.save();
+    assertThat(ann.<Long>read(view -> approved.stream(view).count())).isZero();
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aHeldReferenceDoesNotShowTheCopysObject() throws IOException {

@@ -226,8 +226,6 @@ class SessionQueryTest {
     bob.write(tx -> unique.create(tx, at(7, 0, 0)));
     session.write("renumber", tx -> tx.modify(own, old -> new Fitting(8, old.box)));
     bob.write(tx -> tx.put(guide, at(0, 5, 5)));
-    assertThatThrownBy(() -> session.redo(session.clashes())).hasMessageContaining("keepMine");
-    session.keepMine(session.clashes().getLast());
     session.redo(session.clashes());
     session.save();
     assertThat(bob.<Fitting>read(view -> view.get(own))).isEqualTo(at(8, 5, 5));

@@ -5,7 +5,6 @@ import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.MergedEntries;
-import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.ShownEntries;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
@@ -79,12 +78,6 @@ final class Display extends OverlayView
       return;
     }
     super.locate(id, need);
-    if (editing.heldIds.hasUndisplayed() && overlay.find(id) != null) {
-      onMet(id);
-      if (need == Need.VALUE && at.exists()) {
-        Renumbering.referencesIn(at.copyOfValue()).forEach(this::onMet);
-      }
-    }
     if (need != Need.VALUE) {
       return;
     } else if (at.isNumbered()) {
@@ -97,23 +90,6 @@ final class Display extends OverlayView
     }
   }
 
-  /** See {@link HeldIds#onDisplayed}. A display from before a redo shows nothing of its result. */
-  private void onMet(long id) {
-    if (editing.heldIds.hasUndisplayed() && edits.log().equals(editing.log)) {
-      editing.heldIds.onDisplayed(id);
-    }
-  }
-
-  /** The same objects, for a structure's own reads. It notes no versions. */
-  private OverlayView unnoted() {
-    return new OverlayView(
-        committed,
-        id -> {
-          onMet(id);
-          return overlay.find(id);
-        });
-  }
-
   @Override
   public Structures structures() {
     return this;
@@ -122,7 +98,7 @@ final class Display extends OverlayView
   /** No edit writes a table's entries, so those that are shown need no notes. */
   @Override
   public TableReader tables() {
-    View unnoted = unnoted();
+    View unnoted = new OverlayView(committed, overlay);
     return new TableReader(
         unnoted::get,
         unnoted,
@@ -168,16 +144,14 @@ final class Display extends OverlayView
 
   private final class ShownIndex extends MergedEntries {
     ShownIndex(IndexId index) {
-      super(unnoted(), index, notes.entriesANote());
+      super(new OverlayView(Display.this.committed, overlay), index, notes.entriesANote());
     }
 
     @Override
     protected @Nullable Entry firstUnsaved(KeyRange range, boolean ascending) {
-      if (edits.firstIn(index, range, ascending) instanceof UnsavedStructures.KeyState state) {
-        onMet(state.id());
-        return new Entry(state.key(), state.id());
-      }
-      return null;
+      return edits.firstIn(index, range, ascending) instanceof UnsavedStructures.KeyState state
+          ? new Entry(state.key(), state.id())
+          : null;
     }
 
     /** An unsaved entry shows nothing of the committed one, so an earlier sight of that stands. */

@@ -3,9 +3,9 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.Creations;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.EntryRead;
 import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.editing.log.RootIndex;
 import dev.keelson.client.internal.editing.log.UnsavedStructures;
@@ -24,6 +24,7 @@ import dev.keelson.client.internal.table.Upkeep;
 import dev.keelson.client.internal.txn.Draft;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.NamedRoots;
+import dev.keelson.client.internal.view.OverlayView;
 import dev.keelson.client.internal.work.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,11 +44,6 @@ final class DraftHost implements Draft.Host, Structures {
 
   /** See {@code RecordedEdit.sumsRead}. */
   final Map<Long, List<Long>> sumsRead = new HashMap<>();
-
-  /**
-   * The members that the body's queries have read, which include all unsaved ones that they gave.
-   */
-  final PageMasks queried = new PageMasks();
 
   Step.Growth growth = Step.Growth.NONE;
 
@@ -82,14 +78,22 @@ final class DraftHost implements Draft.Host, Structures {
    * @param checksConstraints false in a redo, where a later edit may mend what this one breaks
    */
   Creations run(Consumer<Transaction> body, boolean checksConstraints) {
+    List<Creations> made = new ArrayList<>(1);
     draft.run(
         tx -> {
-          draft.followQueries(queried::add, () -> body.accept(tx));
+          body.accept(tx);
           withCandidates.forEach(RecordedQuery::onBodyEnded);
-          ids.onEnded(tx);
+          made.add(ids.recorder.finish(draft.writesInOrder(), this::readAgain));
           prepareUpkeep(checksConstraints);
         });
-    return ids.recorder.finish();
+    return made.getFirst();
+  }
+
+  /** A nested read may have looked beneath an unsaved value, on which the edit must not rest. */
+  private byte @Nullable [] readAgain(long id) {
+    return unsaved(id) instanceof Draft.Unsaved unsaved
+        ? new OverlayView(draft, unused -> unsaved.state()).get(id)
+        : draft.<byte @Nullable []>readingUnseen(() -> draft.get(id));
   }
 
   /** What the body, which has ended, did with each index. */
@@ -227,12 +231,25 @@ final class DraftHost implements Draft.Host, Structures {
 
   @Override
   public void onRead(long id) {
-    ids.recorder.onRead(id);
+    ids.recorder.onRead(id, draft.at);
+  }
+
+  @Override
+  public void onReadApart(long number) {
+    ids.recorder.onTold(number);
   }
 
   @Override
   public Entries.Scan forBody(Entries.Scan scan) {
     return ids.recorder.following(scan);
+  }
+
+  /** A nested read has given the body these entries. */
+  void onToldOf(EntryRead read) {
+    for (int i = 0; i < read.found().size(); i++) {
+      ids.recorder.onEntry(new Entry(read.found().key(i), read.found().id(i)));
+    }
+    ids.recorder.onEntry(null);
   }
 
   @Override
@@ -253,7 +270,7 @@ final class DraftHost implements Draft.Host, Structures {
   @Override
   public DraftEntries entries(IndexId index) {
     return indexes.computeIfAbsent(
-        index, unused -> new DraftEntries(draft, index, earlier, unseen));
+        index, unused -> new DraftEntries(draft, index, earlier, unseen, ids.recorder));
   }
 
   @Override
@@ -272,6 +289,7 @@ final class DraftHost implements Draft.Host, Structures {
             });
     UnsavedStructures.SumState unsaved = earlier.sum(id);
     value = Changes.plus(id, value, unsaved == null ? 0 : unsaved.total());
+    ids.recorder.onTold(value);
     return Changes.plus(id, value, added.getOrDefault(id, 0L));
   }
 

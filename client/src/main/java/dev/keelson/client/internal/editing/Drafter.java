@@ -22,14 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the bodies of edits, and records them. The caller holds the session's lock. */
 final class Drafter {
-  /** An edit, and the ids of its new objects in the order of creation. */
-  record Result(RecordedEdit edit, List<Long> created) {}
-
   private final SessionState state;
 
   Drafter(SessionState state) {
@@ -64,7 +60,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return run.append(new NewIds()).edit;
+    return run.append(new NewIds());
   }
 
   /**
@@ -72,8 +68,7 @@ final class Drafter {
    *
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
-  Result redo(
-      RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted, NewIds ids) {
+  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
     if (old.body == null) {
       throw new KeelsonException(
           ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
@@ -82,7 +77,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    return run.append(ids);
+    return run.append(new NewIds(old));
   }
 
   private final class Run {
@@ -112,7 +107,7 @@ final class Drafter {
     }
 
     /** Runs the body, again if its objects must not have the ids that it was given. */
-    Result append(NewIds ids) {
+    RecordedEdit append(NewIds ids) {
       for (NewIds next = ids; ; ) {
         try (Past past = new Past(state.history)) {
           var unseen = new UnseenEntries(state.shownEntries, accepted, past);
@@ -121,20 +116,22 @@ final class Drafter {
             Creations creations =
                 state.shared.fetcher.outsideCall(() -> host.run(body, redone == null));
             Map<IndexId, IndexUse> uses = host.uses();
-            if (next.isFaithful(creations)) {
+            NewIds corrected =
+                redone == null
+                    ? null
+                    : next.corrected(
+                        new Counterparts.Output(creations, draft.writesInOrder(), uses));
+            if (corrected == null) {
               RecordedEdit edit =
                   state.shared.fetcher.outsideCall(() -> record(host, uses, creations, past));
               if (state.givenUp.pageCount() > 0) {
                 TakenIds.checkNotHeld(state, edit, id -> isCommitted(draft, id));
               }
-              if (redone == null) {
-                state.heldIds.check(edit, host.queried);
-              }
               add(edit);
               draft.keep();
-              return new Result(edit, next.given);
+              return edit;
             }
-            next = next.narrowed();
+            next = corrected;
           }
         }
       }
@@ -168,9 +165,8 @@ final class Drafter {
         }
         uses.forEach(
             (index, use) ->
-                Stream.of(use.changed(), use.looked())
-                    .flatMapToLong(entries -> UsedIds.membersIn(index, entries))
-                    // A set may be asked about, or rid of, what was gone before.
+                UsedIds.membersIn(index, use.changed())
+                    // Removing what was gone before is harmless.
                     .filter(id -> !state.abandoned.contains(id))
                     .forEach(id -> onReference(draft, id)));
       }

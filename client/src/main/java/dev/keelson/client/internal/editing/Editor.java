@@ -111,7 +111,7 @@ public final class Editor implements EditingSession {
     return lock.online(
         () -> {
           state.reserver.beforeReading();
-          listed = state.heldIds.addTo(Culprits.name(state, state.findClashes()));
+          listed = Culprits.name(state, state.findClashes());
           return listed;
         });
   }
@@ -204,13 +204,7 @@ public final class Editor implements EditingSession {
 
   @Override
   public Edit keepMine(Clash clash) {
-    if (clash.type().equals(Clash.HELD_ID)) {
-      return lock.locally(
-          () -> {
-            state.heldIds.accept(clash);
-            return clash.edit();
-          });
-    } else if (clash.type().equals(Clash.TAKEN_ID)) {
+    if (clash.type().equals(Clash.TAKEN_ID)) {
       return lock.online(
           () -> {
             saver.checkNoDoubt();

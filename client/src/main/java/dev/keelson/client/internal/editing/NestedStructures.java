@@ -124,6 +124,7 @@ final class NestedStructures implements Structures, Draft.Sources {
     @Override
     protected void onScanned(EntryRead read, long leaf) {
       edit.entries(index).onScanned(read, leaf);
+      edit.onToldOf(read);
     }
   }
 }

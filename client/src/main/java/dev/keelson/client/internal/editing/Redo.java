@@ -3,31 +3,31 @@ package dev.keelson.client.internal.editing;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
-import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.ShownEntries;
+import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.IndexId;
-import java.util.ArrayDeque;
-import java.util.HashMap;
+import dev.keelson.client.internal.table.Membership;
+import dev.keelson.protocol.Write;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongPredicate;
 
-/**
- * One redo: it builds a new log, and changes the session only if all of that succeeds.
- *
- * <p>A later edit may use a {@linkplain DoubtfulIds doubtful} object only if it looks that up. No
- * record of its reads can tell, since it may read all the objects and then pick one by an id that
- * it holds. So the redo is also tried with new ids for those objects. An edit that then makes the
- * same changes does not depend on the old ids.
- */
+/** One redo: it builds a new log, and changes the session only if all of that succeeds. */
 final class Redo {
   private final SessionState state;
   private final Drafter drafter;
   private final List<Clash> listed;
+
+  // What the edits that have been redone so far now change.
+  private final PageMasks rewritten = new PageMasks();
+  private final PageMasks addedTo = new PageMasks();
+  private final Changes changed = new Changes();
+  private boolean changesMembers;
 
   Redo(SessionState state, Drafter drafter, List<Clash> listed) {
     this.state = state;
@@ -38,70 +38,64 @@ final class Redo {
   }
 
   List<Edit> run() {
-    List<Clash> clashes = acceptedClashes();
-    if (clashes.isEmpty()) {
+    Set<Edit> clashing = new HashSet<>();
+    acceptedClashes().forEach(clash -> clashing.add(clash.edit()));
+    if (clashing.isEmpty()) {
       return List.of();
     }
-    RedoPass pass = newPass(clashes).run();
-    RedoPass trial = pass;
-    Set<Long> tried = new HashSet<>();
-    while (!pass.dependents.isEmpty() && tried.addAll(pass.doubtful)) {
-      trial = newPass(clashes).runLike(pass, tried);
-      pass = newPass(clashes).run(); // The program may keep what its bodies' last runs tell it.
+    long present = state.readIndex();
+
+    Accepted accepted = new Accepted(listed);
+    EditLog next = new EditLog(state.log.cache);
+    PageMasks gone = new PageMasks();
+    gone.addAll(state.abandoned);
+    Withdrawn withdrawn = new Withdrawn();
+    List<Edit> redone = new ArrayList<>();
+
+    for (RecordedEdit edit : state.log.edits()) {
+      if (clashing.contains(edit) || withdrawn.support(edit) || isAffected(edit)) {
+        withdrawn.add(edit);
+        accepted.add(edit);
+        RecordedEdit again = drafter.redo(edit, next, present, gone, accepted);
+        onRedone(again);
+
+        redone.add(again);
+      } else {
+        next.add(edit);
+      }
     }
     acceptedClashes(); // A colleague may have committed while the bodies ran.
-    checkSameChanges(pass, trial);
-    state.replace(pass.log, pass.gone);
-    state.heldIds.onRedone(pass.doubtful);
-    return pass.redone.values().stream().<Edit>map(Drafter.Result::edit).toList();
+    state.replace(next, gone);
+    return List.copyOf(redone);
   }
 
-  private RedoPass newPass(List<Clash> clashes) {
-    return new RedoPass(state, drafter, clashes, new Accepted(listed));
+  private void onRedone(RecordedEdit edit) {
+    edit.objects.writes().forEach(write -> rewritten.add(write.id()));
+    changesMembers |=
+        edit.objects.writes().stream()
+            .anyMatch(
+                write ->
+                    write.kind() == Write.Kind.DELETE || Membership.markOf(write.value()) != null);
+    edit.added.keySet().forEach(addedTo::add);
+    edit.indexes.forEach((index, use) -> changed.of(index).putAll(use.changed()));
   }
 
-  /** Refuses the redo at the first dependent edit that did something else in the trial. */
-  private void checkSameChanges(RedoPass pass, RedoPass trial) {
-    Map<Long, Long> realIds = new HashMap<>();
-    for (RecordedEdit edit : state.log.edits()) {
-      if (pass.redone.get(edit.serial) instanceof Drafter.Result real) {
-        Drafter.Result tried = trial.redone.get(edit.serial);
-        if (tried != null) {
-          for (int n = 0; n < Math.min(tried.created().size(), real.created().size()); n++) {
-            realIds.put(tried.created().get(n), real.created().get(n));
-          }
-        }
-        if (pass.dependents.contains(edit) && (tried == null || !isSame(tried, real, realIds))) {
-          Set<Long> used = UsedIds.of(real.edit(), pass.doubtful::contains);
-          throw state.heldIds.refuse(edit, used.isEmpty() ? pass.doubtful : used);
-        }
-      }
-    }
-  }
-
-  /**
-   * A body that goes through a table or a set creates its objects in the order of ids. So if they
-   * differ by position, this pairs them by value in {@code realIds}.
-   */
-  private static boolean isSame(
-      Drafter.Result tried, Drafter.Result real, Map<Long, Long> realIds) {
-    Set<Object> changes = Renumbering.changesOf(real.edit(), Map.of());
-    if (changes.equals(Renumbering.changesOf(tried.edit(), realIds))) {
-      return true;
-    }
-    Map<Object, Queue<Long>> byValue = new HashMap<>();
-    for (long id : real.created()) {
-      Object value = Renumbering.contentOf(real.edit().value(id), Map.of());
-      byValue.computeIfAbsent(value, unused -> new ArrayDeque<>()).add(id);
-    }
-    for (long id : tried.created()) {
-      Queue<Long> alike = byValue.get(Renumbering.contentOf(tried.edit().value(id), realIds));
-      if (alike == null || alike.isEmpty()) {
-        return false;
-      }
-      realIds.put(id, alike.remove());
-    }
-    return changes.equals(Renumbering.changesOf(tried.edit(), realIds));
+  /** Whether an edit read, or wrote over, something that the redone ones now change. */
+  private boolean isAffected(RecordedEdit edit) {
+    return rewritten.intersects(edit.reads)
+        || rewritten.intersects(edit.objects.readUnsaved())
+        || edit.sumsRead.keySet().stream().anyMatch(addedTo::contains)
+        || edit.objects.writes().stream().anyMatch(write -> rewritten.contains(write.id()))
+        || edit.added.keySet().stream().anyMatch(rewritten::contains)
+        || edit.indexes.entrySet().stream()
+            .anyMatch(
+                use ->
+                    rewritten.contains(use.getKey().root())
+                        || (changesMembers
+                            && use.getKey().type().equals(Membership.NODE)
+                            && use.getValue().canClash()
+                            && edit.body != null)
+                        || use.getValue().hasReadAnyOf(changed.of(use.getKey())));
   }
 
   /** The present clashes. Throws if one is with something that was neither listed nor shown. */

@@ -78,8 +78,6 @@ final class Resolver {
     if (!(clash.edit() instanceof RecordedEdit edit) || !edit.equals(log.find(edit.serial))) {
       throw new IllegalArgumentException(
           "\"" + clash.edit().label() + "\" is not among this session's edits");
-    } else if (clash.type().equals(Clash.HELD_ID)) {
-      throw new IllegalArgumentException("This clash has no values to merge. Use keepMine.");
     } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {
       throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
     }
@@ -250,7 +248,6 @@ final class Resolver {
     result.forEach(held::add);
     given.forEach(held::remove);
     TakenIds.checkMerged(state, held);
-    state.heldIds.check(held);
   }
 
   /** The committed entries that a key was displayed with, or that the edits found under it. */

@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Runs the body of a save, and refuses it if it holds a taken or a doubtful id. */
+/** Runs the body of a save, and refuses it if it holds a taken id. */
 final class SaveBody {
   private SaveBody() {}
 
   /** The transaction has the edits' writes. */
   static void run(SessionState state, Tx tx, Consumer<Transaction> body) {
-    if (!TakenIds.mayBeHeld(state) && !state.heldIds.hasUndisplayed()) {
+    if (!TakenIds.mayBeHeld(state)) {
       body.accept(tx);
       tx.takeAdditions().applyIn(tx);
       return;
@@ -34,7 +34,7 @@ final class SaveBody {
             Renumbering.referencesIn(tx.at.copyOfValue()).forEach(found::add);
           }
         },
-        () -> tx.followQueries(found::add, () -> body.accept(tx)));
+        () -> body.accept(tx));
     countReferences(state, tx)
         .forEach(
             (id, count) -> {
@@ -53,7 +53,6 @@ final class SaveBody {
             });
     used.removeAll(found);
     TakenIds.checkSaved(state, tx, used);
-    state.heldIds.check(used);
     additions.applyIn(tx);
   }
 

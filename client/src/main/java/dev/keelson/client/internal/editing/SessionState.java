@@ -40,7 +40,6 @@ final class SessionState {
   final ShownEntries shownEntries = new ShownEntries();
 
   final SpareIds spareIds = new SpareIds(this);
-  final HeldIds heldIds = new HeldIds(this);
   final EditReserver reserver;
   volatile EditLog log;
 

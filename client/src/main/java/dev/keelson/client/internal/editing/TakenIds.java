@@ -45,11 +45,9 @@ final class TakenIds {
 
   /** The same for the ids that the body of a save holds. */
   static void checkSaved(SessionState state, Tx tx, Set<Long> held) {
-    if (mayBeHeld(state)) {
-      Set<Long> used = new TreeSet<>(held);
-      used.removeIf(id -> !state.givenUp.contains(id) || tx.version(id) == 0);
-      refuse(used);
-    }
+    Set<Long> used = new TreeSet<>(held);
+    used.removeIf(id -> !state.givenUp.contains(id) || tx.version(id) == 0);
+    refuse(used);
   }
 
   private static void refuse(Set<Long> used) {

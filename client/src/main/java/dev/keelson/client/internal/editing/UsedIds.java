@@ -22,12 +22,11 @@ final class UsedIds {
   private UsedIds() {}
 
   /** Those of some ids that it reads, changes or refers to. */
-  static Set<Long> of(RecordedEdit edit, LongPredicate matters) {
+  private static Set<Long> of(RecordedEdit edit, LongPredicate matters) {
     Set<Long> used = new TreeSet<>();
     edit.reads.forEach(used::add);
     edit.objects.readUnsaved().forEach(used::add);
     writtenBy(edit).forEach(used::add);
-    edit.indexes.forEach((index, use) -> membersIn(index, use.looked()).forEach(used::add));
     used.removeIf(id -> !matters.test(id));
     return used;
   }

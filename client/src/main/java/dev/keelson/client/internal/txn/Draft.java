@@ -74,8 +74,11 @@ public final class Draft extends Tx {
 
     void onCreated(long id, byte[] value);
 
-    /** Is told whenever the body reads an object's value. */
+    /** Is told whenever the body reads an object's value, which is at the cursor. */
     void onRead(long id);
+
+    /** Is told that a nested read has shown the body a later commit than the draft's. */
+    void onReadApart(long number);
 
     /** Precedes the first read of a hot object, and tells whether the cache has moved. */
     boolean reserveForHotRead(long id);
@@ -431,6 +434,7 @@ public final class Draft extends Tx {
   /** What the draft has read already is checked from an earlier number. */
   void dependOn(ReadApart read) {
     long number = read.attempt.snapshot();
+    host.onReadApart(number);
     change(
         () -> {
           newestRead = Math.max(newestRead, number);

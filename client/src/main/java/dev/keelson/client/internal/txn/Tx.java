@@ -137,7 +137,6 @@ public sealed class Tx extends Attempt
   private @Nullable SeenVersions seen;
 
   private @Nullable BiConsumer<Long, Need> readListener;
-  private @Nullable LongConsumer queryListener;
 
   /**
    * Begins where the cache stands.
@@ -175,19 +174,6 @@ public sealed class Tx extends Attempt
       body.run();
     } finally {
       readListener = null;
-    }
-  }
-
-  /**
-   * Runs a body, and tells of each member that its queries of tables read, and each root that it
-   * finds.
-   */
-  public final void followQueries(LongConsumer listener, Runnable body) {
-    queryListener = listener;
-    try {
-      body.run();
-    } finally {
-      queryListener = null;
     }
   }
 
@@ -669,9 +655,6 @@ public sealed class Tx extends Attempt
     return id -> {
       long outer = viewLock.acquire();
       try {
-        if (queryListener != null) {
-          queryListener.accept(id);
-        }
         TableWrites written = tableWrites;
         if (written == null || !written.hasChangedAfter(id, writesSoFar)) {
           return view.get(id);
@@ -1097,11 +1080,7 @@ public sealed class Tx extends Attempt
   @Override
   protected @Nullable Long findRoot(String name) {
     checkOpen();
-    Long id = rootNames().get(name);
-    if (id != null && queryListener != null) {
-      queryListener.accept(id);
-    }
-    return id;
+    return rootNames().get(name);
   }
 
   /** Only where a conflict would reach the application. The body of an update just runs again. */

@@ -1,6 +1,5 @@
 package dev.keelson.objects.internal.structures;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.internal.table.Membership;
@@ -13,17 +12,15 @@ import dev.keelson.objects.internal.cbor.DocumentFormat;
 import dev.keelson.objects.internal.cbor.ForeignCbor;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.Loss;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Tells the client library how indexes and sums are stored. */
 public final class TypedForms implements TableForms {
@@ -57,62 +54,21 @@ public final class TypedForms implements TableForms {
     }
   }
 
-  @Override
-  public Object withoutOrder(byte[] value) {
-    try {
-      Document document = Document.decode(value);
-      return List.of(document.type(), withoutOrder(document.fields()));
-    } catch (WrongTypeException unreadable) {
-      return ByteBuffer.wrap(value);
-    }
-  }
-
-  private static Object withoutOrder(JsonNode node) {
-    if (node.isObject()) {
-      Map<String, Object> fields = new HashMap<>();
-      for (Map.Entry<String, JsonNode> field : node.properties()) {
-        fields.put(field.getKey(), withoutOrder(field.getValue()));
-      }
-      return fields;
-    } else if (node.isArray()) {
-      List<Object> elements = new ArrayList<>();
-      for (JsonNode element : node) {
-        elements.add(withoutOrder(element));
-      }
-      return Document.isSet(node) ? new HashSet<>(elements) : elements;
-    }
-    return node;
-  }
-
   /** Plain bytes may hold anything. */
   @Override
-  public boolean hasMovedElement(byte[] before, byte[] after) {
-    try {
-      return hasMovedElement(Document.decode(before).fields(), Document.decode(after).fields());
-    } catch (WrongTypeException e) {
-      return true;
-    }
+  public Map<List<String>, Object> fieldsByPath(byte[] value) {
+    return DocumentPaths.fields(value);
   }
 
-  private static boolean hasMovedElement(JsonNode before, JsonNode after) {
-    List<Object> earlier = elementsOrKeys(before);
-    List<Object> later = elementsOrKeys(after);
-    Set<Object> known = new HashSet<>(earlier);
-    Iterator<JsonNode> earlierValues = before.iterator();
-    Iterator<JsonNode> laterValues = after.iterator();
-    for (int i = 0; i < Math.min(earlier.size(), later.size()); i++) {
-      if ((!later.get(i).equals(earlier.get(i)) && known.contains(later.get(i)))
-          || hasMovedElement(earlierValues.next(), laterValues.next())) {
-        return true;
-      }
-    }
-    return false;
+  @Override
+  public void forEachPlace(byte[] value, LongPredicate isNew, BiConsumer<Long, Object> told) {
+    DocumentPaths.forEachPlace(value, isNew, told);
   }
 
-  private static List<Object> elementsOrKeys(JsonNode node) {
-    List<Object> all = new ArrayList<>();
-    (node.isObject() ? node.fieldNames() : node.iterator()).forEachRemaining(all::add);
-    return all;
+  @Override
+  public void forEachList(
+      byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told) {
+    DocumentPaths.forEachList(value, isNew, told);
   }
 
   @Override

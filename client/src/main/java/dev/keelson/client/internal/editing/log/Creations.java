@@ -1,168 +1,179 @@
 package dev.keelson.client.internal.editing.log;
 
+import dev.keelson.client.internal.cache.Cursor;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
+import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.table.TableKey;
+import dev.keelson.protocol.Write;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The typed objects that one run of a body created, and what it had read before each. A redo tells
- * from this whether its n-th new pipe stands for the same thing as before: see {@code NewIds}.
+ * The typed objects that one run of a body created. A redo tells from this which of its new objects
+ * stand for the same things as before: see {@code NewIds}.
  *
  * @param objects in the order of creation
- * @param sources in the order in which the body first met them
+ * @param sources a digest of the ids, entries and sums that the body read, in order
+ * @param values a digest of the values of the objects that it read
+ * @param lists see {@link ParallelLists}
  */
-public record Creations(List<Created> objects, List<Source> sources) {
-  public static final Creations NONE = new Creations(List.of(), List.of());
+public record Creations(
+    List<Created> objects, long sources, long values, Map<String, List<Long>> lists) {
+  public static final Creations NONE = new Creations(List.of(), 0, 0, Map.of());
 
-  private static final int CREATED_BYTES = 48;
-  private static final int SOURCE_BYTES = 32;
+  private static final int LIST_BYTES = 160;
+  private static final int ELEMENT_BYTES = 24;
+  private static final int CREATED_BYTES = 40;
 
-  /** The digest is that of the value with which it was created. */
-  public record Created(long id, String type, long digest) {}
-
-  /**
-   * An object that was read, or an entry that a stream gave.
-   *
-   * @param createdBefore how many objects the body had created by then
-   */
-  record Source(Object what, int createdBefore) {}
-
-  private record ObjectId(long id) {}
+  /** An object and its stored type. */
+  public record Created(long id, String type) {}
 
   long heapBytes() {
     return (long) CREATED_BYTES * objects.size()
-        + sources.stream().mapToLong(one -> SOURCE_BYTES + EntryRead.heapBytesOf(one.what)).sum();
+        + lists.values().stream()
+            .mapToLong(list -> LIST_BYTES + (long) ELEMENT_BYTES * list.size())
+            .sum();
   }
 
-  public Set<Long> sourceIds() {
-    Set<Long> ids = new HashSet<>();
-    for (Source source : sources) {
-      if (source.what instanceof ObjectId(long id)) {
-        ids.add(id);
-      }
-    }
-    return ids;
+  /** Each type's ids, in the order of creation. */
+  public Map<String, List<Long>> byType() {
+    return objects.stream()
+        .collect(
+            Collectors.groupingBy(
+                Created::type, Collectors.mapping(Created::id, Collectors.toList())));
   }
 
-  /** The same, but no later run counts as having met these objects. */
-  public Creations losing(Set<Long> ids) {
-    return new Creations(
-        objects,
-        sources.stream()
-            .map(
-                source ->
-                    source.what instanceof ObjectId(long id) && ids.contains(id)
-                        ? new Source(new Object(), source.createdBefore)
-                        : source)
-            .toList());
+  /** Whether another run read the same objects and entries, and created the same types in turn. */
+  public boolean wentTheSameWayAs(Creations other) {
+    return sources == other.sources && types().equals(other.types());
   }
 
-  public List<Created> ofTypes(Set<String> types) {
-    return objects.stream().filter(one -> types.contains(one.type)).toList();
-  }
-
-  /**
-   * Whether a later run met all of this one's sources, in the same order and between the same two
-   * objects of a type. It may have met others too.
-   */
-  public boolean sourcesRecurIn(Creations later, String type) {
-    Iterator<Source> theirs = later.sourcesOf(type).iterator();
-    for (Source source : sourcesOf(type)) {
-      do {
-        if (!theirs.hasNext()) {
-          return false;
-        }
-      } while (!theirs.next().equals(source));
-    }
-    return true;
-  }
-
-  /** Those before the last object of a type, counting only the objects of that type. */
-  private List<Source> sourcesOf(String type) {
-    int[] counts = new int[objects.size() + 1];
-    for (int i = 0; i < objects.size(); i++) {
-      counts[i + 1] = counts[i] + (objects.get(i).type.equals(type) ? 1 : 0);
-    }
-    return sources.stream()
-        .map(source -> new Source(source.what, counts[source.createdBefore]))
-        .filter(source -> source.createdBefore < counts[objects.size()])
-        .toList();
+  private List<String> types() {
+    return objects.stream().map(Created::type).toList();
   }
 
   /** Follows a body as it runs. Its threads may differ. */
   public static final class Recorder {
     private final List<Created> objects = new ArrayList<>();
-    private final Map<Object, Integer> sources = new LinkedHashMap<>();
-
-    private final Set<Long> own = new HashSet<>();
-
-    /** The body's own objects, and the only entry that it took of a stream, such as a last tag. */
-    private final Set<Object> noSources = new HashSet<>();
-
-    /** The entries of streams that were asked for more than one. */
-    private final Set<Object> looped = new HashSet<>();
+    private final MessageDigest sources = Evidences.newDigest();
+    private final MessageDigest values = Evidences.newDigest();
+    private final List<LongStream.Builder> streams = new ArrayList<>();
+    private final PageMasks own = new PageMasks();
+    private final PageMasks read = new PageMasks();
+    private final Set<IndexId> lastKeysTaken = new HashSet<>();
 
     public synchronized void onCreated(Created object) {
       objects.add(object);
       own.add(object.id);
-      noSources.add(new ObjectId(object.id));
     }
 
-    public synchronized void onRead(long id) {
-      sources.putIfAbsent(new ObjectId(id), objects.size());
+    /** The body is given the value at the cursor. */
+    public synchronized void onRead(long id, Cursor at) {
+      if (!own.contains(id) && !read.contains(id)) {
+        read.add(id);
+        onTold(id);
+        if (at.exists()) {
+          values.update(at.bytes, at.offset, at.length);
+        }
+      }
     }
 
-    public Entries.Scan following(Entries.Scan stream) {
+    /** The body is given a number, such as a sum or the id under a key. */
+    public synchronized void onTold(long answer) {
+      sources.update(ByteBuffer.allocate(Long.BYTES).putLong(answer).array());
+    }
+
+    /**
+     * Notes what a stream gives. That leaves out the last entry of an index, if the body takes only
+     * that one before it creates anything: it then numbers its objects from there.
+     */
+    public synchronized Entries.Scan following(Entries.Scan stream) {
+      LongStream.Builder given = LongStream.builder();
+      streams.add(given);
       return new Entries.Scan() {
-        private @Nullable Entry first;
-        private int calls;
+        private boolean isFirst = true;
+        private @Nullable Entry lastOfIndex;
 
         @Override
         public @Nullable Entry next() {
           Entry entry = stream.next();
-          calls++;
-          if (calls == 1) {
-            first = entry;
-          } else if (calls == 2) {
-            onEntry(first, looped);
+          if (entry != null) {
+            given.add(digestOf(entry));
           }
-          onEntry(entry, calls == 1 ? noSources : looped);
+          if (isFirst && takesLastKey(stream)) {
+            lastOfIndex = entry;
+          } else {
+            onEntry(lastOfIndex);
+            onEntry(entry);
+            lastOfIndex = null;
+          }
+          isFirst = false;
           return entry;
         }
       };
     }
 
-    public synchronized Creations finish() {
-      boolean hasSiblings = objects.stream().map(Created::type).distinct().count() < objects.size();
-      return new Creations(
-          List.copyOf(objects),
-          !hasSiblings
-              ? List.of()
-              : sources.entrySet().stream()
-                  .map(source -> new Source(source.getKey(), source.getValue()))
-                  .filter(
-                      source -> looped.contains(source.what) || !noSources.contains(source.what))
-                  .toList());
+    public synchronized void onEntry(@Nullable Entry entry) {
+      onTold(entry == null ? Entry.NONE : digestOf(entry));
     }
 
-    /** A table's member, or the body's own object, stays the same thing when its key changes. */
-    private synchronized void onEntry(@Nullable Entry entry, Set<Object> kind) {
-      if (entry != null) {
-        ObjectId object = new ObjectId(entry.id());
-        Object what =
-            entry.key() instanceof TableKey || own.contains(entry.id()) ? object : entry.key();
-        sources.putIfAbsent(what, objects.size());
-        // Between creations, even first entries may be the turns of a loop.
-        (objects.isEmpty() ? kind : looped).addAll(List.of(what, object));
+    /**
+     * Is called once, when the body has ended.
+     *
+     * @param valueOf gives an object that the body has read, as it now is
+     */
+    public synchronized Creations finish(
+        List<Write> writes, LongFunction<byte @Nullable []> valueOf) {
+      if (objects.isEmpty()) {
+        return NONE;
       }
+      Map<String, Integer> counts = new HashMap<>();
+      objects.forEach(object -> counts.merge(object.type, 1, Integer::sum));
+      ParallelLists lists = new ParallelLists(Set.copyOf(counts.values()));
+      for (Write write : writes) {
+        read.remove(write.id());
+        lists.addListsOf(write.id(), write.value(), own::contains);
+      }
+      read.toSet()
+          .forEach(
+              id -> {
+                if (valueOf.apply(id) instanceof byte[] value) {
+                  lists.addListsOf(id, value, own::contains);
+                }
+              });
+      for (int n = 0; n < streams.size(); n++) {
+        lists.add("stream " + n, streams.get(n).build().boxed());
+      }
+      return new Creations(
+          List.copyOf(objects),
+          ByteBuffer.wrap(sources.digest()).getLong(),
+          ByteBuffer.wrap(values.digest()).getLong(),
+          lists.finish());
+    }
+
+    /** The body's own object stays the same thing when its key changes. */
+    private synchronized long digestOf(Entry entry) {
+      return entry.key() instanceof TableKey || own.contains(entry.id())
+          ? entry.id()
+          : ParallelLists.digest(entry.id() + " " + entry.key());
+    }
+
+    private synchronized boolean takesLastKey(Entries.Scan stream) {
+      return objects.isEmpty()
+          && MergedEntries.indexScannedBackwardsBy(stream) instanceof IndexId index
+          && lastKeysTaken.add(index);
     }
   }
 }

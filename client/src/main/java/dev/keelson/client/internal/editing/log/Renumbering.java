@@ -13,18 +13,15 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Gives the objects of edits other ids, also in the references of typed values and in entries. */
 public final class Renumbering {
@@ -61,37 +58,6 @@ public final class Renumbering {
         .flatMap(objects -> objects.writes().stream())
         .map(Write::value)
         .allMatch(value -> value.length == 0 || isTyped(value));
-  }
-
-  /** All that an edit would change if these ids were replaced, in a form that can be compared. */
-  public static Set<Object> changesOf(RecordedEdit edit, Map<Long, Long> ids) {
-    Renumbering to = new Renumbering(id -> ids.getOrDefault(id, id), false);
-    Set<Object> changes = new HashSet<>();
-    for (Write write : edit.objects.writes()) {
-      changes.add(List.of(to.idOf(write.id()), write.kind(), contentOf(write.value(), ids)));
-    }
-    edit.added.forEach((sum, amount) -> changes.add(List.of(to.idOf(sum), amount)));
-    edit.indexes.forEach(
-        (index, use) -> {
-          boolean isSet = index.type().equals(IndexId.SET);
-          use.changed()
-              .forEach(
-                  (key, id) ->
-                      changes.add(
-                          List.of(
-                              to.idOf(index.root()),
-                              isSet ? to.idOf((Long) key) : key,
-                              to.idOf(id))));
-        });
-    return changes;
-  }
-
-  /** The same for one value. The order of a set or a map may follow the ids, so it is left out. */
-  public static Object contentOf(byte @Nullable [] value, Map<Long, Long> ids) {
-    TableForms forms = TableForms.installed();
-    return value != null && isTyped(value)
-        ? forms.withoutOrder(forms.relink(value, id -> ids.getOrDefault(id, id)))
-        : Evidences.digest(value);
   }
 
   /** None for plain bytes. */
