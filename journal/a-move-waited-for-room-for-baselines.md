@@ -15,6 +15,7 @@ Another replica of that shard that filled up could not move either, so writes st
 - A former replica with all the baselines also stays while a node is joining, or the newest replica has failed for lack of room.
 
 **Not done.** The first choice of a target still counts only the store's bytes. What baselines will take on another node is not known until it has fetched them.
+Those bytes also include replaced versions, so a node that could hold the data may be passed over. The tester saw 357 MB reported for 22 MB.
 
 **Cost.** A shard may have several donors at once, each with a copy. Donors need cluster version 0.6.0, so none of this applies until an upgrade is finished.
 

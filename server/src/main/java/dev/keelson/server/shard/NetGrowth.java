@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Finds the commits that write no more on this node than they replace and delete there. Racing
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * DeletionBudget}.
  */
 final class NetGrowth {
-  private record Job(List<Staged> parts, Consumer<Set<Long>> then) {}
+  private record Job(Supplier<List<Staged>> parts, Consumer<Set<Long>> then) {}
 
   private final Host host;
   private final History history;
@@ -41,8 +42,11 @@ final class NetGrowth {
     return jobs.isEmpty();
   }
 
-  /** Gives the stage keys of the commits that add nothing, later and in the order of the calls. */
-  void weigh(List<Staged> parts, Consumer<Set<Long>> then) {
+  /**
+   * Gives the stage keys of the commits that add nothing, later and in the order of the calls. The
+   * parts are asked for once all earlier calls are answered.
+   */
+  void weigh(Supplier<List<Staged>> parts, Consumer<Set<Long>> then) {
     jobs.add(new Job(parts, then));
     if (jobs.size() == 1) {
       start(jobs.getFirst());
@@ -53,7 +57,7 @@ final class NetGrowth {
     History.ReadView view = history.newest();
     Map<Long, List<Write>> byKey = new HashMap<>();
     Map<Long, PageSource> pages = new HashMap<>();
-    for (Staged part : job.parts) {
+    for (Staged part : job.parts.get()) {
       byKey.computeIfAbsent(part.key(), _ -> new ArrayList<>()).addAll(part.writes());
       part.writes().forEach(write -> pages.computeIfAbsent(Ids.page(write.id()), view::page));
     }

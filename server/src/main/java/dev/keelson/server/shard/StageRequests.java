@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes or declines the writes that gateways stage here, and answers once they are durable. */
@@ -62,16 +64,38 @@ final class StageRequests {
   }
 
   void onStage(int from, PeerMessage.Stage stage) {
-    weighIfNeeded(stage.parts(), addingNothing -> onStage(from, stage, addingNothing));
+    weighIfNeeded(stage::parts, addingNothing -> onStage(from, stage, addingNothing));
   }
 
+  /** A bulk commit is weighed whole, at its last piece. It is not staged without that one. */
   void onPiece(int from, PeerMessage.Piece message) {
-    weighIfNeeded(
-        List.of(message.piece().staged()), addingNothing -> onPiece(from, message, addingNothing));
+    Staged staged = message.piece().staged();
+    if (message.piece().isLast()) {
+      weighIfNeeded(
+          () -> withEarlierParts(staged).toList(),
+          addingNothing -> onPiece(from, message, addingNothing));
+    } else {
+      weighIfNeeded(List::of, _ -> onPiece(from, message, Set.of(staged.key())));
+    }
+  }
+
+  private Stream<Staged> withEarlierParts(Staged piece) {
+    return Stream.concat(staging.partsOf(piece.key()).stream(), Stream.of(piece));
+  }
+
+  /** Once the budget is spent, a last piece fares as any of its shard that adds data. */
+  private Staged judgedFor(StagePiece piece) {
+    Staged own = piece.staged();
+    return piece.isLast() && budget.isSpent()
+        ? withEarlierParts(own)
+            .filter(part -> part.shard() == own.shard() && !addsOnlyRoots(part))
+            .findFirst()
+            .orElse(own)
+        : own;
   }
 
   /** Messages keep their order. */
-  private void weighIfNeeded(List<Staged> parts, Consumer<Set<Long>> then) {
+  private void weighIfNeeded(Supplier<List<Staged>> parts, Consumer<Set<Long>> then) {
     if (budget.isSpent() || !growth.isIdle()) {
       growth.weigh(parts, then);
     } else {
@@ -108,14 +132,15 @@ final class StageRequests {
     StagePiece piece = message.piece();
     Staged staged = piece.staged();
 
-    Status status = admit(message.identity(), staged, addingNothing);
+    Status status = admit(message.identity(), judgedFor(piece), addingNothing);
     if (status == Status.BUSY && staged.writes().isEmpty()) {
       status = Status.OK; // A seal takes no room, and all that does is here.
     }
     if (status == Status.OK && !onlyDeletes(staged)) {
       status = credits.admitToDisk(staged.key(), mayUseReserve(staged), unstoredBytes.getAsLong());
     }
-    if (status == Status.OK && !(credits.isLeased(staged.key()) && staging.write(piece))) {
+    if (status == Status.OK
+        && !(credits.isLeased(staged.key()) && staging.write(piece, budget.isSpent()))) {
       status = Status.NOT_READY;
     }
     if (status != Status.OK || piece.isLast()) {
@@ -128,7 +153,7 @@ final class StageRequests {
 
   void onUnstage(PeerMessage.Unstage unstage) {
     if (unstage.identity() == feed.identity()) {
-      weighIfNeeded(List.of(), _ -> staging.take(unstage.shard(), unstage.key()));
+      weighIfNeeded(List::of, _ -> staging.take(unstage.shard(), unstage.key()));
     }
   }
 

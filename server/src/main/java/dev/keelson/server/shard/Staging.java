@@ -9,7 +9,12 @@ import dev.keelson.server.wire.WalRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes on this node that are durable, or about to be, and wait for their decision. */
@@ -18,6 +23,10 @@ final class Staging {
   private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Staged>> byShard =
       new Int2ObjectLinkedOpenHashMap<>();
   private final StageAssembler pieces = new StageAssembler();
+
+  /** The stage keys that have unfinished pieces which are not in the log. */
+  private final Set<Long> unlogged = new HashSet<>();
+
   private long bytes;
 
   Staging(CoreContext context) {
@@ -35,17 +44,49 @@ final class Staging {
     }
   }
 
-  /** Keeps and logs a piece, unless the one before it is missing. Returns whether it did. */
-  boolean write(StagePiece piece) {
+  /**
+   * Keeps and logs a piece, unless the one before it is missing. Returns whether it did.
+   *
+   * @param sparesLog whether the commit's pieces wait in memory until a last piece is accepted
+   */
+  boolean write(StagePiece piece, boolean sparesLog) {
+    long key = piece.staged().key();
+    if (!piece.isLast() && (sparesLog || unlogged.contains(key))) {
+      unlogged.add(key);
+      return pieces.add(piece, this::keep);
+    } else if (unlogged.remove(key)) {
+      pieces.forEachUnfinished(
+          earlier -> {
+            if (earlier.staged().key() == key) {
+              log(earlier);
+            }
+          });
+    }
     boolean follows = pieces.add(piece, this::keep);
     if (follows) {
-      context.log(new WalRecord.StagedPiece(piece), piece.staged().weight());
+      log(piece);
     }
     return follows;
   }
 
+  private void log(StagePiece piece) {
+    context.log(new WalRecord.StagedPiece(piece), piece.staged().weight());
+  }
+
+  /** All that has come of a commit, whole or in pieces. */
+  List<Staged> partsOf(long key) {
+    List<Staged> parts = new ArrayList<>();
+    byShard.values().stream()
+        .flatMap(waiting -> Stream.ofNullable(waiting.get(key)))
+        .forEach(parts::add);
+    pieces.forEachUnfinished(piece -> parts.add(piece.staged()));
+    parts.removeIf(part -> part.key() != key);
+    return parts;
+  }
+
   void dropPieces(long key) {
     pieces.drop(key);
+    unlogged.remove(key);
   }
 
   /** Drops a commit's writes on every shard. It must be known never to commit. */

@@ -16,6 +16,7 @@ import dev.keelson.server.wire.PeerMessage.Decide;
 import dev.keelson.server.wire.PeerMessage.Read;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Stage;
+import dev.keelson.server.wire.StageAssembler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which commits a full disk takes. No client has a say in that. */
 class FullDiskGuardsTest {
@@ -49,16 +49,50 @@ class FullDiskGuardsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each piece is weighed alone", withExceptions = AssertionError.class)
   void aDeletionInSeveralPiecesThatAddsNothingPasses() {
+    spendTheBudgetBesideALargeObject();
+
+    ann.commit(put(a, text(3 << 19)), put(a + 2, text(3 << 19)), delete(a + 3));
+  }
+
+  @Test
+  void oneOverTwoShardsPassesAndIsInEachLog() {
+    spendTheBudgetBesideALargeObject();
+    cluster.nodes().forEach(node -> node.checkpointsStalled = true);
+
+    ann.commit(delete(a + 3), put(z + 1, text(3 << 19)), put(z + 2, text(3 << 19)));
+
+    cluster.run(100);
+    for (var node : cluster.nodes()) {
+      List<Long> logged = new ArrayList<>();
+      StageAssembler replay = new StageAssembler();
+      for (var record : node.log()) {
+        replay.replay(record, whole -> whole.writes().forEach(write -> logged.add(write.id())));
+      }
+      assertThat(logged).contains(a + 3, z + 1, z + 2);
+    }
+  }
+
+  @Test
+  void aDeletionInSeveralPiecesThatAddsDataIsRefusedAndLeavesRoomForOthers() {
+    spendTheBudgetBesideALargeObject();
+
+    for (int i = 0; i < 3; i++) {
+      assertIsFull(
+          ann.ask(
+              ann.transaction(put(a, text(5 << 19)), put(a + 2, text(5 << 19)), delete(a + 3))));
+      cluster.run(1500);
+    }
+    ann.commit(put(a, "2"), delete(a + 3));
+  }
+
+  private void spendTheBudgetBesideALargeObject() {
     ann.commit(put(a + 3, text(4 << 20)));
     cluster.nodes().forEach(node -> node.marginBytes = 10 << 20);
     fillDisks();
     ann.commit(put(a, "1"), delete(z));
     cluster.nodes().forEach(node -> node.storedBytes = 20 << 20);
     cluster.run(1500);
-
-    ann.commit(put(a, text(3 << 19)), put(a + 2, text(3 << 19)), delete(a + 3));
   }
 
   @Test
