@@ -1,6 +1,7 @@
 # The simulation's checkers excused more than the promises do
 
 **Found by** a model review of the code, which listed the excuses that checkers gained while 0.5.0 was built.
+What this entry calls left or missed was taken up later: see [the present state](seventeen-excuses.md).
 
 | excuse | now | evidence |
 |---|---|---|

@@ -14,4 +14,4 @@ One real run of `small-disks` on four nodes passes (seed 5801). With the last tw
 
 **Cost.** Recordings have format 7, which names the shards. Those of format 6 are still read, but their full disks excuse nothing.
 
-**Left.** The span still runs from the first full look until all small disks have room. A pause is reported, but no length of it fails the run. The loader ignores its other errors, and stops after two refusals.
+**Left** at that time, and [since narrowed](seventeen-excuses.md). The span still runs from the first full look until all small disks have room. A pause is reported, but no length of it fails the run. The loader ignores its other errors, and stops after two refusals.

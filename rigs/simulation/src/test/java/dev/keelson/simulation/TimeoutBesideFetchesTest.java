@@ -39,8 +39,7 @@ class TimeoutBesideFetchesTest {
         new Tap() {
           @Override
           public boolean passes(int from, int to, PeerMessage message) {
-            return !(message instanceof PeerMessage.Decide
-                || message instanceof PeerMessage.DecideOnceStaged);
+            return !(message instanceof PeerMessage.Stage); // No write reaches a majority.
           }
         });
 
