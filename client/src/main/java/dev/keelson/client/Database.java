@@ -138,10 +138,11 @@ public interface Database extends AutoCloseable {
    *       object that was only displayed counts as changed until it is displayed again. For a file
    *       of release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
    *   <li>New objects keep their ids then, unless the database has no room for those, as when their
-   *       shard came after the backup. They get others, and references in typed values follow.
-   *   <li>If plain bytes may hold such an id, or the database is a rehearsal or an unrelated one,
-   *       the edits can only be listed and discarded. Other calls throw {@link
-   *       DatabaseReplacedException}. A file without edits works with any database.
+   *       shard came after the backup. They get others, and references in typed values follow. For
+   *       plain bytes, see {@link EditingSession.Clash#UNVERIFIED}.
+   *   <li>If the database is a rehearsal or an unrelated one, the edits can only be listed and
+   *       discarded. Other calls throw {@link DatabaseReplacedException}. A file without edits
+   *       works with any database.
    * </ul>
    *
    * @throws KeelsonException if the file is in use, damaged, or not a session's. It is left as it
@@ -221,9 +222,8 @@ public interface Database extends AutoCloseable {
    *   <li>While online, even an idle client fetches changed values in the background, within a few
    *       seconds. A view shows the last commit for which they have all arrived.
    *   <li>A part of an index that was read stays readable as others split and merge its nodes,
-   *       while the added nodes fit in the cache's free space and in an eighth of the cache. Each
-   *       counts as full until it is deleted or evicted. Objects that new entries refer to are not
-   *       fetched.
+   *       while the added nodes fit in the cache's free space. Each counts as full until it is
+   *       deleted or evicted. Objects that new entries refer to are not fetched.
    *   <li>A view never hides the client's own commits or edits. It may be a few seconds older than
    *       what the client has read since. A transaction waits up to a second for the background
    *       fetches. So does an open snapshot or {@code begin} after each fetch and when it closes,
