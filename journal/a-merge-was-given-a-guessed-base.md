@@ -30,4 +30,4 @@ Always giving what was read: that undoes a colleague's change if the body only c
 The library sees the same calls and bytes. The first must have what it read as its base, so the second gets that too, and a merge that adds both changes drops Ada's. A null base for both would refuse every merge after an ordinary `modify` of an undisplayed version.
 `MergeBaseTest` has the pair, of which the second is expected to fail.
 
-**Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`, which no longer excuses any seed.
+**Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`, which excuses no seed, and a null base only by a value that the session read, displayed, or displayed an edit of.

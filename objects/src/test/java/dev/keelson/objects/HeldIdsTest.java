@@ -12,13 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.EnumSource.Mode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a redo, an id that the program holds reaches no other object, and look-ups still work. */
@@ -105,7 +103,8 @@ class HeldIdsTest {
     bob.write(tx -> tx.put(other, new Plan(List.of(tx.create(new Hanger(0, false))))));
     Clash clash = session.clashes().getFirst();
 
-    assertThatThrownBy(() -> session.resolve(clash, Plan.class, (_, _, _) -> new Plan(List.of(held))))
+    assertThatThrownBy(
+            () -> session.resolve(clash, Plan.class, (_, _, _) -> new Plan(List.of(held))))
         .isInstanceOf(NoSuchObjectException.class);
   }
 
@@ -158,7 +157,9 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The only object of its type is promised its id", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The only object of its type is promised its id",
+      withExceptions = AssertionError.class)
   void aBracketDoesNotPassToAnotherHanger() {
     record Bracket(Ref<Hanger> on) {}
     hang(2);
@@ -168,7 +169,9 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It looks like an unchanged copy at another position", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It looks like an unchanged copy at another position",
+      withExceptions = AssertionError.class)
   void aNumberThatPassesToASiblingIsNotTakenForTheObject() {
     record Numbered(int number) {}
     Ref<Numbered> second =
@@ -183,7 +186,9 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Release 0.5.0 promised it, but a held id would reach another frame", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Release 0.5.0 promised it, but a held id would reach another frame",
+      withExceptions = AssertionError.class)
   void changedSiblingsKeepTheirIdsIfTheyComeOfTheSameObjects() {
     Ref<Hanger> second = hangAndRedo();
     assertThat(session.<Boolean>read(view -> view.find(second).isPresent())).isTrue();
@@ -192,7 +197,8 @@ class HeldIdsTest {
   private void assertRedoIsRefused() {
     moveTo(15);
     List<Edit> edits = session.edits();
-    assertThatThrownBy(() -> session.redo(session.clashes())).isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
     assertThat(session.edits()).isEqualTo(edits);
   }
 

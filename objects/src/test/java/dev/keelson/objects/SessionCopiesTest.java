@@ -196,7 +196,8 @@ class SessionCopiesTest {
     ann.write(tx -> approved.add(tx, tx.get(deck).parts.getFirst()));
     ObjectEditingSession late = ann.edit(folder.resolve("copy"));
     late.keepMine(late.clashes().getFirst());
-    Consumer<Consumer<ObjectTransaction>> run = inSave ? late::save : body -> late.write("reject", body);
+    Consumer<Consumer<ObjectTransaction>> run =
+        inSave ? late::save : body -> late.write("reject", body);
 
     assertThatThrownBy(() -> run.accept(tx -> approved.remove(tx, valves.getFirst())))
         .hasMessageContaining("no longer the one");

@@ -62,6 +62,9 @@ class SessionModelTest {
     /** The parts that the display had shown in their place. */
     final List<Part> outdated = new ArrayList<>();
 
+    /** What {@link SessionModelTest#shownBeneath} had in place of its write. */
+    @Nullable Part beneath;
+
     @Nullable Item resolves;
     boolean hasBody;
 
@@ -83,11 +86,11 @@ class SessionModelTest {
       BOB.read(view -> YARD.read(view, SessionYard.items()));
   private final Map<Item, Object> shown = new HashMap<>();
 
+  /** For parts that were displayed only as edited: the committed value beneath that edit. */
+  private final Map<Item, Object> shownBeneath = new HashMap<>();
+
   /** The items that others have changed since the session was last up to date with them. */
   private final Set<Item> contested = new HashSet<>();
-
-  /** Every committed value of each item, oldest first. */
-  private final Map<Item, List<Object>> versions = new HashMap<>();
 
   private final List<Made> edits = new ArrayList<>();
   private ObjectEditingSession session = ann.edit();
@@ -233,6 +236,7 @@ class SessionModelTest {
     }
     if (home == Home.ALTERNATIVE) {
       shown.clear();
+      shownBeneath.clear();
     }
   }
 
@@ -250,6 +254,7 @@ class SessionModelTest {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
           made.outdated.clear();
+          made.beneath = null;
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -265,6 +270,9 @@ class SessionModelTest {
       if (shown.get(written) instanceof Part part) {
         made.outdated.add(part);
       }
+    }
+    if (!isWritten(written) && !shown.containsKey(written)) {
+      made.beneath = (Part) shownBeneath.get(written);
     }
     edits.add(made);
   }
@@ -305,6 +313,11 @@ class SessionModelTest {
     List<Item> items = someItems();
     Map<Item, Object> seen = session.read(view -> YARD.read(view, items));
     assertAgrees(seen, after(edits.size()));
+    for (Made made : edits) {
+      made.writes.keySet().stream()
+          .filter(item -> item.kind() == Kind.PART && seen.containsKey(item))
+          .forEach(item -> shownBeneath.putIfAbsent(item, SessionYard.valueIn(made.reads, item)));
+    }
     seen.keySet().removeIf(this::isWritten);
     shown.putAll(seen);
     if (edits.isEmpty()) {
@@ -409,6 +422,7 @@ class SessionModelTest {
     if (number != Commit.NONE) {
       for (Item item : SessionYard.items().stream().filter(this::isWritten).toList()) {
         shown.replace(item, committed.get(item));
+        shownBeneath.replace(item, committed.get(item));
         contested.remove(item);
       }
     }
@@ -474,9 +488,8 @@ class SessionModelTest {
     }
     seen.addAll(first.outdated);
     if (base == null) {
-      List<Object> all = Objects.requireNonNull(versions.get(item));
-      assertThat(all.subList(0, all.lastIndexOf(read)))
-          .anyMatch(earlier -> isChangedTwice((Part) earlier, read, mine));
+      assertThat(Stream.concat(seen.stream(), Stream.ofNullable(first.beneath)))
+          .anyMatch(earlier -> isChangedTwice(earlier, read, mine));
     } else {
       assertThat(base).isEqualTo(read);
       assertThat(seen).noneMatch(earlier -> isChangedTwice(earlier, read, mine));
@@ -502,8 +515,6 @@ class SessionModelTest {
   private void onCommit(long number, Map<Item, Object> values) {
     beforeLastCommit = Map.copyOf(committed);
     committed.putAll(values);
-    values.forEach(
-        (item, value) -> versions.computeIfAbsent(item, _ -> new ArrayList<>()).add(value));
     lastCommit = committed.equals(beforeLastCommit) ? 0 : number;
   }
 
