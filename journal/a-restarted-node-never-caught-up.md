@@ -28,7 +28,7 @@ The load ended, and 600 users made small edits. They got 6 a second in all, and 
 
 The pace and its field in `Report` are gone. No release had them.
 
-**Fix.** Until it has counted, a node reports how far its replicas have applied, and the bytes of work that it has done. Once it has not gained on the log for five seconds, `CatchUpThrottle` gives writers a quarter of that work, averaged over the last 30 s.
+**A second attempt, also undone** (`2e6b3680`, `4cc27192`). Until it has counted, a node reports how far its replicas have applied, and the bytes of work that it has done. Once it has not gained on the log for five seconds, `CatchUpThrottle` gives writers a quarter of that work, averaged over the last 30 s.
 Waiting commits share the credit evenly, so small ones pass large ones. None is refused: after 2 s a commit goes anyway, and one with a reservation goes at once.
 Nobody waits for a node that is silent, has applied nothing for ten seconds, or does under a third of the load. So the load is measured only to give up, and never sets a pace.
 
@@ -49,11 +49,20 @@ Each is one run. The simulated ones allowed a delay of 3 s, which no commit reac
 | Judging sickness by the seconds of log applied in a second | A jump to the shard's floor looks like speed. Writers fell to one commit a second for a node with a tenth of the links |
 | Freeing writers whenever the lag was small | Between two ranges of a copy it is zero |
 
-**Cost.** Writers may get a twelfth of their rate, and a client with a timeout near 2 s may run into it. A node that would have caught up slowly slows them too. `Report` has a new field, which 0.5.0 does not send.
+**Why that was undone.** An independent model tester had two clients offer a steady 200 updates of 10 KB a second to three real nodes, and restarted one node behind links of 700 KB/s.
 
-**Left open.** A node that does under a third of the load counts only once the load falls. Nor are writers slowed enough if so many that 2 s each is no limit, or if most hold reservations. It may take over a minute. The six servers were not run again.
+| run | updates a second | failed |
+|---|---|---|
+| With the throttle, twice | 115 and 120 | 281 and 1,955 |
+| The node left dead | 200 | 0 |
+| The same fault without the throttle | 200 | 0 |
 
-**Test.** `CatchUpTest`. `itCountsOnLinksForATenthOfTheLoad` is expected to fail. `smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes` is the tester's, and guards against the regression.
+A client runs 64 updates at once. The leader held each for about a second, so the rest queued in the client until they were refused as overload, or rarely as unavailable.
+Any throttle does that to a program which offers more than it is given. So a node that is slower than such a load can catch up only if updates are refused. We chose the updates. Letting the node skip ahead by a copy is untried.
+
+**Left open.** The whole bug: such a node counts only once the load falls.
+
+**Test.** `CatchUpTest`. Its cases in which the node must count are expected to fail. `smallCommitsAreNotHeldToThePaceOfEarlierLargeOnes` is the first tester's, and guards against that regression.
 
 ## Writes still stop on a very slow disk
 

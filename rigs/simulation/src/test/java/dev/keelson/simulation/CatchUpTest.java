@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Machine;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -18,6 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CatchUpTest {
   private static final int VALUE_BYTES = 10_000;
   private static final int COMMITS_A_SECOND = 50;
+  private static final String NO_ROOM = "Commits wait only for a majority, and leave it no room";
 
   private final Scene scene = new Scene();
   private final User user = scene.connect(scene.leader());
@@ -25,26 +23,19 @@ class CatchUpTest {
   private final Machine returning = scene.followers().getFirst();
 
   @Test
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
   void itCountsOnLinksForAThirdOfTheLoad() {
     assertItCountsWhileTheLoadLasts(35);
   }
 
   @Test
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
   void itCountsOnLinksForHalfTheLoad() {
     assertItCountsWhileTheLoadLasts(50);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It is taken for sick, and not waited for",
-      withExceptions = AssertionError.class)
-  void itCountsOnLinksForATenthOfTheLoad() {
-    restartWithLinksOf(10);
-
-    assertThat(countsWithin(120)).isTrue();
-  }
-
-  @Test
+  @ExpectedToFail(value = NO_ROOM, withExceptions = AssertionError.class)
   void itCountsWithinAMinute() {
     restartWithLinksOf(50);
 
@@ -61,45 +52,6 @@ class CatchUpTest {
     Arrays.stream(counters).forEach(user::increment);
 
     assertThat(scene.world.nowMicros() - start).isLessThan(10 * SECONDS);
-  }
-
-  @Test
-  void smallCommitsPassLargeOnesThatWaitAndNoneIsRefused() {
-    long[] counters = user.create(20);
-    User bulk = scene.connect(scene.leader());
-    restartWithLinksOf(50);
-    awaitSlowedWriters();
-
-    byte[] mesh = new byte[2 << 20];
-    random.nextBytes(mesh);
-    Supplier<Long> large = bulk.start(db -> db.write(tx -> tx.createApart(mesh)));
-    scene.world.run(SECONDS / 4);
-    long lastSmall = Arrays.stream(counters).map(user::increment).max().orElseThrow();
-
-    assertThat(large.get()).isGreaterThan(lastSmall);
-  }
-
-  @Test
-  void writersOfOneObjectAllCommitMeanwhile() {
-    long counter = user.create(1)[0];
-    List<User> rivals = Stream.generate(() -> scene.connect(scene.leader())).limit(40).toList();
-    restartWithLinksOf(50);
-    awaitSlowedWriters();
-
-    var increments = rivals.stream().map(rival -> rival.startIncrement(counter)).toList();
-
-    assertThat(increments.stream().map(Supplier::get)).doesNotHaveDuplicates();
-    assertThat(user.read(counter)).isEqualTo(40);
-  }
-
-  @Test
-  void writersAreFreeIfItFreezes() {
-    restartWithLinksOf(50);
-    awaitSlowedWriters();
-
-    returning.program().freeze();
-
-    assertWritersAreFree();
   }
 
   @Test
@@ -153,10 +105,6 @@ class CatchUpTest {
       }
     }
     return false;
-  }
-
-  private void awaitSlowedWriters() {
-    assertThat(IntStream.range(0, 30).anyMatch(_ -> writeFor(1) < COMMITS_A_SECOND / 2)).isTrue();
   }
 
   private void assertWritersAreFree() {

@@ -496,8 +496,7 @@ public final class NodeCore implements NodeLogic {
                 context.tuning().waitingBytes(),
                 shards.isBusy(),
                 shards.reports(),
-                shards.staleCopies(),
-                shards.catchUp()));
+                shards.staleCopies()));
       }
     }
   }

@@ -50,7 +50,6 @@ final class Sequencer {
   private final LockLeases leases;
   private final Upgrades upgrades;
   private final HistoryKeeper history;
-  private final CatchUpThrottle throttle;
   private final Period expiring = new Period(50_000);
 
   /** What has come in while the time or the voters were unknown, in order. */
@@ -76,7 +75,6 @@ final class Sequencer {
     this.leases = new LockLeases(context, speculative);
     this.upgrades = new Upgrades(context, speculative);
     this.history = new HistoryKeeper(context, speculative);
-    this.throttle = new CatchUpThrottle(context, speculative.ledger());
     this.placer = new Placer(context, log, speculative, deferred);
   }
 
@@ -102,8 +100,10 @@ final class Sequencer {
 
   private void handle(int from, ToSequencer message) {
     switch (message) {
-      case Decide decide when mustDelay(decide) -> delay(from, decide);
-      case Decide decide -> onDecide(from, decide);
+      case Decide decide when !decide.unstaged().isEmpty() && !loggedWrites.haveRoomFor(decide) ->
+          context.send(from, new PeerMessage.StageFirst(decide.call()));
+      case Decide decide ->
+          decide(from, decide, reservations.endTurn(decide.name(), decide.reservation()));
       case Forward forward -> {
         if (carryOut(from, forward) instanceof Reply reply) {
           loggedWrites.answer(from, forward.call(), reply);
@@ -125,44 +125,8 @@ final class Sequencer {
       case PeerMessage.Report report -> {
         placer.onReport(from, report);
         loggedWrites.onReport(from, report);
-        throttle.onReport(from, report);
       }
     }
-  }
-
-  private void onDecide(int from, Decide request) {
-    if (mustStageFirst(request)) {
-      context.send(from, new PeerMessage.StageFirst(request.call()));
-    } else {
-      decide(from, request, reservations.endTurn(request.name(), request.reservation()));
-    }
-  }
-
-  private boolean mustStageFirst(Decide request) {
-    return !request.unstaged().isEmpty() && !loggedWrites.haveRoomFor(request);
-  }
-
-  /** Others wait for a commit that has a reservation, so that is never delayed. */
-  private boolean mustDelay(Decide request) {
-    return !mustStageFirst(request)
-        && !throttle.tryAdmit(request.commit(), request.reservation() != 0);
-  }
-
-  /** A long delay takes the memory for waiting commits, of which reservations keep half. */
-  private void delay(int from, Decide request) {
-    long micros = BRIEF_WAIT_MICROS;
-    if (waitingBytes + bytesOf(request) <= placer.waitingBytes() / 2) {
-      micros = CatchUpThrottle.MAX_DELAY_MICROS;
-      context.send(from, new PeerMessage.Waiting(request.call(), micros));
-    }
-    Runnable endWait = whileWaiting(request);
-    throttle.delay(
-        request.commit(),
-        micros,
-        () -> {
-          endWait.run();
-          onDecide(from, request);
-        });
   }
 
   void onLinkDown(int node) {
@@ -204,7 +168,6 @@ final class Sequencer {
       reservations.sweep();
     }
     staging.tick();
-    throttle.tick();
     leases.tick();
     history.tick();
     placer.tick();

@@ -15,7 +15,6 @@ import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.support.Counter;
-import dev.keelson.server.wire.CatchUp;
 import dev.keelson.server.wire.Command.Growth;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.Exactly;
@@ -119,7 +118,6 @@ final class Replica {
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long queuedIds;
   private long queuedBytes;
-  private long workBytes;
   private State state = State.CATCHING_UP;
 
   /** While copying, the number up to which the replica was whole. */
@@ -286,13 +284,6 @@ final class Replica {
     return queue.isEmpty() ? feed.ledger().timeMillis() : queue.getFirst().decision.timeMillis();
   }
 
-  /** What it has applied and copied since the last call. See {@link CatchUp#workBytes}. */
-  long takeWorkBytes() {
-    long bytes = workBytes;
-    workBytes = 0;
-    return bytes;
-  }
-
   /** Whether it has fallen behind the feed by more than a moment. */
   boolean isLagging() {
     return !queue.isEmpty() && context.now() > queue.getFirst().arrivedMicros + PATIENCE_MICROS;
@@ -384,7 +375,6 @@ final class Replica {
 
   private void removeFirst() {
     releaseRoom();
-    workBytes += CatchUp.workOf(queue.getFirst().decision.commit());
     queuedBytes -= queue.getFirst().weight();
     queuedIds -= queue.removeFirst().decision.size();
   }
@@ -533,7 +523,6 @@ final class Replica {
         }
       }
       addBorrowed(version);
-      workBytes += Pieces.WRITE_BYTES + version.bytes().length;
       context.count(Counter.VERSIONS_COPIED);
     }
     copyFromId = result.nextId();

@@ -353,7 +353,6 @@ public sealed interface PeerMessage {
    * @param wantedBytes the room for a commit that it has lately declined and still lacks, or 0
    * @param waitingBytes how much its heap lets commits hold while they wait for reservations
    * @param staleCopies the shards that it lost while it was away, and whose objects it still has
-   * @param catchUp null once its replicas have counted since it started
    */
   @Tag(14)
   record Report(
@@ -364,8 +363,7 @@ public sealed interface PeerMessage {
       long waitingBytes,
       boolean busy,
       List<ReplicaReport> replicas,
-      List<Integer> staleCopies,
-      @Since(value = FormatVersion.V0_6, droppable = true) @Nullable CatchUp catchUp)
+      List<Integer> staleCopies)
       implements ToSequencer {}
 
   /** How full a node's disk is. */

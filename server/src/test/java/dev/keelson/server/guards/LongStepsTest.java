@@ -48,15 +48,7 @@ class LongStepsTest {
         .onMessage(
             2,
             new Report(
-                Cluster.IDENTITY,
-                Fill.ROOMY,
-                0,
-                0,
-                Long.MAX_VALUE,
-                false,
-                replicas,
-                List.of(),
-                null));
+                Cluster.IDENTITY, Fill.ROOMY, 0, 0, Long.MAX_VALUE, false, replicas, List.of()));
     cluster.run(600);
 
     assertThat(looks[0]).isBetween(shards, 2 * shards);
