@@ -107,11 +107,14 @@ class Original(Reading):
     def _is_filled_in(self, record: Fields, key: str) -> bool:
         """Whether a field holds what a read gave for it, and not a value of the program's own.
 
-        It is not enough to equal what a factory gives, since the next reader's may differ.
+        It is not enough to equal what a factory gives, since the next reader's may differ. A value
+        that the factory does not give again, such as a serial number, would be lost unless stored.
         """
         codec = record.codec
+        if not codec.is_default(key, record[key]):
+            return False
         if not codec.default_may_vary(key):
-            return codec.is_default(key, record[key])
+            return True
         note = FROM_FACTORIES.find(codec.value_in(record.record, key))
         return note == (self._id, (codec, key, content(record[key]))) or (
             self._read_from(record) is not None and is_immutable(record.record)

@@ -183,11 +183,9 @@ class ClassTest(unittest.TestCase):
         self.assertEqual(self.modify(ref, name="b"), {"name": "b", **parts})
         self.db.write(lambda tx: tx.delete(ref))
 
-    def test_a_default_that_differs_each_time_is_stored_only_by_force_and_as_it_was_seen(self):
+    def test_a_default_that_differs_each_time_is_stored_as_the_program_saw_it(self):
         ref = self.store(make_dataclass("Tag", [("serial", UUID, field(default_factory=uuid4))]))
-        self.assertEqual(self.modify(ref), {})
-        written = self.get(ref)
-        self.db.write(lambda tx: tx.put(ref, written, force=True))
+        written = self.db.update(lambda tx: tx.modify(ref, lambda same: same))
         self.assertEqual(self.get(ref), written)
 
     def test_a_map_of_characters_is_a_dict_and_keeps_its_form(self):

@@ -60,14 +60,22 @@ class UnstoredFieldsTest(unittest.TestCase):
         self.db.write(lambda tx: tx.modify(ref, change))
         return self.get(Ref(Document, ref.id)).fields
 
+    def test_a_value_that_its_factory_does_not_give_again_is_stored_as_it_was_seen(self):
+        for hint, factory in VARYING:
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                new = replace(self.get(ref), n=2)
+                self.stored_after(ref, lambda _, new=new: new)
+                self.assertEqual(self.get(ref), new)
+
     def test_a_factorys_value_that_is_passed_on_is_not_stored(self):
-        for hint, factory in VARYING + REPEATING:
+        for hint, factory in REPEATING:
             with self.subTest(hint):
                 ref = self.lacking(hint, factory)
                 self.assertEqual(self.stored_after(ref, lambda old: replace(old, n=2)), {"n": 2})
 
     def test_nor_is_one_from_an_earlier_transaction(self):
-        for hint, factory in VARYING + REPEATING:
+        for hint, factory in REPEATING:
             with self.subTest(hint):
                 ref = self.lacking(hint, factory)
                 new = replace(self.get(ref), n=2)

@@ -46,13 +46,27 @@ class WriteThrottleTest {
 
   @Test
   void oneSlowReplicaFallsBehindAndRefusesNoWriter() {
+    writeBesideASlowReplica(1000, VALUE);
+    assertThat(highest("stages_passed_over")).isPositive();
+    assertItCatchesUp();
+  }
+
+  @Test
+  void oneSlowReplicaThatDeclinesLargeWritesRefusesNoWriter() {
+    writeBesideASlowReplica(100, VALUE.repeat(10));
+    assertThat(cluster.measure(3, "stages_declined")).isPositive();
+    assertItCatchesUp();
+  }
+
+  private void writeBesideASlowReplica(int commits, String value) {
     cluster.node(3).checkpointsStalled = true;
-    for (int commit = 0; commit < 1000; commit++) {
-      writer.commit(blind(cluster.a, VALUE));
+    for (int commit = 0; commit < commits; commit++) {
+      writer.commit(blind(cluster.a, value));
       cluster.run(1);
     }
-    assertThat(cluster.measure(3, "stages_declined")).isPositive();
+  }
 
+  private void assertItCatchesUp() {
     cluster.node(3).checkpointsStalled = false;
     cluster.run(10_000);
     assertThat(highest("unapplied_decisions")).isZero();
