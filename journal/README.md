@@ -568,6 +568,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [Starved nodes collapsed](starved-nodes-collapsed.md)
+- [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
+- [A move waited for ever for room for baselines](a-move-waited-for-room-for-baselines.md)
 - [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
 - [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
@@ -641,6 +644,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
+- [An update waited past its timeout](an-update-waited-past-its-timeout.md)
+- [A view fetched the same objects for each read](a-view-fetched-for-each-read.md)
+- [A brief agreement ended the leader's wait for clocks](a-brief-agreement-ended-the-wait-for-clocks.md)
 - [A crash hid an own commit from the offline view](a-crash-hid-an-own-commit-offline.md)
 - [A crash just after a commit left nothing readable offline](a-crash-left-nothing-readable-offline.md)
 - [A dead shard held an office's other reads](a-dead-shard-held-an-offices-other-reads.md)
@@ -660,6 +666,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A deeper record lost its unknown fields](a-deeper-record-lost-its-unknown-fields.md)
 - [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)
 - [A query missed members that had its default](a-query-missed-its-own-default.md)
 - [A tree of records could not lose a child](a-tree-of-records-could-not-lose-a-child.md)
@@ -713,6 +720,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A session in memory could not be saved after a restore](a-session-in-memory-died-in-a-restore.md)
 - [Plain bytes barred a whole session file after a restore](plain-bytes-barred-a-whole-file.md)
 - [A read of an index's version could not be kept](a-read-of-an-index-could-not-be-kept.md)
 - [A merge was given a guessed base](a-merge-was-given-a-guessed-base.md)
@@ -869,6 +877,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Checks
 
+- [Where the checkers' seventeen excuses stand](seventeen-excuses.md)
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)
 - [What the fixes of 0.6.0 cost](cost-of-the-fixes.md)

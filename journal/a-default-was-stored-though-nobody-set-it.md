@@ -2,14 +2,14 @@
 
 **Found by** a model review of the manual against that of 0.5.0. Two earlier fixes caused it, and the manual had been changed to fit them.
 
-**How it showed.** A Python class gained `serial = field(default_factory=uuid4)`, and a write of another field stored a serial. In both languages, a changed or moved element and a renamed entry stored their defaults.
+**How it showed.** A Python class gained `by = field(default_factory=getuser)`, and a write of another field stored the writer's name. In both languages, a changed or moved element and a renamed entry stored their defaults.
 An older program could then no longer change the object.
 
 **Cause.** Only values were compared. They cannot tell [Ann's own name from her factory's](a-python-field-equal-to-its-factory-was-lost.md), or [which element is replaced](stored-nested-field-moves-to-a-neighbour.md), so everything doubtful was stored.
 
 **Fix.** The library recognises what it handed out.
 
-- A factory's value is handed out as a copy that nobody else holds. That very value stays absent, also in a later transaction. An equal one of the program's own is stored, so Ann's loss does not come back.
+- A factory's value is handed out as a copy that nobody else holds. That very value stays absent while the factory still gives it, also in a later transaction. An equal one of the program's own is stored, so Ann's loss does not come back.
 - A nested record that lacked a field is known by identity wherever it moves, while the object has the value that it was read from. In Python it may also be changed in place.
 - After a write, the transaction reads back the very values that it left unstored.
 - A changed record that equals one which left another place keeps that one's stored fields. Before, moving a record onto one that lacked a field dropped its stored default.
@@ -23,11 +23,11 @@ An independent model tester then broke the first commit in three ways, each of w
 | A rebuilt element lacks what all that left its collection lack | A new element lost the value that it was given | Deleted |
 | Where identity cannot tell, a value equal to the factory's is the factory's | The program's own enum constant was not stored | Deleted |
 | A reread gets factories' values by the number of the call | After a put they shifted to other elements, and the wrong one was removed | Each put numbers them anew |
+| A `uuid4` that is passed on stays absent too | The serial that `modify` returned was never read again, where 0.5.0 had stored it | It differs from the factory's next, so it is stored |
 
 **Still open.** Doubt stores: a rebuilt element, and a factory's value that is copied or exists only once, such as `True`. `new Point(x + 1, old.z())` and `new Point(x + 1, 0)` are the same call.
 A refusal would stop a program that adds a field and then moves its points, which 0.5.0's manual allows.
 
 **Cost.** A read notes each nested record that lacks a field: about 190 bytes in Java, counted in the cache's budget. A write of such an object compares more records. Neither was timed. No format changed.
-A serial from a factory differs in each transaction until a program stores one, as with `force=True`. 0.5.0 stored it, against its manual.
 
 **Tests.** `test_unstored_fields.py`, `AbsentFieldsTest` and `typed-rules.txt`.
