@@ -58,7 +58,12 @@ class KnownBugsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"ClosedSnapshotIsPinnedAgain", "SnapshotInMemoryAlone", "SnapshotOnOneDisk"})
+      strings = {
+        "ClosedSnapshotIsPinnedAgain",
+        "IndexOutgrowsItsShare",
+        "SnapshotInMemoryAlone",
+        "SnapshotOnOneDisk"
+      })
   @Execution(ExecutionMode.CONCURRENT)
   void staysFixed(String name, @TempDir Path folder) throws Exception {
     Cluster.Ran ran = run("fixed." + name, folder);

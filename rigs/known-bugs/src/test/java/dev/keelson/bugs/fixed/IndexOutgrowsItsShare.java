@@ -14,7 +14,7 @@ final class IndexOutgrowsItsShare {
   record Pipe(String name) {}
 
   public static void main(String[] args) {
-    Rig.race(
+    Rig.run(
         () -> {
           Cluster cluster = Cluster.local("a", "--nodes", "1");
           Keelson colleague = cluster.connect();
