@@ -23,7 +23,7 @@ An independent model tester then broke the first commit in three ways, each of w
 | A rebuilt element lacks what all that left its collection lack | A new element lost the value that it was given | Deleted |
 | Where identity cannot tell, a value equal to the factory's is the factory's | The program's own enum constant was not stored | Deleted |
 | A reread gets factories' values by the number of the call | After a put they shifted to other elements, and the wrong one was removed | Each put numbers them anew |
-| A `uuid4` that is passed on stays absent too | The serial that `modify` returned was never read again, where 0.5.0 had stored it | It differs from the factory's next, so it is stored |
+| A `uuid4` that is passed on stays absent too | The serial that `modify` returned was never read again, where 0.5.0 had stored it | Stored in the object's own fields, since it differs from the factory's next. Doing that at every depth made untouched elements store serials |
 
 **Still open.** Doubt stores: a rebuilt element, and a factory's value that is copied or exists only once, such as `True`. `new Point(x + 1, old.z())` and `new Point(x + 1, 0)` are the same call.
 A refusal would stop a program that adds a field and then moves its points, which 0.5.0's manual allows.

@@ -40,7 +40,7 @@ class Original(Reading):
         if isinstance(successor, Fields):
             _check_unknown_fields(successor, self._seen)
             for record, sources in list(self._with_sources(successor)):
-                self._keep_blanks(record, sources)
+                self._keep_blanks(record, sources, is_object=record is successor)
             _keep_pairs([successor], [self._seen])
         # In the stored order, which keeps the difference that travels to other caches small.
         for key in {**self._whole, **successor}:
@@ -93,28 +93,28 @@ class Original(Reading):
         note = WITH_DEFAULTS.find(record.record)
         return self._lacking[note[1]] if note and note[0] == self.origin else None
 
-    def _keep_blanks(self, record: Fields, sources: list[Json]) -> None:
+    def _keep_blanks(self, record: Fields, sources: list[Json], *, is_object: bool) -> None:
         """A default stays absent, and a `None` keeps its form, if all the sources have it so."""
         codec = record.codec
         for key in codec.keys:
             stored = [source[key] for source in sources if key in source]
             if not stored:
-                if self._is_filled_in(record, key):
+                if self._is_filled_in(record, key, is_object=is_object):
                     del record[key]
             elif codec.is_none(key, record[key]) and all(codec.is_none(key, it) for it in stored):
                 record[key] = record[key] if record[key] in stored else stored[0]
 
-    def _is_filled_in(self, record: Fields, key: str) -> bool:
+    def _is_filled_in(self, record: Fields, key: str, *, is_object: bool) -> bool:
         """Whether a field holds what a read gave for it, and not a value of the program's own.
 
-        It is not enough to equal what a factory gives, since the next reader's may differ. A value
-        that the factory does not give again, such as a serial number, would be lost unless stored.
+        It is not enough to equal what a factory gives, since the next reader's may differ. In the
+        object's own fields, a value that the factory does not give again, like a serial, is stored.
         """
         codec = record.codec
-        if not codec.is_default(key, record[key]):
-            return False
         if not codec.default_may_vary(key):
-            return True
+            return codec.is_default(key, record[key])
+        if is_object and not codec.is_default(key, record[key]):
+            return False
         note = FROM_FACTORIES.find(codec.value_in(record.record, key))
         return note == (self._id, (codec, key, content(record[key]))) or (
             self._read_from(record) is not None and is_immutable(record.record)
