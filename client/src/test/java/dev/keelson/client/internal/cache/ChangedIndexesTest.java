@@ -20,7 +20,14 @@ class ChangedIndexesTest {
   void nodesThatAreCachedUseUpTheShare() {
     assertThat(followsSplit()).isTrue();
     assertThat(followsSplit()).isTrue();
-    assertThat(followsSplit()).isFalse();
+    assertThat(cache.picture.indexes.surplusPages()).isEmpty();
+
+    assertThat(followsSplit()).isTrue();
+    long beyondTheShare = Ids.pageOf(0, lastPage);
+    assertThat(cache.picture.indexes.surplusPages()).containsExactly(beyondTheShare);
+    assertThat(cache.picture.indexes.dropSurplusPage()).isTrue();
+    assertThat(cache.page(beyondTheShare)).isNull();
+    assertThat(cache.picture.indexes.dropSurplusPage()).isFalse();
   }
 
   @Test
