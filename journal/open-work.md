@@ -17,11 +17,12 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 Correctness comes first:
 
 - Work through the known issues in their order, and give each row a test.
-- **Three wrong answers have an untried refusal:** [a redo's ids](a-redo-went-by-a-serial-number.md), [a merge's base](a-merge-by-field-undid-a-colleagues-change.md) and [a constructor's key](a-constructor-changes-a-key.md).
-- **Two things are narrower than in 0.5.0.** A redo keeps ids in fewer cases than its Javadoc said. On a table of 0.5.0, a query that may find a default rests on many more members, so `follow` can be refused.
-- [Starved nodes collapse](starved-nodes-in-the-simulation.md) instead of refusing work, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. A client still loses its locks in a long upload, and large undos and imports are still refused.
+- **A redo keeps ids in fewer cases than 0.5.0 promised,** and can still mislead a later edit. [Keeping them and guarding their use](a-later-edit-held-a-redone-id.md) saved wrong objects silently.
+- **Also narrower than 0.5.0:** [a default may be stored](a-default-was-stored-though-nobody-set-it.md) where the library cannot tell who set it, a merge has no base in more cases, and `addIndex` refuses a key that a constructor supplies.
+- Not yet attempted: the last three rows on security, an offline view beside a disk that takes no write, and Python's constructors that change keys.
+- [Starved nodes](starved-nodes-collapsed.md) still fail some calls, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. A client still loses its locks in a long upload, and large undos and imports are still refused.
 - [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
-- The checkers: [the simulation's](excuses-in-the-simulation.md) and [the torture run's](excuses-in-the-torture-run.md) remaining excuses and missed faults, and [scripts on other seeds](scripts-on-other-seeds.md). Ten new torture seeds, and every script on 50 seeds, are still to be run.
+- The checkers: [the remaining excuses](seventeen-excuses.md), and [scripts on other seeds](scripts-on-other-seeds.md). Ten new torture seeds, and every script on 50 seeds, are still to be run.
 - The fixes added far more code than they removed. Session files across copies and restores, `Bookkeeping`, `Counterparts`, `Carriers` and `Backfill` are where a simpler rule would gain most.
 
 Then speed:

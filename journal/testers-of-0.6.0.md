@@ -18,24 +18,35 @@ All worked on real processes. Each bug that was fixed has its own entry, and the
 | The fixes to tables, cache files and nested records | `8032fd2c` | 7 | 14,229 random queries, and 45 tables converted under writers beside the real 0.5.0 |
 | The fixes to the server and to promotion, and the changed tests | `c713fee9` | 4 | Killed promotions and lapsed locks |
 | The fixes to site nodes, copies and versions | `b6917e32` | 3 | 10,035 reads and 5,319 commits behind site nodes under 23 faults. None of 3,081 refused updates had committed |
+| The core and the record | `0bce2c14` | 1, a hang | About 73,000 commits and 930 scans of baselines under power cuts, lost and full disks and long absences. No network cuts, a light load, and no planted fault |
+| Clients and connectors | `0bce2c14` | 2 | 1,973 random worlds of sessions, and 1,102 comparisons across imports and restores |
+| The operator's tools, and the upgrade with sites and tables | `0bce2c14` | 2, needless clashes | About 41,600 commits through a rolling upgrade from the real 0.5.0. No planted fault |
+| The fixes to merges, tables, defaults and offline reading | `7f7a89c4` | 5 | 1,426 checks of queries in edits, and 54 killed laptops |
+| The fixes to promotion and export | `68cb9ab1` | 6 | 648 imported alternatives. Only clusters of one node |
+| The fixes to redo and taken ids | `d33b3b64` | 6 | `keepMine` of a read index, in 18 combinations |
+| The fixes for overload and moves | `18184dd3` | 2, both regressions | Locks and reads under faults and through an upgrade |
+| Slowing writers, refetched versions, clocks and the narrowed checkers | `700dc901` | 1, a regression | 10,247 transactions on tiny caches, and three planted faults |
 
 Every tester of the fixes found a new bug in them. The worst came from fixes that guess which old object or element a new one stands for.
-Two fixes for hangs did more harm than their bugs, and were undone: slowing writers for a restarted node, and leaving a slow site node.
+These fixes did more harm than their bugs, and were undone: slowing writers for a restarted node (twice), leaving a slow site node, guarding the ids that a redo keeps, and a table's list of records.
 
 ## Changes that nobody has tried to break
 
-- The fixes for the finds of the last three rows, and those for redo.
+- The fixes for the finds at `68cb9ab1`, `d33b3b64` and `18184dd3`, a bulk commit on a full node, the bound on a hung cache disk, and index nodes beyond their share.
 - The replay window (`KeepDecisions`), which no run on real processes is known to have opened, and a full leaver's baselines. Both were shown only in the simulation.
 - `getMany` on a tiny cache, the bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
-- Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, `SessionModelTest`, which allows one seed one case of an open bug, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
+- Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, `SessionModelTest`'s rule for a null base, `ChangedIndexesTest`, `HistoryCommandsTest`, the 250 ms that `Clocks.onWrongAnswer` excuses, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
 
 Most programs for promotion passed only once or twice, as did those for two outages, for dropping a baseline, and four for tables.
 
 ## Leads
 
-- `keelson check` ran out of a 384 MB heap on 2.3 million objects in 16,000 tables.
+- A restarted node that only interpreted refused connections after 66 s under load. Its log is gone.
+- A killed import by 0.5.0 with `@table` started afresh under 0.6.0, instead of resuming.
+- An `addIndex` that `dropIndex` overtakes names an internal tree in its error. An `overwrite` after the transaction's own `delete` blames a commit.
+- A reader can write a part of a backup, as it can a whole one.
 - Alternatives from 0.5.0 clash on buckets of roots after an undone merge. A 0.5.0 client that saves an alternative skips the check of a query's accepted members.
-- `backup begin`'s pin outlives its backup by up to 90 days. `backup` does not name a lost baseline.
+- `backup begin`'s pin outlives its backup by up to 90 days.
 - A `keep` that has not returned can take effect twice around a colleague's drop.
 - `connect`, `close` and reads of a large cache file's unloaded pages wait for a hung disk without a bound.
 - A shard has one replay window at a time. A drain that only lowers the number of replicas trusts those that stay.
