@@ -7,7 +7,11 @@ import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -15,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An edit may look up a redone object, but relies on its old id only if the user agrees. */
+/** After a redo, an id that the program holds reaches no other object, and look-ups still work. */
 class HeldIdsTest {
   record Start(int frame) {}
 
@@ -27,14 +31,15 @@ class HeldIdsTest {
     CHANGE,
     REFER,
     FILE,
-    CHANGE_IF_FOUND,
-    PICK_FROM_ALL
+    ADD_TO_SET,
+    CHANGE_AFTER_ANOTHER_QUERY
   }
 
   enum LookUp {
     INDEX,
     TABLE,
     SET,
+    ROOT,
     PLAN
   }
 
@@ -47,120 +52,125 @@ class HeldIdsTest {
   final RefSet<Hanger> set = bob.update(tx -> tx.createSet(Hanger.class));
   final Index<Integer, Hanger> byFrame =
       bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+  final Table<Start> otherTable = bob.update(tx -> tx.createTable(Start.class));
+  final Root<Ref<Hanger>> root = Root.of("last " + start.id(), Hanger.class);
   final ObjectEditingSession session = ann.edit();
 
   @ParameterizedTest
   @EnumSource
-  void anyUseOfAHeldIdIsRefused(Use use) {
+  void aRedoIsRefusedIfALaterEditHoldsALostId(Use use) {
     Ref<Hanger> at20 = hang(2).getLast();
-    session.write(
-        "use",
-        tx -> {
-          switch (use) {
-            case CHANGE -> strengthen(tx, at20);
-            case REFER -> tx.create(new Plan(List.of(at20)));
-            case FILE -> byFrame.put(tx, -20, at20);
-            case CHANGE_IF_FOUND -> tx.find(at20).ifPresent(_ -> strengthen(tx, at20));
-            case PICK_FROM_ALL ->
-                tx.get(plan)
-                    .hangers
-                    .forEach(
-                        each -> tx.modify(each, old -> new Hanger(old.frame, each.equals(at20))));
-          }
-        });
-    moveTo(15);
+    session.write("use", tx -> use(tx, use, at20));
+    assertRedoIsRefused();
+  }
 
-    assertThat(refusedClash().edit().label()).isEqualTo("use");
+  @Test
+  void aRemovalFromASetHoldsItsIdToo() {
+    Ref<Hanger> at20 = hang(2).getLast();
+    session.write("remove", tx -> set.remove(tx, at20));
+    assertRedoIsRefused();
   }
 
   @ParameterizedTest
   @EnumSource
-  void anEditThatLooksItsObjectUpNeedsNoAgreement(LookUp way) {
-    List<Ref<Hanger>> hangers = hang(2);
+  void neitherANewEditNorASaveUsesALostId(Use use) {
+    Ref<Hanger> held = hangAndRedo();
+    session.read(view -> view.get(plan));
+    assertThatThrownBy(() -> session.write("use", tx -> use(tx, use, held)))
+        .isInstanceOf(NoSuchObjectException.class);
+    assertThatThrownBy(() -> session.save(tx -> use(tx, use, held)))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @Test
+  void aLostIdPicksNoHangerAndRemovesNone() {
+    Ref<Hanger> held = hangAndRedo();
+    session.write(
+        "use",
+        tx -> {
+          assertThat(tx.get(plan).hangers).doesNotContain(held);
+          set.remove(tx, held);
+        });
+    session.save();
+    assertThat(bob.<Long>read(view -> set.stream(view).count())).isEqualTo(2);
+  }
+
+  @Test
+  void aMergeStoresNoLostId() {
+    Ref<Plan> other = bob.update(tx -> tx.create(new Plan(List.of())));
+    Ref<Hanger> held = hangAndRedo();
+    session.write("plan", tx -> tx.put(other, tx.get(plan)));
+    bob.write(tx -> tx.put(other, new Plan(List.of(tx.create(new Hanger(0, false))))));
+    Clash clash = session.clashes().getFirst();
+
+    assertThatThrownBy(
+            () -> session.resolve(clash, Plan.class, (_, _, _) -> new Plan(List.of(held))))
+        .isInstanceOf(NoSuchObjectException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void editsAndSavesMayLookARedoneObjectUp(LookUp way) {
+    hang(2);
     session.write("strengthen", tx -> strengthen(tx, last(tx, way)));
     moveTo(15);
 
     session.redo(session.clashes());
     session.write("once more", tx -> strengthen(tx, last(tx, way)));
-    session.save();
-    assertThat(saved(hangers)).containsExactly(new Hanger(15, false), new Hanger(25, true));
+    session.save(tx -> strengthen(tx, last(tx, way)));
+    assertThat(saved()).containsExactly(new Hanger(15, false), new Hanger(25, true));
   }
 
   @Test
-  void theUserAcceptsTheOnlyObjectOfItsTypeForOneRedo() {
-    List<Ref<Hanger>> hangers = hang(1);
-    session.write("strengthen", tx -> strengthen(tx, hangers.getFirst()));
-    for (int frame : List.of(15, 17)) {
-      moveTo(frame);
-      session.keepMine(refusedClash());
-      assertThat(session.redo()).hasSize(2);
-    }
-
-    session.save();
-    assertThat(saved(hangers)).containsExactly(new Hanger(17, true));
-  }
-
-  @Test
-  void eachHeldObjectIsAcceptedByItself() {
-    List<Ref<Hanger>> hangers = hang(2);
-    hangers.forEach(each -> session.write("strengthen", tx -> strengthen(tx, each)));
+  void anEditMayFollowTheOrderOfIdsAndStoreRandomValues() {
+    record Loads(Set<Ref<Hanger>> all, Map<Ref<Hanger>, Integer> frames) {}
+    record Clip(Ref<Hanger> on, UUID code) {}
+    hang(3);
+    session.write("one more", tx -> set.add(tx, table.create(tx, new Hanger(1000, false))));
+    session.write(
+        "use",
+        tx -> {
+          Map<Ref<Hanger>, Integer> frames = new LinkedHashMap<>();
+          table.all(tx).forEach(each -> frames.put(each, tx.get(each).frame));
+          tx.create(new Loads(frames.keySet(), frames));
+          set.stream(tx).forEach(each -> tx.create(new Clip(each, UUID.randomUUID())));
+          tx.put(plan, new Plan(table.all(tx).toList()));
+        });
     moveTo(15);
-    for (Ref<Hanger> each : hangers) {
-      Clash clash = refusedClash();
-      assertThat(clash.id()).isEqualTo(each.id());
-      session.keepMine(clash);
-    }
 
     session.redo(session.clashes());
     session.save();
-    assertThat(saved(hangers)).containsExactly(new Hanger(15, true), new Hanger(25, true));
+    assertThat(saved()).map(Hanger::frame).containsExactlyInAnyOrder(15, 25, 35, 1000);
   }
 
   @Test
-  void afterARefusalTheEditsCanBeSavedAsTheyWere() {
-    List<Ref<Hanger>> hangers = hang(2);
-    session.write("strengthen", tx -> strengthen(tx, hangers.getLast()));
+  void theOnlyObjectOfItsTypeMayBeHeld() {
+    Ref<Hanger> only = hang(1).getFirst();
+    session.write("strengthen", tx -> strengthen(tx, only));
+    session.write("remove", tx -> set.remove(tx, only));
     moveTo(15);
-    refusedClash();
 
-    session.keepMine(session.clashes().getFirst());
-    assertThat(session.clashes()).isEmpty();
-    session.save();
-    assertThat(saved(hangers)).containsExactly(new Hanger(10, false), new Hanger(20, true));
-  }
-
-  @Test
-  void aNewEditHoldsARedoneIdOnlyAfterADisplay() {
-    Ref<Hanger> second = hang(2).getLast();
-    moveTo(15);
     session.redo(session.clashes());
-
-    assertThatThrownBy(() -> session.write("strengthen", tx -> strengthen(tx, second)))
-        .isInstanceOf(NoSuchObjectException.class);
-    assertThat(session.<Hanger>read(view -> view.get(second)).frame).isEqualTo(25);
-    session.write("strengthen", tx -> strengthen(tx, second));
-  }
-
-  @Test
-  void framesFromTheLastKeyOfAnIndexAreNotTakenForTags() {
-    bob.write(tx -> byFrame.put(tx, 0, tx.create(new Hanger(0, false))));
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx -> {
-              int last = byFrame.descendingRange(tx, null, null).findFirst().orElseThrow().getKey();
-              tx.create(new Hanger(last + 10, false));
-              return tx.create(new Hanger(last + 20, false));
-            });
-    session.write("strengthen", tx -> strengthen(tx, at20));
-    bob.write(tx -> byFrame.put(tx, 5, tx.create(new Hanger(5, false))));
-
-    assertThat(refusedClash().id()).isEqualTo(at20.id());
+    session.save();
+    assertThat(saved()).containsExactly(new Hanger(15, true));
+    assertThat(bob.<Long>read(view -> set.stream(view).count())).isZero();
   }
 
   @Test
   @ExpectedToFail(
-      value = "It looks like an unchanged copy at another position, which a later edit may hold",
+      value = "The only object of its type is promised its id",
+      withExceptions = AssertionError.class)
+  void aBracketDoesNotPassToAnotherHanger() {
+    record Bracket(Ref<Hanger> on) {}
+    hang(2);
+    Ref<Bracket> at20 = session.update("fit", tx -> tx.create(new Bracket(last(tx, LookUp.PLAN))));
+    session.write("remove", tx -> tx.delete(at20));
+    assertRedoIsRefused();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It looks like an unchanged copy at another position",
       withExceptions = AssertionError.class)
   void aNumberThatPassesToASiblingIsNotTakenForTheObject() {
     record Numbered(int number) {}
@@ -169,23 +179,27 @@ class HeldIdsTest {
             "number",
             tx -> {
               tx.create(new Numbered(tx.get(start).frame));
-              return tx.create(new Numbered(tx.get(start).frame + 1));
+              return tx.create(new Numbered(tx.get(start).frame + 5));
             });
     session.write("remove the second", tx -> tx.delete(second));
-    moveTo(11);
-
-    assertThat(refusedClash().id()).isEqualTo(second.id());
+    assertRedoIsRefused();
   }
 
-  private Clash refusedClash() {
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.5.0 promised it, but a held id would reach another frame",
+      withExceptions = AssertionError.class)
+  void changedSiblingsKeepTheirIdsIfTheyComeOfTheSameObjects() {
+    Ref<Hanger> second = hangAndRedo();
+    assertThat(session.<Boolean>read(view -> view.find(second).isPresent())).isTrue();
+  }
+
+  private void assertRedoIsRefused() {
+    moveTo(15);
     List<Edit> edits = session.edits();
     assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class)
-        .hasMessageContaining("keepMine");
+        .isInstanceOf(NoSuchObjectException.class);
     assertThat(session.edits()).isEqualTo(edits);
-    Clash clash = session.clashes().getLast();
-    assertThat(clash.type()).isEqualTo("Held id");
-    return clash;
   }
 
   private List<Ref<Hanger>> hang(int count) {
@@ -199,15 +213,38 @@ class HeldIdsTest {
           made.forEach(each -> byFrame.put(tx, tx.get(each).frame, each));
           made.forEach(each -> set.add(tx, each));
           tx.put(plan, new Plan(made));
+          tx.setRoot(root, made.getLast());
           return made;
         });
   }
 
-  private Ref<Hanger> last(ObjectTransaction tx, LookUp way) {
+  private void use(ObjectTransaction tx, Use use, Ref<Hanger> held) {
+    switch (use) {
+      case CHANGE -> strengthen(tx, held);
+      case REFER -> tx.create(new Plan(List.of(held)));
+      case FILE -> byFrame.put(tx, -20, held);
+      case ADD_TO_SET -> set.add(tx, held);
+      case CHANGE_AFTER_ANOTHER_QUERY -> {
+        assertThat(otherTable.all(tx)).isEmpty();
+        strengthen(tx, held);
+      }
+    }
+  }
+
+  /** Returns the hanger that was at frame 20. They are now at 15 and 25. */
+  private Ref<Hanger> hangAndRedo() {
+    Ref<Hanger> second = hang(2).getLast();
+    moveTo(15);
+    session.redo(session.clashes());
+    return second;
+  }
+
+  private Ref<Hanger> last(ObjectView tx, LookUp way) {
     return switch (way) {
       case INDEX -> byFrame.descendingRange(tx, null, null).findFirst().orElseThrow().getValue();
       case TABLE -> table.all(tx).filter(each -> tx.get(each).frame >= 20).findAny().orElseThrow();
       case SET -> set.stream(tx).filter(each -> tx.get(each).frame >= 20).findAny().orElseThrow();
+      case ROOT -> tx.root(root);
       case PLAN -> tx.get(plan).hangers.getLast();
     };
   }
@@ -216,8 +253,8 @@ class HeldIdsTest {
     bob.write(tx -> tx.put(start, new Start(frame)));
   }
 
-  private List<Hanger> saved(List<Ref<Hanger>> hangers) {
-    return bob.read(view -> hangers.stream().map(view::get).toList());
+  private List<Hanger> saved() {
+    return bob.read(view -> view.get(plan).hangers.stream().map(view::get).toList());
   }
 
   private static void strengthen(ObjectTransaction tx, Ref<Hanger> hanger) {

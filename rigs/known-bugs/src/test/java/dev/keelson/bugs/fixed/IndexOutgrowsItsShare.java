@@ -1,4 +1,4 @@
-package dev.keelson.bugs.cases;
+package dev.keelson.bugs.fixed;
 
 import dev.keelson.bugs.Cluster;
 import dev.keelson.bugs.Rig;
@@ -14,7 +14,7 @@ final class IndexOutgrowsItsShare {
   record Pipe(String name) {}
 
   public static void main(String[] args) {
-    Rig.race(
+    Rig.run(
         () -> {
           Cluster cluster = Cluster.local("a", "--nodes", "1");
           Keelson colleague = cluster.connect();
