@@ -50,6 +50,9 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   /** So many of the next preemptible threads do nothing, like those on a disk that hangs. */
   public final AtomicInteger threadsToHang = new AtomicInteger();
 
+  /** Each preemptible thread waits this long before its work, like one on a slow disk. */
+  public volatile Duration diskDelay = Duration.ZERO;
+
   private record Rule(Class<? extends Request> kind, Predicate<Incoming> takes) {}
 
   private final ScriptedClock clock = new ScriptedClock();
@@ -132,6 +135,7 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
   public void close() {
     clearRules();
     threadsToHang.set(0);
+    diskDelay = Duration.ZERO;
     clients.forEach(Database::close);
     clock.close();
   }
@@ -166,7 +170,12 @@ public final class ScriptedCluster implements Platform, AutoCloseable {
     if (threadsToHang.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
       return;
     }
-    clock.start(Thread.ofPlatform().name(name).daemon(), task);
+    Runnable start = () -> clock.start(Thread.ofPlatform().name(name).daemon(), task);
+    if (diskDelay.isZero()) {
+      start.run();
+    } else {
+      clock.schedule(diskDelay.toNanos(), start);
+    }
   }
 
   @Override

@@ -10,9 +10,12 @@ import java.time.Duration;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that needs the cache file's disk gives up if that hangs, and works once it answers. */
 class HungDiskTest extends LaptopTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
   @Test
   void connectGivesUp() {
     assertGivesUp(this::connect);
@@ -30,19 +33,45 @@ class HungDiskTest extends LaptopTest {
 
   @Test
   void aReadOfAPageThatIsStillToBeLoadedGivesUp() {
+    saveALargeFile();
+    Database laptop = connect();
+    assertGivesUp(() -> laptop.offline().get(X));
+    assertThat(value(laptop.offline(), X)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Loading and saving each get a whole timeout",
+      withExceptions = AssertionError.class)
+  void closeKeepsToItsTimeoutOnASlowDisk() {
+    saveALargeFile();
+    change(1, X);
+    Database laptop = connect();
+    cluster.diskDelay = TIMEOUT.minusMillis(500);
+    long startNanos = cluster.nanoTime();
+
+    try {
+      laptop.close();
+    } catch (UnavailableException _) {
+      // Giving up in time is allowed.
+    }
+
+    assertThat(Duration.ofNanos(cluster.nanoTime() - startNanos))
+        .isLessThan(TIMEOUT.plusSeconds(1));
+  }
+
+  /** The next client loads it in the background. */
+  private void saveALargeFile() {
     long[] meshes = LongStream.range(50, 55).map(page -> Ids.of(page, 0)).toArray();
     change(8 << 20, meshes);
     try (Database first = cluster.connect(options())) {
       first.read(view -> view.getMany(meshes));
       read(first, X);
     }
-    Database laptop = connect();
-    assertGivesUp(() -> laptop.offline().get(X));
-    assertThat(value(laptop.offline(), X)).isZero();
   }
 
   private Database connect() {
-    return cluster.connect(options().withTimeout(Duration.ofSeconds(3)));
+    return cluster.connect(options().withTimeout(TIMEOUT));
   }
 
   private void assertGivesUp(ThrowingCallable call) {
