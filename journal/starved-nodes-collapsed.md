@@ -49,6 +49,7 @@ Three real nodes shared one core with ten spinning processes. 600 clients update
 
 ## Still open
 
-- On those real nodes, 29 of the 30 calls that still went unanswered wrote the shared objects. That was not traced, and no simulated test shows it.
+- On those real nodes, 29 of the 30 calls that still went unanswered wrote the shared objects. That was not traced. `contendedUpdatesDoNotTimeOutOnFarOverloadedNodes` shows the symptom at 15 ms an event, where separate objects still get through.
+- At 1.5 ms an event, nodes carry 2,000 mostly idle workstations, but not their return after all nodes restart. All 100 calls of `aLightLoadIsCarriedWhileThousandsReconnect` time out.
 - At 6 ms an event, a running client still loses its lock. A stamp passes a gateway's queue twice, and the steps take seconds. `aRunningClientKeepsItsLockWhileStepsTakeSeconds` shows it. Heartbeats would have to pass the queue.
-- Additions to one sum still lose attempts, since it has 64 parts. Rising keys in a table were not measured again.
+- Additions to one sum still lose attempts, since it has 64 parts. At 2 ms an event, about 280 of 300 writers of rising keys in a table are refused (`writersOfRisingKeysDoNotGiveUp`).

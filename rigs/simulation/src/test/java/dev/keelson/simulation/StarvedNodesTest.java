@@ -5,12 +5,15 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Checkout;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.OverloadedException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.objects.Keelson;
+import dev.keelson.objects.KeyIndex;
 import dev.keelson.objects.Sum;
+import dev.keelson.objects.Table;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
@@ -74,12 +77,34 @@ final class StarvedNodesTest {
 
   @Test
   void updatesThatQueueForReservationsDoNotTimeOut() {
+    checkThatContendedUpdatesDoNotTimeOut(7 * MILLIS, StarvedNodesTest::increment);
+  }
+
+  /** A conflict counts as a refusal here, since it too says that nothing was committed. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void contendedUpdatesDoNotTimeOutOnFarOverloadedNodes() {
+    checkThatContendedUpdatesDoNotTimeOut(
+        15 * MILLIS,
+        (db, ids) -> {
+          try {
+            increment(db, ids);
+          } catch (ConflictException _) {
+            refused++;
+          }
+        });
+  }
+
+  private void checkThatContendedUpdatesDoNotTimeOut(
+      long eventMicros, BiConsumer<Database, long[]> write) {
     long[] ids = founder.create(12);
     List<Owner> owners = connectOwners(16);
     owners.subList(0, 8).forEach(far -> scene.cluster.moveAway(far.user.workstation, 120 * MILLIS));
-    setEventCost(7 * MILLIS);
+    setEventCost(eventMicros);
     Consumer<Database> update =
-        db -> increment(db, world.random().ints(3, 0, ids.length).mapToLong(i -> ids[i]).toArray());
+        db ->
+            write.accept(
+                db, world.random().ints(3, 0, ids.length).mapToLong(i -> ids[i]).toArray());
     for (int thread = 0; thread < 3; thread++) {
       owners.forEach(owner -> repeatForAWhile(owner.user, 200 * MILLIS, update));
     }
@@ -104,6 +129,23 @@ final class StarvedNodesTest {
     }
   }
 
+  /** Most workstations are idle, and only reconnect. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLightLoadIsCarriedWhileThousandsReconnect() {
+    List<Owner> active = connectOwners(2000).subList(0, 100);
+    setEventCost(1500);
+    callOnceEach(active, 200 * MILLIS, (db, owner) -> increment(db, owner.id));
+    requireNoErrors();
+
+    scene.cluster.machines().forEach(Machine::crash);
+    scene.cluster.machines().forEach(Machine::start);
+    setEventCost(1500);
+    callOnceEach(active, 200 * MILLIS, (db, owner) -> increment(db, owner.id));
+
+    assertThat(timedOut).isZero();
+  }
+
   /** Additions never conflict, so they should fare like writes of separate objects. */
   @Test
   void additionsToOneSumDoNotKeepEachOtherOut() {
@@ -116,6 +158,34 @@ final class StarvedNodesTest {
     callOnceEach(owners, 2 * MILLIS, (db, _) -> Keelson.of(db).write(tx -> sum.add(tx, 1)));
 
     assertThat(refused + timedOut).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writersOfRisingKeysDoNotGiveUp() {
+    record Remark(long serial) {}
+    var bySerial = KeyIndex.of(Remark.class, "serial", Long.class);
+    Table<Remark> remarks =
+        founder.call(db -> Keelson.of(db).update(tx -> tx.createTable(Remark.class, bySerial)));
+    List<Owner> owners = connectOwners(300);
+    setEventCost(2 * MILLIS);
+    callOnceEach(owners, 2 * MILLIS, (db, owner) -> increment(db, owner.id));
+    requireNoErrors();
+
+    callOnceEach(
+        owners,
+        2 * MILLIS,
+        (db, owner) ->
+            Keelson.of(db).write(tx -> remarks.create(tx, new Remark(owners.indexOf(owner)))));
+
+    assertThat(refused + timedOut).as("%d refused, %d timed out", refused, timedOut).isZero();
+  }
+
+  /** No assertion, so that a control that fails is not taken for the expected failure. */
+  private void requireNoErrors() {
+    if (refused + timedOut > 0) {
+      throw new IllegalStateException("The nodes do not carry the control load");
+    }
   }
 
   private List<Owner> connectOwners(int count) {
