@@ -144,6 +144,35 @@ class QueryCandidatesTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = ConflictException.class)
+  void aCandidateOutsideTheResultOfANestedReadIsNoClash() {
+    try (var session = db.edit()) {
+      session.write(
+          "count",
+          tx -> tx.create(new Count(db.<Long>read(view -> count(view, Query.ROUNDED_KEY)))));
+      add(OUTSIDE);
+      assertThat(session.save()).isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = ConflictException.class)
+  void aCandidateOutsideTheResultIsNoClashAfterTheBodyMovedAMemberIn() {
+    saveBesideACandidateAfterMoving(1, 250_000);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = ConflictException.class)
+  void aCandidateOutsideTheResultIsNoClashAfterTheBodyMovedAMemberOut() {
+    saveBesideACandidateAfterMoving(250_000, 1);
+  }
+
+  @Test
+  void aCandidateOutsideTheResultIsNoClashAfterTheBodyMovedAMemberElsewhere() {
+    saveBesideACandidateAfterMoving(1, 2);
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = UnavailableException.class)
   void aNewCandidateLeavesTheQueryReadableOffline() {
     add(OUTSIDE);
@@ -152,6 +181,20 @@ class QueryCandidatesTest {
       db.write(tx -> pipes.add(tx, tx.createApart(OUTSIDE)));
       assertThat(laptop.<Long>read(view -> pipes.all(view).count())).isEqualTo(2);
       assertThat(count(laptop.offline(), Query.DEFAULT)).isZero();
+    }
+  }
+
+  private void saveBesideACandidateAfterMoving(double from, double to) {
+    Ref<Pipe> member = add(rated(from));
+    try (var session = db.edit()) {
+      session.write(
+          "move and count",
+          tx -> {
+            tx.put(member, rated(to));
+            tx.create(new Count(count(tx, Query.ROUNDED_KEY)));
+          });
+      add(OUTSIDE);
+      assertThat(session.save()).isPositive();
     }
   }
 
