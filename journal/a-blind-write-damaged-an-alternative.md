@@ -9,6 +9,9 @@ Looking up all alternatives at each large write was turned down: it would fetch 
 
 **Cost.** A page of ids and one more fetch for each large piece.
 
-**Left.** Large pieces that 0.5.0 stored stay unguarded until the alternative is rewritten. An edit that is made offline is not checked.
+**Second fix.** That left the large pieces of 0.5.0, which lie in any slot, and offline edits. In a database that has ever had an alternative, a write now fetches any large value that it replaces, as it already does where there are tables.
+Neither that nor the look at the root is a read, so `overwrite` stays blind. A save checks its edits' writes again, and names the edit to discard.
 
-**Test.** `BookkeepingTest.aLargePieceIsGuardedThoughItsWriterHasNotFetchedIt`.
+**Its cost.** Such a database sends each unread large value to the client that replaces or deletes it. That was not timed. Clients of 0.5.0 still check nothing.
+
+**Tests.** `UnguardedPiecesTest`, which moves a piece and does not run 0.5.0, and `BookkeepingTest.aLargePieceIsGuardedThoughItsWriterHasNotFetchedIt`.

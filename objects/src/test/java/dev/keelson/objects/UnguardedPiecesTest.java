@@ -1,20 +1,30 @@
 package dev.keelson.objects;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.History;
+import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.client.internal.work.Alternatives.Head;
 import dev.keelson.protocol.Codec;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Output;
 import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A large piece of an alternative lies in an ordinary slot, where release 0.5.0 put it. */
 class UnguardedPiecesTest {
@@ -47,9 +57,50 @@ class UnguardedPiecesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void theAlternativeSurvivesABlindDeletion() {
     assertSurvivesDeletion(false);
+  }
+
+  @Test
+  void anUnreadPieceCannotBeReplaced() {
+    for (Consumer<Transaction> body :
+        List.<Consumer<Transaction>>of(
+            tx -> tx.put(piece, new byte[1]), tx -> tx.overwrite(piece, new byte[1]))) {
+      assertThatThrownBy(() -> database.connect().write(body))
+          .hasMessageContaining("only Keelson writes");
+      assertThatThrownBy(() -> database.connect().edit().write("replace", body))
+          .hasMessageContaining("only Keelson writes");
+    }
+  }
+
+  @Test
+  void anOfflineDeletionIsRefusedAtTheSave(@TempDir Path folder) {
+    ClientOptions laptop = database.options().withCacheFile(folder.resolve("cache"));
+    Path file = folder.resolve("work");
+    long neighbour = Ids.of(Ids.page(piece), Ids.SLOTS - 2);
+    owner.write(tx -> ((Tx) tx).createAt(neighbour, new byte[1]));
+    try (Database other = Database.connect(laptop)) {
+      other.read(view -> Objects.requireNonNull(view.get(neighbour)));
+      other.edit(file).close();
+    }
+    database.stopNode(1);
+    try (Database other = Database.connect(laptop.withTimeout(Duration.ofMillis(200)))) {
+      other.edit(file).write("tidy", tx -> tx.delete(piece));
+    }
+    database.startNode(1);
+
+    EditingSession session = database.connect().edit(file);
+    assertThatThrownBy(session::save).hasMessageContainingAll("only Keelson writes", "tidy");
+    assertThat(owner.alternative("trial").save()).isPositive();
+  }
+
+  @Test
+  void lookingAtALargeValueLeavesAnOverwriteBlind() {
+    long scan = owner.update(tx -> tx.create(new byte[100_000]));
+    EditingSession session = database.connect().edit();
+    session.write("replace", tx -> tx.overwrite(scan, new byte[1]));
+    owner.write(tx -> tx.put(scan, new byte[90_000]));
+    assertThat(session.save()).isPositive();
   }
 
   private void assertSurvivesDeletion(boolean readsFirst) {

@@ -8,6 +8,7 @@ import dev.keelson.client.Outcome;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
+import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.txn.Tx;
@@ -167,6 +168,7 @@ final class Saver {
     if (!clashes.isEmpty()) {
       throw new Clashed(clashes);
     }
+    log.edits().forEach(edit -> checkWrites(edit, log, tx));
     SaveAttempt.Replaced replaced = log.objects.replacedIn(tx);
     log.objects.writeIn(tx);
     log.structures.writeRootsIn(tx);
@@ -201,6 +203,17 @@ final class Saver {
     state.lastSave.next = save;
     state.lastSave = save;
     return true;
+  }
+
+  private static void checkWrites(RecordedEdit edit, EditLog log, Tx tx) {
+    try {
+      Arrays.stream(edit.written())
+          .filter(id -> !log.objects.isCreated(id))
+          .forEach(tx::checkMayReplace);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s. Nothing was saved. Discard \"%s\".".formatted(e.getMessage(), edit.label()), e);
+    }
   }
 
   /** Adds the shown objects that the last body and the additions write. */

@@ -407,12 +407,34 @@ public sealed class Tx extends Attempt
     } else if (at.length > 0) {
       guard(id, at.bytes, at.offset, at.offset + at.length);
     } else if (at.length == Cursor.WITHHELD
-        && Ids.slot(id) == WriteGuard.SLOT_OF_LARGE_VALUES
         && !isOffline()
-        && inspectVersion(Ids.of(Ids.page(id), 0)) == 0
-        && replacedValue(id) instanceof byte[] value) {
+        && mayHaveAlternatives()
+        && inspectValue(id) instanceof byte[] value) {
       guard(id, value, 0, value.length);
     }
+  }
+
+  /** Throws if an application may not replace this object. An offline edit cannot always tell. */
+  public void checkMayReplace(long id) {
+    change(
+        () -> {
+          inspect(id);
+          guardAtCursor(id);
+        });
+  }
+
+  private boolean mayHaveAlternatives() {
+    return inspectValue(Roots.bucketOf(ReservedRoots.ALTERNATIVES)) instanceof byte[] bucket
+        && Roots.DECODER.decode(bucket).containsKey(ReservedRoots.ALTERNATIVES);
+  }
+
+  /** The object's committed value at the snapshot, without reading it. */
+  private byte @Nullable [] inspectValue(long id) {
+    super.locate(id, Need.EXISTENCE);
+    if (at.length == Cursor.WITHHELD) {
+      locateWithheld(id);
+    }
+    return at.exists() ? at.copyOfValue() : null;
   }
 
   /** Refuses to replace this value if its object is the library's own. */

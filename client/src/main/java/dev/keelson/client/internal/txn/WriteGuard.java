@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps an application from changing the objects that the library stores for itself. */
 public interface WriteGuard {
   /**
-   * A write does not fetch a large value that it replaces. So the library puts its own in this slot
-   * of an empty page, which an application's objects fill from the first.
+   * The library puts its large values in this slot of an empty page, which an application's objects
+   * fill from the first. Release 0.5.0 did not, so the guard does not go by it.
    */
   int SLOT_OF_LARGE_VALUES = Ids.SLOTS - 1;
 
