@@ -67,9 +67,10 @@ public interface EditingSession extends AutoCloseable {
     /**
      * The type of a clash over a new object's id, which a copy of the session's file has also given
      * out offline, and saved. {@link #keepMine} gives all such objects other ids, and changes the
-     * references in the edits, which can then not be redone. It refuses if plain bytes may hold
-     * one. It also refuses if the session may have seen the copy's save or a later commit, in any
-     * display or by the last edit that mentions the id, or if the history is too short to tell.
+     * references in the edits, which can then not be redone. An edit whose plain bytes may hold one
+     * then clashes as {@link #UNVERIFIED}. It refuses if the last edit that mentions the id, or a
+     * display before it, may have seen the copy's save or a later commit, or if the history is too
+     * short to tell. Later displays count too if the file has been rewritten and reopened since.
      *
      * <p>After that, or a discard, the old id names the copy's object, so look yours up again.
      * Until the session is reopened, an edit, a merge or the body of a save that uses the id
@@ -93,7 +94,7 @@ public interface EditingSession extends AutoCloseable {
      * again, so do that just before the save.
      *
      * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and created or
-     * used an object that had to get another id after a restore. Ids in plain bytes are not
+     * used an object that had to get another id, as after a restore. Ids in plain bytes are not
      * changed: {@link Edit#written} has the new ones, and a further edit can correct the bytes.
      */
     public static final String UNVERIFIED = "Unverified";
@@ -127,7 +128,7 @@ public interface EditingSession extends AutoCloseable {
         return "\"%s\" relies on the id of a new object, such as %d, which may stand for something else after a redo"
             .formatted(edit.label(), id);
       } else if (type.equals(UNVERIFIED)) {
-        return "\"%s\" is from before a restore or an import. Check that it is still wanted, and any ids that it stored in plain bytes"
+        return "\"%s\" is from before a restore, an import or a change of ids. Check that it is still wanted, and any ids that it stored in plain bytes"
             .formatted(edit.label());
       }
       return "\"%s\" rests on %s, which %s has changed"

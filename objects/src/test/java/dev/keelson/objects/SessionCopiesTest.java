@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.EditingSession.Clash;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
@@ -14,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,13 +92,62 @@ class SessionCopiesTest {
         .hasMessageContaining("cannot be told for certain");
   }
 
-  @Test
-  void aTakenIdIsNotMovedOnceADisplayHasShownTheCopysSave() throws IOException {
-    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDisplayAfterTheLastEditLetsATakenIdMove(boolean reopens) throws IOException {
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
     late.read(view -> view.get(deck));
+    if (reopens) {
+      late.close();
+      late = ann.edit(folder.resolve("copy"));
+    }
+    late.keepMine(late.clashes().getFirst());
+    Ref<Part> valve = Ref.of(Part.class, late.edits().getFirst().written()[0]);
+    late.save();
+    assertThat(
+            ann.<List<Part>>read(
+                view -> view.getAll(List.of(view.get(deck).parts.getFirst(), valve))))
+        .containsExactly(new Part("pump"), new Part("valve"));
+  }
 
+  @Test
+  void aTakenIdIsNotMovedIfAnEditMayHaveItFromADisplayOfTheCopysSave() throws IOException {
+    ObjectEditingSession late = saveOneOfTwoCopiesThatShareAnId().edit(folder.resolve("copy"));
+    linkWhatTheDeckShows(late);
     assertThatThrownBy(() -> late.keepMine(late.clashes().getFirst()))
         .hasMessageContaining("cannot be told for certain");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KeelsonException.class)
+  void editsThatMeanBothObjectsOfATakenIdCanBeSaved() throws IOException {
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId();
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    Ref<Deck> lower = linkWhatTheDeckShows(late);
+    late.clashes().forEach(late::keepMine);
+    late.save();
+    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(lower).parts)))
+        .containsExactly(new Part("pump"));
+  }
+
+  @Test
+  void plainBytesUnderATakenIdAreSavedOnceTheUserHasCheckedThem() throws IOException {
+    byte[] scan = {1, 2, 3};
+    Keelson ann = saveOneOfTwoCopiesThatShareAnId(tx -> Ref.of(Part.class, tx.raw().create(scan)));
+    try (ObjectEditingSession late = ann.edit(folder.resolve("copy"))) {
+      late.keepMine(late.clashes().getFirst());
+    }
+    ObjectEditingSession late = ann.edit(folder.resolve("copy"));
+    assertThat(late.clashes()).extracting(Clash::type).containsExactly(Clash.UNVERIFIED);
+    assertThatThrownBy(late::save).hasMessageContaining("plain bytes");
+    long moved = late.edits().getFirst().written()[0];
+    late.keepMine(late.clashes().getFirst());
+    late.save();
+    assertThat(ann.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
+        .isEqualTo(scan);
+    assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
+        .containsExactly(new Part("pump"));
   }
 
   @Test
@@ -248,7 +300,17 @@ class SessionCopiesTest {
     tx.modify(deck, old -> new Deck("main", old.parts));
   }
 
+  private Ref<Deck> linkWhatTheDeckShows(ObjectEditingSession session) {
+    List<Ref<Part>> shown = session.read(view -> view.get(deck).parts);
+    return session.update("lower", tx -> tx.create(new Deck("lower", shown)));
+  }
+
   private Keelson saveOneOfTwoCopiesThatShareAnId() throws IOException {
+    return saveOneOfTwoCopiesThatShareAnId(tx -> tx.create(new Part("valve")));
+  }
+
+  private Keelson saveOneOfTwoCopiesThatShareAnId(Function<ObjectTransaction, Ref<Part>> unsaved)
+      throws IOException {
     Path file = folder.resolve("file");
     ClientOptions laptop = laptop();
     try (Keelson db = Keelson.connect(laptop)) {
@@ -262,7 +324,7 @@ class SessionCopiesTest {
       db.edit(file)
           .write(
               "pump", tx -> tx.put(deck, new Deck("upper", List.of(tx.create(new Part("pump"))))));
-      valves.add(db.edit(copy).update("valve", tx -> tx.create(new Part("valve"))));
+      valves.add(db.edit(copy).update("valve", unsaved));
     }
     yard.startNode(1);
     Keelson ann = Keelson.of(yard.connect());

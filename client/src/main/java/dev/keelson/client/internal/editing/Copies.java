@@ -9,6 +9,7 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.SavedWork;
 import dev.keelson.protocol.ObjectSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +71,8 @@ final class Copies {
     }
     List<RecordedEdit> edits = state.log.edits();
     ObjectSet moved = ObjectSet.of(taken.stream().mapToLong(Clash::id).toArray());
-    if (!Renumbering.canMove(edits, moved) || TakenIds.mayMeanTheCopys(state, moved)) {
+    List<RecordedEdit> unsealed = edits.stream().filter(edit -> edit.evidence.seal() == 0).toList();
+    if (!Renumbering.canMove(unsealed, moved) || TakenIds.mayMeanTheCopys(state, moved)) {
       throw new KeelsonException(
           "Nothing was resolved. The objects of \"%s\" need other ids, and the references to them cannot be told for certain. Discard it."
               .formatted(taken.getFirst().edit().label()));
@@ -78,9 +80,15 @@ final class Copies {
     Renumbering moves =
         Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state.shared, state.log.cache));
     EditLog next = new EditLog(state.log.cache);
+    Set<Long> unverified = new HashSet<>();
     for (RecordedEdit each : edits) {
       EditRevision edit = new EditRevision(each);
       moves.apply(edit);
+      edit.withdrawAcceptanceOf(unverified);
+      if (!Renumbering.canMove(List.of(each), moved)) {
+        edit.markUnverified();
+        unverified.add(each.evidence.seal());
+      }
       next.add(edit.toEdit());
     }
     state.replace(next, state.abandoned);
@@ -93,6 +101,6 @@ final class Copies {
    */
   private static boolean showsUnrecordedSave(Clash clash) {
     RecordedEdit edit = (RecordedEdit) clash.edit();
-    return clash.type().equals(Clash.TAKEN_ID) && edit.isUnverified();
+    return clash.type().equals(Clash.TAKEN_ID) && edit.isUnverified() && edit.evidence.run() == 0;
   }
 }

@@ -70,7 +70,11 @@ final class FileKeeper implements Keeper {
     binding = new FileBinding(state, last);
 
     try {
-      replay.edits().forEach(found -> state.log.add(StoredEdits.load(found.edit())));
+      for (Replay.Found found : replay.edits()) {
+        RecordedEdit edit = StoredEdits.load(found.edit());
+        edit.newestShown = edit.evidence.run() == 0 ? Long.MAX_VALUE : found.newestShown();
+        state.log.add(edit);
+      }
     } catch (RuntimeException | Error e) {
       file.close();
       throw e;

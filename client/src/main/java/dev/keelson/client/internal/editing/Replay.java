@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a session from its stored steps. */
 final class Replay implements Consumer<Step> {
-  /** An edit, and the identity of the database whose version numbers it has. */
-  record Found(Step.Edit edit, long identity) {}
+  /**
+   * An edit, the identity of the database whose version numbers it has, and the latest commit that
+   * had been displayed when it was stored.
+   */
+  record Found(Step.Edit edit, long identity, long newestShown) {}
 
   private final SessionState state;
   private final Map<Long, Found> edits = new LinkedHashMap<>();
@@ -27,12 +30,13 @@ final class Replay implements Consumer<Step> {
 
   @Override
   public void accept(Step step) {
-    step.applyTo(edits, edit -> new Found(edit, step.basis().getFirst().identity()));
     step.edits().forEach(edit -> state.lastSerial = Math.max(state.lastSerial, edit.serial()));
     state.abandoned.addAll(step.abandoned());
     state.shownVersions.load(step.shown().objects());
     loadShownBuckets(step.shown().objects());
     step.shown().ranges().forEach(state.shownEntries::load);
+    step.applyTo(
+        edits, edit -> new Found(edit, step.basis().getFirst().identity(), state.newestShown()));
     last = step;
   }
 
@@ -46,7 +50,10 @@ final class Replay implements Consumer<Step> {
       WholeBuckets buckets = new WholeBuckets();
       edits.replaceAll(
           (serial, found) ->
-              new Found(buckets.convert(found.edit, historyOf(found)), found.identity));
+              new Found(
+                  buckets.convert(found.edit, historyOf(found)),
+                  found.identity,
+                  found.newestShown));
       isConverted = true;
     }
     return List.copyOf(edits.values());

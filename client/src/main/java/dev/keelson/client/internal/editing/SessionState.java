@@ -71,6 +71,7 @@ final class SessionState {
 
   /** Adds an edit and stores it, or else throws and changes nothing. */
   void add(RecordedEdit edit) {
+    edit.newestShown = newestShown();
     log.addPending(edit);
     try {
       keeper.onAdded(edit);
@@ -138,6 +139,11 @@ final class SessionState {
   /** Whether the database has, or has had, an object with this id. */
   boolean isCommitted(long id) {
     return shared.runner.read(log.cache, view -> view.version(id) != 0);
+  }
+
+  /** No display so far has shown a later commit. */
+  long newestShown() {
+    return Math.max(shownVersions.newest(), shownEntries.newest());
   }
 
   boolean hasUnstoredSights() {

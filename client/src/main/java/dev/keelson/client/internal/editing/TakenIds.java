@@ -91,18 +91,19 @@ final class TakenIds {
   }
 
   /**
-   * True unless all displays, and all edits that mention the ids, are certain to precede the copy's
-   * save. What an edit read does not tell, since it may have taken a reference from a display.
+   * True unless all edits that mention the ids, and all displays before them, are certain to
+   * precede the copy's save. What an edit read does not tell, since it may have taken a reference
+   * from a display.
    */
   static boolean mayMeanTheCopys(SessionState state, ObjectSet ids) {
     PageMasks created = new PageMasks();
-    // Displays are not dated, and an offline edit's snapshot may be older than an earlier
-    // display's.
-    long seen = Math.max(state.shownVersions.newest(), state.shownEntries.newest());
+    long seen = 0;
     long seenAtLastMention = 0;
     for (RecordedEdit edit : state.log.edits()) {
       Footprint objects = edit.objects;
       created.addAll(objects.created());
+      // An offline edit's snapshot may be older than an earlier display's.
+      seen = Math.max(seen, Math.min(edit.newestShown, state.newestShown()));
       seen = Math.max(seen, Math.max(objects.snapshot(), objects.newestRead()));
       if (UsedIds.foundBy(edit).anyMatch(ids::contains)
           || UsedIds.writtenBy(edit).anyMatch(id -> ids.contains(id) && !created.contains(id))) {

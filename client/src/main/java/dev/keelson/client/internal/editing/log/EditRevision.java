@@ -92,6 +92,11 @@ public final class EditRevision {
     reads.put(seal, new Read(STALE, Evidences.UNKNOWN));
   }
 
+  /** If the user has accepted the edits of any of these seals through it, they are asked again. */
+  public void withdrawAcceptanceOf(Set<Long> seals) {
+    reads.replaceAll((id, read) -> seals.contains(id) ? new Read(STALE, Evidences.UNKNOWN) : read);
+  }
+
   /** The result equals the original, so the application's references to that stay valid. */
   public RecordedEdit toEdit() {
     Footprint objects =
@@ -128,6 +133,7 @@ public final class EditRevision {
                 reads.values().stream().mapToLong(Read::digest).toArray()));
     edit.identity = original.identity;
     edit.rebases = rebases;
+    edit.newestShown = rebases == original.rebases ? original.newestShown : Long.MAX_VALUE;
     return edit;
   }
 }

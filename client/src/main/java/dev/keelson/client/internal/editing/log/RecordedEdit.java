@@ -83,6 +83,9 @@ public final class RecordedEdit implements Edit {
   /** How often this process has carried it over to another history. */
   int rebases;
 
+  /** No display before this edit showed a later commit. Guarded by the session's lock. */
+  public long newestShown = Long.MAX_VALUE;
+
   /** Whether a copy of its file has been found to have saved it. */
   volatile boolean isSavedByCopy;
 

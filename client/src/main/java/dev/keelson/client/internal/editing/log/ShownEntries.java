@@ -89,6 +89,7 @@ public final class ShownEntries {
   private final SequencedSet<Segment> oldestFirst = new LinkedHashSet<>();
   private final Map<IndexId, Forgotten> forgotten = new HashMap<>();
   private long bytes;
+  private long newest;
 
   /** The segments that are new since the last were stored. Null unless the session has a file. */
   private @Nullable Set<Segment> unstored;
@@ -105,9 +106,7 @@ public final class ShownEntries {
 
   /** No entry was shown as of a later commit than this. */
   public synchronized long newest() {
-    return oldestFirst.stream()
-        .mapToLong(segment -> segment.asOf)
-        .reduce(forgotten.isEmpty() ? 0 : Long.MAX_VALUE, Math::max);
+    return forgotten.isEmpty() ? newest : Long.MAX_VALUE;
   }
 
   public synchronized long bytes() {
@@ -164,6 +163,7 @@ public final class ShownEntries {
 
   /** Notes a range that was shown as it was at a commit. */
   public synchronized void put(IndexId index, EntryRead read, long asOf) {
+    newest = Math.max(newest, asOf);
     // Most of a redraw shows what the last one did.
     if (segments.get(index) instanceof NavigableMap<Cut, Segment> shown
         && shown.get(read.range().from()) instanceof Segment same
@@ -262,6 +262,7 @@ public final class ShownEntries {
   public synchronized void clear() {
     List.copyOf(oldestFirst).forEach(this::remove);
     forgotten.clear();
+    newest = 0;
   }
 
   /** Only a forgotten range has the last argument. */

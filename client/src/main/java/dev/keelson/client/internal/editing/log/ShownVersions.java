@@ -46,6 +46,7 @@ public final class ShownVersions {
   private final long mostBytes;
   private final SequencedMap<Long, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
+  private long newest;
   private boolean hasForgotten;
 
   /** All that was shown was current at this commit, or at a later one. */
@@ -66,9 +67,7 @@ public final class ShownVersions {
 
   /** No version that was shown is later than this. */
   public synchronized long newest() {
-    return pages.values().stream()
-        .flatMapToLong(page -> LongStream.of(page.numbers))
-        .reduce(hasForgotten ? Long.MAX_VALUE : 0, Math::max);
+    return hasForgotten ? Long.MAX_VALUE : newest;
   }
 
   public synchronized long bytes() {
@@ -87,6 +86,7 @@ public final class ShownVersions {
   /** Notes a version that was shown, and that was still current at a commit. */
   public synchronized void put(long id, long version, long currentAt) {
     earliest = Math.min(earliest, currentAt);
+    newest = Math.max(newest, version);
     Page page = pages.get(Ids.page(id));
     if (page == null) {
       page = new Page();
@@ -185,6 +185,7 @@ public final class ShownVersions {
   public synchronized void clear() {
     pages.clear();
     bytes = 0;
+    newest = 0;
     hasForgotten = false;
     earliest = Long.MAX_VALUE;
     trackChanges();
