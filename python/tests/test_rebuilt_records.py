@@ -62,3 +62,11 @@ class RebuiltRecordsTest(unittest.TestCase):
 
         ports = {"inlet": {"flange": SMALL}, "outlet": {"flange": {"bore": 80}}}
         self.assert_refused(Cooler, ports, change)
+
+    @unittest.expectedFailure
+    def test_nor_does_a_changed_copy_in_another_element_of_a_list(self):
+        def change(old):
+            return Tank([Port(Flange(65)), Port(replace(old.ports[0].flange, bore=25))])
+
+        ports = [{"flange": SMALL}, {"flange": {"bore": 80}}]
+        self.assert_refused(Tank, {"ports": ports}, change)

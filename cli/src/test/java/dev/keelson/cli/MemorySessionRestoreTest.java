@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.ConflictException;
@@ -23,11 +24,13 @@ import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Sum;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
@@ -204,6 +207,53 @@ class MemorySessionRestoreTest extends RestoreFixture {
     session.save();
     assertThat(cache.isVoid()).isTrue();
     assertThat(bore(routed)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A forgotten sight counts as one from the time of the rebase",
+      withExceptions = AssertionError.class)
+  void aSightThatIsForgottenAfterTheRestoreStillProtectsColleagues()
+      throws ReflectiveOperationException {
+    Ref<Pipe> distant = db.update(tx -> tx.createApart(new Pipe(3)));
+    session.read(view -> view.get(main));
+    session.write("route", tx -> tx.create(new Pipe(4)));
+    replace(original, backup(original));
+    setBore(main, 100);
+
+    // Room for one page stands in for a display of millions of objects.
+    Object state = field(session.raw(), "state").get(session.raw());
+    Object shown = field(state, "shownVersions").get(state);
+    field(shown, "mostBytes").setLong(shown, 200);
+    session.read(view -> view.get(distant));
+
+    session.write("widen", tx -> tx.put(main, new Pipe(6)));
+    assertThat(session.clashes()).extracting(Clash::id).containsExactly(main.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The save deletes an object on a page that the restored database never gave out",
+      withExceptions = AssertionError.class)
+  void aResolvedClashOverAnObjectThatTheBackupLacksCanBeSaved() {
+    Path backup = backup(original);
+    // New clients get pages on each shard in turn, and some shards are empty in the backup.
+    for (int client = 0; client < 8; client++) {
+      Ref<Pipe> late = Keelson.of(connect(original.options())).update(tx -> tx.create(new Pipe(3)));
+      session.write("widen", tx -> tx.put(late, new Pipe(4)));
+    }
+    replace(original, backup);
+
+    for (Clash clash : session.clashes()) {
+      session.resolve(clash, Pipe.class, (base, mine, theirs) -> theirs);
+    }
+    assertThatCode(session::save).doesNotThrowAnyException();
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   private int bore(Ref<Pipe> pipe) {
