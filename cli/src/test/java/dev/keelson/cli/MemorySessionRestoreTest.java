@@ -210,9 +210,6 @@ class MemorySessionRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A forgotten sight counts as one from the time of the rebase",
-      withExceptions = AssertionError.class)
   void aSightThatIsForgottenAfterTheRestoreStillProtectsColleagues()
       throws ReflectiveOperationException {
     Ref<Pipe> distant = db.update(tx -> tx.createApart(new Pipe(3)));

@@ -141,9 +141,10 @@ final class SessionRebase {
     long now = present.through();
     state.shownVersions.clear();
     long[] numbers = LongStream.of(shown.ids()).map(id -> current.getOrDefault(id, 0L)).toArray();
+    // A sight from before the restore stays older than every change, also once it is forgotten.
+    long earliest = shown.hasForgotten() || LongStream.of(numbers).anyMatch(n -> n == 0) ? 0 : now;
     state.shownVersions.load(
-        new Step.Versions(
-            shown.ids(), numbers, shown.hasForgotten() ? 0 : now, shown.hasForgotten()));
+        new Step.Versions(shown.ids(), numbers, earliest, shown.hasForgotten()));
 
     List<Step.ShownRange> ranges = state.shownEntries.takeChanges(true);
     state.shownEntries.clear();
