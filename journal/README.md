@@ -568,6 +568,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A network stall was taken for a queue](a-stall-taken-for-a-queue.md)
+- [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
 - [A move waited for ever for room for baselines](a-move-waited-for-room-for-baselines.md)
@@ -720,6 +722,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A later edit saved dangling ids in plain bytes](a-later-edit-saved-dangling-ids.md)
 - [A session in memory could not be saved after a restore](a-session-in-memory-died-in-a-restore.md)
 - [Plain bytes barred a whole session file after a restore](plain-bytes-barred-a-whole-file.md)
 - [A read of an index's version could not be kept](a-read-of-an-index-could-not-be-kept.md)
@@ -799,6 +802,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Import and export
 
+- [An imported query missed an edited file](an-imported-query-missed-an-edited-file.md)
 - [An imported alternative clashed over spelling](an-imported-alternative-clashed-over-spelling.md)
 - [An import dropped the check of an alternative's queries](an-import-dropped-the-check-of-queries.md)
 - [An export left out large alternatives](an-export-left-out-large-alternatives.md)
@@ -820,6 +824,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [A promotion retired a database unasked](a-promotion-retired-a-database-unasked.md)
 - [A promotion trusted what it could not check](promotion-trusted-what-it-could-not-check.md)
 - [An original came back within reach of its successor](an-original-came-back-within-reach.md)
 - [A node's certificate named no database](a-nodes-certificate-named-no-database.md)

@@ -14,5 +14,8 @@ Waiting anew at every disagreement lost. Beside a dead node, two clocks that are
 The checker looked only at each question, so it missed a majority that was lost and back between two of them, and demanded a date.
 It now allows an undated commit for 250 ms after a wrong answer that leaves no majority. In return it demands the wait in the first 600 ms of a round, agreement or not.
 
+**The stricter check then failed seed 2302.** The leader's own clock was set, all three were heard, and a fourth node joined 0.2 s later. Hearing all clocks had ended the wait, so a commit was undated before the new node answered.
+Only hearing all of them disagree now ends it early. That case has no script of its own.
+
 **Tests.** `ClockExcusesTest.aClockGoesWrongJustBeforeAStragglerAnswers` has both cases. The first fails with the earlier leader, and the second with the earlier checker.
 `ClusterClockTest.aBriefAgreementDoesNotEndTheWaitForAStraggler` fails without the fix. The seed passes with the leader's fix alone.

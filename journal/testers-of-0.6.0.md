@@ -26,13 +26,14 @@ All worked on real processes. Each bug that was fixed has its own entry, and the
 | The fixes to redo and taken ids | `d33b3b64` | 6 | `keepMine` of a read index, in 18 combinations |
 | The fixes for overload and moves | `18184dd3` | 2, both regressions | Locks and reads under faults and through an upgrade |
 | Slowing writers, refetched versions, clocks and the narrowed checkers | `700dc901` | 1, a regression | 10,247 transactions on tiny caches, and three planted faults |
+| Sessions in memory across a restore, and nested records | `57816494` | 4 | 1,000 random sessions across one or two restores, on one node |
 
 Every tester of the fixes found a new bug in them. The worst came from fixes that guess which old object or element a new one stands for.
 These fixes did more harm than their bugs, and were undone: slowing writers for a restarted node (twice), leaving a slow site node, guarding the ids that a redo keeps, and a table's list of records.
 
 ## Changes that nobody has tried to break
 
-- The fixes for the finds at `68cb9ab1`, `d33b3b64` and `18184dd3`, a bulk commit on a full node, the bound on a hung cache disk, and index nodes beyond their share.
+- The fixes for the finds at `68cb9ab1`, `d33b3b64`, `18184dd3` and `57816494`, the guard of an alternative's large pieces, moving a taken id beside plain bytes, a bulk commit on a full node, the bound on a hung cache disk, and index nodes beyond their share.
 - The replay window (`KeepDecisions`), which no run on real processes is known to have opened, and a full leaver's baselines. Both were shown only in the simulation.
 - `getMany` on a tiny cache, the bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
 - Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, `SessionModelTest`'s rule for a null base, `ChangedIndexesTest`, `HistoryCommandsTest`, the 250 ms that `Clocks.onWrongAnswer` excuses, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
@@ -44,6 +45,9 @@ Most programs for promotion passed only once or twice, as did those for two outa
 - A restarted node that only interpreted refused connections after 66 s under load. Its log is gone.
 - A killed import by 0.5.0 with `@table` started afresh under 0.6.0, instead of resuming.
 - An `addIndex` that `dropIndex` overtakes names an internal tree in its error. An `overwrite` after the transaction's own `delete` blames a commit.
+- At 14 to 15 ms an event, a contended `write` sometimes throws `ConflictException` in the simulation.
+- `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2, 8 and 9 of 20.
+- A second restore may not ask again about plain bytes that were accepted after the first.
 - A reader can write a part of a backup, as it can a whole one.
 - Alternatives from 0.5.0 clash on buckets of roots after an undone merge. A 0.5.0 client that saves an alternative skips the check of a query's accepted members.
 - `backup begin`'s pin outlives its backup by up to 90 days.

@@ -20,6 +20,7 @@ import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Sum;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -317,6 +318,20 @@ class SessionFileRestoreTest extends RestoreFixture {
     session.save();
     assertThat(restored.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
         .isEqualTo(VALUE);
+  }
+
+  @Test
+  void aLaterEditWithPlainBytesClashesThoughItNeverReadTheMovedObject() throws IOException {
+    long list = db.raw().update(tx -> tx.create(VALUE));
+    try (EditingSession session = db.raw().edit(file)) {
+      session.write("scan", tx -> ((Tx) tx).createAt(ON_A_LATER_SHARD, VALUE));
+      session.write(
+          "link", tx -> tx.put(list, ByteBuffer.allocate(8).putLong(ON_A_LATER_SHARD).array()));
+    }
+
+    assertThat(restore(backup(original)).edit(file).clashes())
+        .map(clash -> clash.edit().label())
+        .containsExactlyInAnyOrder("scan", "link");
   }
 
   /** Takes out the runs and digests, which release 0.5.0 did not store. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -17,8 +18,10 @@ import dev.keelson.simulation.world.Tap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client does not take a stall of its network for a queue. All times are simulated. */
 final class AfterANetworkStallTest {
@@ -61,6 +64,19 @@ final class AfterANetworkStallTest {
 
     assertThat(microsFor(edit)).isBetween(2500 * MILLIS, 3500 * MILLIS);
     assertThat(microsFor(edit)).isLessThan(100 * MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slow answers in a row are taken for a queue",
+      withExceptions = {AssertionError.class, KeelsonException.class})
+  void aGatewayThatFreezesAfterSeveralSlowAnswersIsLeft() {
+    for (int millis : new int[] {600, 1000, 2000, 4000, 4000}) {
+      stall(millis);
+    }
+    incrementAndFindGateway().program().freeze();
+
+    assertThat(microsFor(() -> laptop.increment(counter))).isLessThan(3 * SECONDS);
   }
 
   private void stall(int millis) {

@@ -190,7 +190,7 @@ public final class ClusterClock {
     int clocks = nodes.size();
     agreedOffsetMillis = ClockOffset.agreedBy(clocks / 2 + 1, heard);
     countedMicros = nowMicros;
-    if (heard.size() == clocks) {
+    if (heard.size() == clocks && agreedOffsetMillis.isEmpty()) {
       waitUntilMicros = Long.MIN_VALUE;
       return;
     } else if (wasAgreed && heard.size() <= clocks / 2) {

@@ -80,12 +80,13 @@ final class Copies {
     Renumbering moves =
         Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state.shared, state.log.cache));
     EditLog next = new EditLog(state.log.cache);
+    Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     Set<Long> unverified = new HashSet<>();
     for (RecordedEdit each : edits) {
       EditRevision edit = new EditRevision(each);
       moves.apply(edit);
       edit.withdrawAcceptanceOf(unverified);
-      if (!Renumbering.canMove(List.of(each), moved)) {
+      if (doubtful.contains(each.serial)) {
         edit.markUnverified();
         unverified.add(each.evidence.seal());
       }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ final class SessionRebase {
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     ObjectSet homeless = homelessIn(lineage);
     Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
+    Set<Long> doubtful = Renumbering.mayHideIds(old.edits(), homeless);
     catchUp();
     Function<RecordedEdit, Long> seals =
         shared
@@ -61,8 +63,7 @@ final class SessionRebase {
           moves.apply(edit);
           edit.setSeal(seals.apply(original));
           // A save by release 0.5.0 leaves no record in a backup.
-          if ((isRestored && original.evidence.run() == 0)
-              || !Renumbering.canMove(List.of(original), homeless)) {
+          if ((isRestored && original.evidence.run() == 0) || doubtful.contains(original.serial)) {
             edit.markUnverified();
           }
         });
@@ -73,13 +74,14 @@ final class SessionRebase {
     ObjectSet homeless = homelessIn(skipLostPages());
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
     Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
+    Set<Long> doubtful = Renumbering.mayHideIds(old.edits(), homeless);
     catchUp();
     return revise(
         (original, edit) -> {
           if (homeless.pageCount() > 0) {
             moves.apply(edit);
           }
-          if (!Renumbering.canMove(List.of(original), homeless)) {
+          if (doubtful.contains(original.serial)) {
             edit.setSeal(unusedIds.getAsLong()); // Only the clash needs it. No save writes it.
             edit.markUnverified();
           }

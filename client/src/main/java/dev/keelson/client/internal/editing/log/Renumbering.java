@@ -17,10 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Gives the objects of edits other ids, also in the references of typed values and in entries. */
@@ -58,6 +60,21 @@ public final class Renumbering {
         .flatMap(objects -> objects.writes().stream())
         .map(Write::value)
         .allMatch(value -> value.length == 0 || isTyped(value));
+  }
+
+  /**
+   * The serials of the edits whose plain bytes may hold one of these ids. A program can store an id
+   * without reading its object, so that is all from the first creation on.
+   */
+  public static Set<Long> mayHideIds(List<RecordedEdit> edits, ObjectSet moved) {
+    return edits.stream()
+        .dropWhile(edit -> !edit.objects.created().intersects(moved))
+        .filter(
+            edit ->
+                edit.objects.writes().stream()
+                    .anyMatch(write -> write.value().length > 0 && !isTyped(write.value())))
+        .map(edit -> edit.serial)
+        .collect(Collectors.toSet());
   }
 
   /** None for plain bytes. */
