@@ -60,6 +60,7 @@ class KnownBugsTest {
   @ValueSource(
       strings = {
         "ClosedSnapshotIsPinnedAgain",
+        "IndexOutgrowsItsShare",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
         "SnapshotOnOneDisk"

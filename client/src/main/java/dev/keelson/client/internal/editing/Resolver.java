@@ -84,8 +84,6 @@ final class Resolver {
           clash.versionRead(),
           0,
           "Nothing was resolved, because the clash is from before a restore. List the clashes anew.");
-    } else if (clash.type().equals(Clash.HELD_ID)) {
-      throw new IllegalArgumentException("This clash has no values to merge. Use keepMine.");
     } else if (clash.isSavedCopy() || log.objects.isCreated(id)) {
       throw new KeelsonException(SessionState.SAVED_FROM_A_COPY);
     }
@@ -185,8 +183,7 @@ final class Resolver {
             "An object holds at most " + Limits.OBJECT_BYTES + " bytes");
       } else if (merged != null) {
         state.references.forEach(merged.clone(), this::onReference);
-        TakenIds.checkMerged(
-            state,
+        checkNotHeld(
             Renumbering.referencesIn(merged),
             Stream.of(base, mine, theirs)
                 .filter(Objects::nonNull)
@@ -231,8 +228,7 @@ final class Resolver {
       throw new IllegalArgumentException("A member of a set can only stay or go");
     }
     long target = merged == null ? Entry.NONE : checkedTarget(merged);
-    TakenIds.checkMerged(
-        state, LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
+    checkNotHeld(LongStream.of(target), LongStream.of(entry.readId(), mine, leaf.target));
     if (target != leaf.target && index.type().equals(Membership.NODE)) {
       throw new IllegalArgumentException(
           "An entry of a table follows from its member. Keep the colleague's, and change the member.");
@@ -250,6 +246,14 @@ final class Resolver {
       snapshot = Math.min(snapshot, clash.currentVersion()); // The member may have changed since.
     }
     return record(footprint(List.of(), new long[0], leaf.version), Map.of(index, use), List.of());
+  }
+
+  /** A merge holds the ids in its result that were in none of the values that it was given. */
+  private void checkNotHeld(LongStream result, LongStream given) {
+    Set<Long> held = new HashSet<>();
+    result.forEach(held::add);
+    given.forEach(held::remove);
+    TakenIds.checkMerged(state, held);
   }
 
   /** The committed entries that a key was displayed with, or that the edits found under it. */

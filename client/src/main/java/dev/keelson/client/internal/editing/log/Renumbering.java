@@ -13,7 +13,6 @@ import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Gives the objects of edits other ids, also in the references of typed values and in entries. */
@@ -62,28 +62,19 @@ public final class Renumbering {
         .allMatch(value -> value.length == 0 || isTyped(value));
   }
 
-  /** All that an edit would change if these ids were replaced, in a form that can be compared. */
-  public static Set<Object> changesOf(RecordedEdit edit, Map<Long, Long> ids) {
-    Renumbering to = new Renumbering(id -> ids.getOrDefault(id, id), false);
-    Set<Object> changes = new HashSet<>();
-    for (Write write : edit.objects.writes()) {
-      changes.add(
-          List.of(to.idOf(write.id()), write.kind(), Evidences.digest(to.relinked(write.value()))));
-    }
-    edit.added.forEach((sum, amount) -> changes.add(List.of(to.idOf(sum), amount)));
-    edit.indexes.forEach(
-        (index, use) -> {
-          boolean isSet = index.type().equals(IndexId.SET);
-          use.changed()
-              .forEach(
-                  (key, id) ->
-                      changes.add(
-                          List.of(
-                              to.idOf(index.root()),
-                              isSet ? to.idOf((Long) key) : key,
-                              to.idOf(id))));
-        });
-    return changes;
+  /**
+   * The serials of the edits whose plain bytes may hold one of these ids. A program can store an id
+   * without reading its object, so that is all from the first creation on.
+   */
+  public static Set<Long> mayHideIds(List<RecordedEdit> edits, ObjectSet moved) {
+    return edits.stream()
+        .dropWhile(edit -> !edit.objects.created().intersects(moved))
+        .filter(
+            edit ->
+                edit.objects.writes().stream()
+                    .anyMatch(write -> write.value().length > 0 && !isTyped(write.value())))
+        .map(edit -> edit.serial)
+        .collect(Collectors.toSet());
   }
 
   /** None for plain bytes. */
