@@ -48,6 +48,7 @@ Most programs for promotion passed only once or twice, as did those for two outa
 - At 14 to 15 ms an event, a contended `write` sometimes throws `ConflictException` in the simulation.
 - `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2, 8 and 9 of 20.
 - A second restore may not ask again about plain bytes that were accepted after the first.
+- `MergesUnderFaults` failed once on overloaded cores, with an `InDoubtException` that it does not catch. It was not traced.
 - A reader can write a part of a backup, as it can a whole one.
 - Alternatives from 0.5.0 clash on buckets of roots after an undone merge. A 0.5.0 client that saves an alternative skips the check of a query's accepted members.
 - `backup begin`'s pin outlives its backup by up to 90 days.

@@ -82,7 +82,8 @@ abstract class BackupModelFixture extends RestoreFixture {
   }
 
   void promoteAndCheck() {
-    keelson("promote", GONE, cluster.at()).succeeds();
+    // This gives up the restores of earlier prefixes, which were promoted and then destroyed.
+    keelson("promote", GONE, "--abandon-later-commits", cluster.at()).succeeds();
     db = connect(cluster.options());
     History history = db.history();
     assertThat(history.baselines())

@@ -8,7 +8,6 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -322,7 +321,7 @@ final class Rivals {
             log ->
                 log.identity() == database
                     || (!log.rehearsal()
-                        && RestoreSource.databasesIn(log.source()).contains(database)));
+                        && log.source().contains("database %016x".formatted(database))));
   }
 
   /** The nodes that were not reached, in words. */
