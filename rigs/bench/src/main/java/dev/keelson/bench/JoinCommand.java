@@ -81,6 +81,7 @@ final class JoinCommand implements Callable<Integer> {
           runs.getLast().add(Json.read(note, SliceResult.class));
         }
       }
+      meeting.end();
       return slice.index() == 0 ? MergeCommand.auditAndShow(endpoint, runs, console) : 0;
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +183,25 @@ class BenchTest {
       assertThat(result.get("correct").asBoolean()).isTrue();
       assertThat(result.get("processes").asInt()).isEqualTo(2);
       assertThat(keelson(join, "0/2").err).contains("Choose another --name");
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void noSliceWaitsForOneWhoseWorkerHasDied() {
+    try (TestDatabase database = TestDatabase.start()) {
+      String join =
+          "bench join --name one --workload peak-b --objects 4000 --seconds 1 --cluster "
+              + String.join(",", database.addresses())
+              + SMALL
+              + " --slice";
+      var other =
+          CompletableFuture.supplyAsync(() -> keelson(join, "1/2", "--worker-jvm-arg=-Xmx1m"));
+      Outcome waiting = keelson(join, "0/2");
+
+      assertThat(other.join().status).isNotZero();
+      assertThat(waiting.status).isNotZero();
+      assertThat(waiting.err).contains("Slice 1 has failed");
     }
   }
 
