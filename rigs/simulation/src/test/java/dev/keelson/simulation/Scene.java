@@ -29,8 +29,10 @@ import java.util.stream.LongStream;
 
 /** A calm cluster, for scripts in which one thing goes wrong at one moment. */
 final class Scene {
+  private static final ScopedValue<Long> SEED = ScopedValue.newInstance();
+
   /** A script should pass on any seed. {@code -Dkeelson.seed} tries another. */
-  final World world = new World(Long.getLong("keelson.seed", 1), null);
+  final World world = new World(SEED.orElse(Long.getLong("keelson.seed", 1)), null);
 
   final Cluster cluster;
 
@@ -113,6 +115,14 @@ final class Scene {
     await(
         "readiness",
         () -> cluster.machines().stream().allMatch(m -> m.status().waiting().isEmpty()));
+  }
+
+  /**
+   * Runs a script on seeds from 1 on, until it fails. Any commit may shift the schedules, so a rare
+   * failure does not stay with one seed.
+   */
+  static void onSeeds(int count, Runnable script) {
+    LongStream.rangeClosed(1, count).forEach(seed -> ScopedValue.where(SEED, seed).run(script));
   }
 
   private static Tuning tuning(int nodes, int rememberedChanges, long retainedLogBytes) {

@@ -9,6 +9,7 @@ import dev.keelson.simulation.world.Conditions;
 import dev.keelson.simulation.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,16 @@ class SlowDisksTest {
   @ParameterizedTest
   @CsvSource({"3, 200", "3, 2000", "5, 2000"})
   void anElectionTakesAFewFsyncs(int nodes, int fsyncMillis) {
+    checkElection(nodes, fsyncMillis);
+  }
+
+  /** About one election in a hundred has a voter whose fsync is far quicker than the others'. */
+  @Test
+  void aVoterWithALuckyFsyncDoesNotStandAgainstItsCandidate() {
+    Scene.onSeeds(80, () -> checkElection(5, 2000));
+  }
+
+  private static void checkElection(int nodes, int fsyncMillis) {
     Scene scene = new Scene(nodes, 1 << 12);
     int slowness = (int) (fsyncMillis * 1000L / Conditions.CALM.fsyncMicros());
     scene.cluster.machines().forEach(machine -> machine.setDiskSlowness(slowness));

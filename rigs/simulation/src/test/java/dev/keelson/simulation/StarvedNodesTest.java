@@ -40,6 +40,17 @@ final class StarvedNodesTest {
 
   @Test
   void updatesOfSeparateObjectsDoNotTimeOut() {
+    checkThatSeparateUpdatesDoNotTimeOut();
+  }
+
+  /** On about one seed in seven, the clients' first pings and dials fill the nodes for too long. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void updatesOfSeparateObjectsDoNotTimeOutOnAnySeed() {
+    Scene.onSeeds(100, () -> new StarvedNodesTest().checkThatSeparateUpdatesDoNotTimeOut());
+  }
+
+  private void checkThatSeparateUpdatesDoNotTimeOut() {
     List<Owner> owners = connectOwners(200);
     setEventCost(6 * MILLIS);
     for (Owner owner : owners) {

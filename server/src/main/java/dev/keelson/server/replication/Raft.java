@@ -622,7 +622,8 @@ public final class Raft {
 
   /**
    * Sends a vote once its term is on disk, and then waits for the election to end. The other voters
-   * need an fsync too, so the wait is longer by a few times what this one took.
+   * need an fsync too, and may first have to end another. So the wait is longer by two fsyncs, each
+   * three times as slow as this one.
    */
   private void castVote(int candidate, AskVote ask, long timeoutMicros) {
     Vote vote = vote(ask, true);
@@ -632,7 +633,7 @@ public final class Raft {
           context.send(candidate, vote);
           if (log.term() == ask.term() && leader() == 0) {
             long fsyncsMicros =
-                Math.min(3 * (backoff.now() - beganMicros), RaftLimits.MAX_FSYNCS_MICROS);
+                Math.min(6 * (backoff.now() - beganMicros), RaftLimits.MAX_FSYNCS_MICROS);
             campaignIn(backoff.stretch(timeoutMicros) + fsyncsMicros);
           }
         });
