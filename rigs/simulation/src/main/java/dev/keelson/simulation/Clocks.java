@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,12 @@ final class Clocks implements Tap {
 
   /** For this long a clock's answer may count, and a time that was ahead be repeated. */
   private static final long ECHO_MICROS = 2500 * MILLIS;
+
+  /** Clocks agree if they are no further apart than this. */
+  private static final long AGREEMENT_MILLIS = 1000;
+
+  /** A leader asks for the time again after this long. */
+  private static final long ASK_MICROS = 200 * MILLIS;
 
   /** An answer this quick must count, for at least a second. */
   private static final long QUICK_MILLIS = 400;
@@ -108,6 +115,9 @@ final class Clocks implements Tap {
 
     final Map<Integer, Long> answeredMicros = new HashMap<>();
 
+    /** By peer, how wrong its clock was in its last answer. */
+    final Map<Integer, Long> heardErrors = new HashMap<>();
+
     /** By the time of day in a question of this round, when it was truly asked. */
     final Map<Long, Long> questions = new HashMap<>();
 
@@ -120,6 +130,9 @@ final class Clocks implements Tap {
 
     /** Until then it must wait for the clocks that it has not heard in this round. */
     long waitsUntilMicros;
+
+    /** The spell since its last question in which most clocks have not been heard to agree. */
+    @Nullable Spell disagreement;
   }
 
   private final World world;
@@ -212,14 +225,16 @@ final class Clocks implements Tap {
         && askers.get(leader.program()) instanceof Asker asker
         && answer.round() == asker.round
         && asker.questions.get(answer.askedMillis()) instanceof Long askedMicros) {
-      if (wrongAnswers.remove(answer) instanceof Long error) {
+      Long error = wrongAnswers.remove(answer);
+      if (error != null) {
         noteWrong(from, error);
-        onWrongAnswer(to, asker);
       }
+      asker.heardErrors.put(from, error != null ? error : isWrong(from) ? 0 : errorOf(from));
       long roundTripMillis = (world.nowMicros() - askedMicros) / MILLIS;
       if (roundTripMillis <= QUICK_MILLIS) {
         asker.answeredMicros.put(from, world.nowMicros());
       }
+      followAgreement(to, asker, error != null);
       if (lately.containsKey(to)) {
         excuseError(
             Margin.eitherWay(SKEW_MILLIS + PROMISED_MILLIS + roundTripMillis), 2 * ECHO_MICROS);
@@ -253,6 +268,7 @@ final class Clocks implements Tap {
     }
     asker.askedMicros.put(to, now);
     asker.lastAskMicros = now;
+    asker.disagreement = null;
 
     List<Integer> heard = heardBy(from, asker);
     if (rightAmong(heard) > halfOfClocks(asker)) {
@@ -263,12 +279,32 @@ final class Clocks implements Tap {
     }
   }
 
-  /** A majority can be lost by this answer, and be back before the next question. */
-  private void onWrongAnswer(int leader, Asker asker) {
-    if (rightAmong(heardBy(leader, asker)) <= halfOfClocks(asker)
-        && mayGiveUp(leader, asker, true)) {
-      undating.add(new Spell(world.nowMicros(), world.nowMicros() + SECONDS / 4));
+  /**
+   * A majority can be lost by one answer, and be back by another before the next question. Between
+   * those two answers a commit must not be dated, unless it waits.
+   */
+  private void followAgreement(int leader, Asker asker, boolean isWrongAnswer) {
+    long now = world.nowMicros();
+    if (doMostAgree(leader, asker)) {
+      if (asker.disagreement instanceof Spell spell && now < spell.toMicros) {
+        undating.set(undating.lastIndexOf(spell), new Spell(spell.fromMicros, now));
+      }
+      asker.disagreement = null;
+    } else if (isWrongAnswer && asker.disagreement == null && mayGiveUp(leader, asker, true)) {
+      asker.disagreement = new Spell(now, Math.max(now, asker.lastAskMicros + ASK_MICROS));
+      undating.add(asker.disagreement);
     }
+  }
+
+  private boolean doMostAgree(int leader, Asker asker) {
+    long[] heard =
+        heardBy(leader, asker).stream()
+            .mapToLong(node -> asker.heardErrors.getOrDefault(node, errorOf(node)))
+            .sorted()
+            .toArray();
+    int half = halfOfClocks(asker);
+    return IntStream.range(half, heard.length)
+        .anyMatch(i -> heard[i] - heard[i - half] <= AGREEMENT_MILLIS);
   }
 
   /**

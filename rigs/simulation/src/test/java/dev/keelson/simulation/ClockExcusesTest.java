@@ -80,8 +80,14 @@ class ClockExcusesTest {
 
   /** One peer's clock jumps, and the other is heard again before the leader's next question. */
   @ParameterizedTest
-  @CsvSource({"100, true", "5000, false"})
-  void aClockGoesWrongJustBeforeAStragglerAnswers(long silentMillis, boolean isAwaited) {
+  @CsvSource({
+    "100, 3600000, true",
+    "5000, 3600000, false",
+    "5000, 1200, false",
+    "5000, 1100, true"
+  })
+  void aClockGoesWrongJustBeforeAStragglerAnswers(
+      long silentMillis, long errorMillis, boolean isDated) {
     Scene scene = new Scene();
     Clocks clocks = new Clocks(scene.cluster);
     Machine leader = scene.leader();
@@ -93,6 +99,7 @@ class ClockExcusesTest {
     long began = scene.world.nowMicros();
     boolean[] hasJumped = {false};
     boolean[] isJumpHeard = {false};
+    long[] stragglerHeardMicros = {0};
     scene.cluster.addTap(
         new Tap() {
           @Override
@@ -101,7 +108,7 @@ class ClockExcusesTest {
                 && !hasJumped[0]
                 && scene.world.nowMicros() > began + silentMillis * MILLIS) {
               hasJumped[0] = true;
-              scene.world.after(0, () -> clocks.set(wrong, 3_600_000));
+              scene.world.after(0, () -> clocks.set(wrong, errorMillis));
             }
             return hasJumped[0]
                 || from != straggler.id()
@@ -110,9 +117,15 @@ class ClockExcusesTest {
 
           @Override
           public void onHeard(int from, int to, PeerMessage message, long nowMicros) {
+            if (isJumpHeard[0]
+                && from == straggler.id()
+                && message instanceof PeerMessage.TellTime
+                && stragglerHeardMicros[0] == 0) {
+              stragglerHeardMicros[0] = scene.world.nowMicros();
+            }
             isJumpHeard[0] |=
                 message instanceof PeerMessage.TellTime answer
-                    && answer.millis() - answer.askedMillis() > 60_000;
+                    && answer.millis() - answer.askedMillis() > errorMillis - 200;
           }
         });
     scene.cluster.network().delay(straggler.id(), leader.id(), 100 * MILLIS);
@@ -124,13 +137,21 @@ class ClockExcusesTest {
 
     long number = user.increment(counter);
 
+    while (stragglerHeardMicros[0] == 0) {
+      scene.world.run(MILLIS);
+    }
+    long next = user.increment(counter);
     scene.world.run(SECONDS);
+    assertThat(user.<Boolean>call(db -> db.history().commit(next).isDated())).isTrue();
+    assertThat(clocks.mayBeUndated(spell -> spell.toMicros() > stragglerHeardMicros[0]))
+        .as("excused after the straggler's answer")
+        .isFalse();
     assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated()))
         .as("dated")
-        .isEqualTo(isAwaited);
+        .isEqualTo(isDated);
     assertThat(clocks.mayBeUndated(spell -> spell.toMicros() > began))
         .as("excused")
-        .isNotEqualTo(isAwaited);
+        .isNotEqualTo(isDated);
   }
 
   @ParameterizedTest
@@ -152,6 +173,30 @@ class ClockExcusesTest {
     assertThat(clocks.mayBeUndated(_ -> true)).isNotEqualTo(mostAgree);
     assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated()))
         .isEqualTo(mostAgree);
+  }
+
+  /** Two right clocks are most of three, but not of four. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, -5_000})
+  void aNodeJoinsJustAfterTheLeadersClockWentWrong(long errorMillis) {
+    Scene scene = new Scene();
+    Clocks clocks = new Clocks(scene.cluster);
+    Machine leader = scene.leader();
+    User user = scene.connect(leader);
+    long counter = user.create(1)[0];
+    scene.world.run(2 * SECONDS);
+    long began = scene.world.nowMicros();
+    Machine added = scene.cluster.addMachine();
+    clocks.set(leader, errorMillis);
+    scene.world.run(50 * MILLIS);
+    scene.order(leader, new Request.Admin.AddNode(added.id(), added.address(), ""));
+    scene.world.run(30 * MILLIS); // The leader counts the node from its next tick.
+    scene.world.after(50 * MILLIS, added::start);
+
+    long number = user.increment(counter);
+
+    assertThat(clocks.mayBeUndated(spell -> spell.toMicros() > began)).as("excused").isFalse();
+    assertThat(user.<Boolean>call(db -> db.history().commit(number).isDated())).isTrue();
   }
 
   @ParameterizedTest
