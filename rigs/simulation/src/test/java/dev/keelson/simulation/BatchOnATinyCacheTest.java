@@ -4,16 +4,20 @@ import static dev.keelson.simulation.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.SiteMachine;
 import dev.keelson.simulation.world.Tap;
+import dev.keelson.simulation.world.Workstation;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One {@code getMany} of objects of which a tenth are large, held to {@link BulkLoad}'s pace. */
@@ -32,6 +36,49 @@ final class BatchOnATinyCacheTest {
   @ValueSource(booleans = {false, true})
   void aBatchKeepsItsPaceWithACacheOfAboutOnePage(boolean hasFile) {
     assertThat(keepsPace(32 << 10, hasFile)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4096, false", "4096, true", "65536, true", "262144, true"})
+  void aScatteredBatchFetchesEachPageOnlyAFewTimes(long cacheBytes, boolean hasSiteNode) {
+    long[] made =
+        scene
+            .connect(scene.leader())
+            .call(
+                db ->
+                    db.update(
+                        tx ->
+                            LongStream.range(0, 6000)
+                                .map(_ -> tx.create(new byte[1500]))
+                                .toArray()));
+    long[] ids = new Random(1).ints(1000, 0, made.length).mapToLong(i -> made[i]).toArray();
+    SiteMachine site = hasSiteNode ? startSiteNode() : null;
+    User reader = scene.connect(scene.leader(), options -> options.withCacheBytes(cacheBytes));
+    scene.cluster.moveAway(reader.workstation, ROUND_TRIP);
+    if (site != null) {
+      scene.await("use of the site node", () -> site.report().workstations() > 0);
+    }
+    int[] pages = {0};
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onAnswer(Connection connection, Request request, Answer answer) {
+            onSiteAnswer(connection.workstation(), request, answer);
+          }
+
+          @Override
+          public void onSiteAnswer(Workstation workstation, Request request, Answer answer) {
+            if (workstation.equals(reader.workstation) && request instanceof Request.Fetch fetch) {
+              pages[0] += fetch.queries().size();
+            }
+          }
+        });
+
+    reader.call(db -> db.read(view -> view.getMany(ids)));
+
+    System.out.println(
+        "PAGES " + pages[0] + " " + LongStream.of(ids).map(Ids::page).distinct().count());
+    assertThat(pages[0]).isLessThan(3 * (int) LongStream.of(ids).map(Ids::page).distinct().count());
   }
 
   @Test
@@ -63,6 +110,14 @@ final class BatchOnATinyCacheTest {
                   assertThat(tx.getMany(ids).toArray())
                       .isEqualTo(LongStream.of(ids).mapToObj(tx::get).toArray());
                 }));
+  }
+
+  private SiteMachine startSiteNode() {
+    SiteMachine site = scene.cluster.addSiteMachine("site-far", 64 << 20);
+    scene.order(scene.leader(), new Request.Admin.AddSite(site.address()));
+    scene.cluster.moveAway(site.host(), ROUND_TRIP);
+    site.start();
+    return site;
   }
 
   private boolean keepsPace(long cacheBytes, boolean hasFile) {

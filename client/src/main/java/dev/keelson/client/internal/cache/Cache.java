@@ -206,6 +206,11 @@ public final class Cache {
     return eviction.bytes() + oldCopies.bytes() + picture.indexes.bytes();
   }
 
+  /** Whether any page has had to go for lack of room. */
+  public boolean hasOverflowed() {
+    return eviction.hasOverflowed();
+  }
+
   /** The room that can be filled without evicting. Needs no lock, and may then be stale. */
   public long freeBytes() {
     long yielding = picture.isKept() ? eviction.decodedBytes() : 0;

@@ -211,7 +211,7 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
   public final void load(long id, Need need) {
     if (uncached instanceof UncachedBatch batch
         && batch.isAt(id)
-        && (batch.hasBegun() || wasEvictedUnfilled(id))) {
+        && (batch.hasBegun() || (!isKept(id, need) && session.callInOrder(cache::hasOverflowed)))) {
       loadUncached(batch, id);
       return;
     }
@@ -224,11 +224,6 @@ public abstract class OnlineView extends BaseView implements Cache.Reader {
       persist(() -> tryToLoad(id, need));
       awaitPicture();
     }
-  }
-
-  /** Whether the object's page has come and gone without its value. */
-  private boolean wasEvictedUnfilled(long id) {
-    return isKept(id, Need.VERSION) && at.length == Cursor.WITHHELD;
   }
 
   private void loadUncached(UncachedBatch batch, long id) {
