@@ -5,8 +5,11 @@ import static dev.keelson.simulation.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Transaction;
+import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Conditions;
+import dev.keelson.simulation.world.Connection;
+import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A plan that changes 50 times a second, and near and distant updates, on the simulation's clock.
@@ -93,6 +97,26 @@ final class DeckPlanTest {
     assertThat(percentile(copies, 99)).isLessThan(50 * MILLIS);
     assertThat(percentile(others, 95)).isLessThan(8 * roundTrip);
     assertSerial();
+  }
+
+  /** A move takes two round trips, so the reader would miss its round, and make that longer. */
+  @Test
+  void aDistantReaderFollowsNoReferralWhileItWaitsForItsRound() {
+    List<Engineer> far = engineers(20, 240 * MILLIS);
+    List<Long> asked = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            if (request instanceof Request.Reserve reserve && reserve.slowMillis() > 0) {
+              asked.add(reserve.reservation());
+            }
+          }
+        });
+    offer(4, 0, () -> {});
+    offer(12, 20, () -> others.add(save(world.pick(far))));
+
+    assertThat(asked).isNotEmpty().doesNotHaveDuplicates();
   }
 
   /** Each engineer's saves read one another's writes, and come faster than the distance allows. */
@@ -174,6 +198,24 @@ final class DeckPlanTest {
     assertThat(percentile(changes, 50)).isLessThan(roundTrip / 3);
     assertThat(percentile(distantChanges, 50)).isLessThan(8 * roundTrip);
     assertSerial();
+  }
+
+  /** Random arrivals of one a second bring such a burst on about one seed in thirty. */
+  @Test
+  @ExpectedToFail(
+      value = "Each writer takes a round and a pause of its own",
+      withExceptions = AssertionError.class)
+  void aBurstOfDistantWritersGetsThroughInEightRoundTrips() {
+    long roundTrip = 240 * MILLIS;
+    List<Engineer> far = engineers(2, roundTrip);
+    offer(4, 0, () -> {});
+    for (int i = 0; i < 12; i++) {
+      User user = far.get(i % 2).user;
+      world.after(i * 200L * MILLIS, () -> distantChanges.add(change(user)));
+    }
+    offer(8, 0, () -> {});
+
+    assertThat(percentile(distantChanges, 50)).isLessThan(8 * roundTrip);
   }
 
   @Test

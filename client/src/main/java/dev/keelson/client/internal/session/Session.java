@@ -677,13 +677,15 @@ public final class Session {
 
   /**
    * A writer in a hot object's queue is never idle, and its referral is what shortens the queue.
+   * One that only reads the hot object stays, since its turn could come and go during the move.
    */
   private boolean queuesToWrite() {
     return sent.values().stream()
         .anyMatch(
             exchange ->
                 exchange.request instanceof Request.Reserve reserve
-                    && reserve.exclusive().pageCount() > 0);
+                    && reserve.exclusive().pageCount() > 0
+                    && reserve.holdMillis() == 0);
   }
 
   /** Moves to the standby if its time has come, or gives it up. Needs the lock. */
