@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,8 @@ class BackupChainModelTest extends BackupModelFixture {
 
   /** One night's files, and what a restore up to them must show. */
   private record Night(List<Path> files, State present, Map<String, Kept> kept) {}
+
+  private boolean hasPromoted;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 6));
@@ -106,7 +109,14 @@ class BackupChainModelTest extends BackupModelFixture {
     replace(present.objects(), last.present.objects());
     replace(present.roots(), last.present.roots());
     replace(kept, last.kept);
-    promoteAndCheck();
+    if (hasPromoted) {
+      // It gives up the restores of other prefixes, which were promoted and then destroyed.
+      keelson("promote", GONE, cluster.at()).failsWith("other promoted restores");
+      promoteAndCheck("--abandon-later-commits");
+    } else {
+      promoteAndCheck();
+      hasPromoted = true;
+    }
   }
 
   private static <K, V> void replace(Map<K, V> model, Map<K, V> contents) {

@@ -81,9 +81,8 @@ abstract class BackupModelFixture extends RestoreFixture {
     cluster = successor(cluster, addresses(cluster.nodes().size()));
   }
 
-  void promoteAndCheck() {
-    // This gives up the restores of earlier prefixes, which were promoted and then destroyed.
-    keelson("promote", GONE, "--abandon-later-commits", cluster.at()).succeeds();
+  void promoteAndCheck(String... options) {
+    keelson("promote", GONE, List.of(options), cluster.at()).succeeds();
     db = connect(cluster.options());
     History history = db.history();
     assertThat(history.baselines())

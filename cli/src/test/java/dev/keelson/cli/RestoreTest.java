@@ -367,8 +367,12 @@ class RestoreTest extends RestoreFixture {
     List<Long> numbers = new ArrayList<>();
     for (int i = 0; i < 2; i++) {
       Cluster target = successor(old, addresses(1));
-      keelson("restore", "--promote", GONE, "--abandon-later-commits", full, changes, target.at())
-          .succeeds();
+      Run promotion = keelson("restore", "--promote", GONE, full, changes, target.at());
+      if (i > 0) {
+        promotion.failsWith("other promoted restores");
+        promotion = keelson("promote", GONE, "--abandon-later-commits", target.at());
+      }
+      promotion.succeeds();
       Database database = connect(target.options());
       numbers.add(database.read(view -> view.version(kept)));
       numbers.add(database.read(view -> view.version(gone)));

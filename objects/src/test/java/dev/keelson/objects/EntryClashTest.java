@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An editing session rests on an index's keys and ranges. The index has 0, 10, ... 9,990. */
 class EntryClashTest {
@@ -296,6 +297,30 @@ class EntryClashTest {
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
         .contains(new Label(2, "b"));
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getFirst()))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.5.0 kept them, but the tags come of an object that the edit has read",
+      withExceptions = NoSuchObjectException.class)
+  void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
+    record Leg(int tag, int position) {}
+    put(20_000);
+    List<Ref<Leg>> legs =
+        session.update(
+            "route",
+            tx -> {
+              index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
+              int last =
+                  tx.get(index.descendingRange(tx, null, null).findFirst().orElseThrow().getValue())
+                      .bore;
+              return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
+            });
+    IntStream.of(15, 20_001).forEach(this::put);
+
+    session.redo(session.clashes());
+    assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
+        .containsExactly(new Leg(20_002, 1), new Leg(20_003, 2));
   }
 
   @Test
