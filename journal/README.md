@@ -568,16 +568,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
-- [A network stall was taken for a queue](a-stall-taken-for-a-queue.md)
-- [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
 - [A move waited for ever for room for baselines](a-move-waited-for-room-for-baselines.md)
-- [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
-- [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
-- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
-- [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
-- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A dead shard held other cache checks](a-dead-shard-held-other-cache-checks.md)
 - [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
@@ -646,6 +639,12 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
+- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
+- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
+- [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
+- [A network stall was taken for a queue](a-stall-taken-for-a-queue.md)
+- [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
 - [An update waited past its timeout](an-update-waited-past-its-timeout.md)
 - [A view fetched the same objects for each read](a-view-fetched-for-each-read.md)
 - [A brief agreement ended the leader's wait for clocks](a-brief-agreement-ended-the-wait-for-clocks.md)
@@ -722,6 +721,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
 - [A later edit saved dangling ids in plain bytes](a-later-edit-saved-dangling-ids.md)
 - [A session in memory could not be saved after a restore](a-session-in-memory-died-in-a-restore.md)
 - [Plain bytes barred a whole session file after a restore](plain-bytes-barred-a-whole-file.md)
