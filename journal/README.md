@@ -568,6 +568,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A shard's size counts replaced versions (an attempt, undone)](a-shards-size-counts-replaced-versions.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
 - [A move waited for ever for room for baselines](a-move-waited-for-room-for-baselines.md)

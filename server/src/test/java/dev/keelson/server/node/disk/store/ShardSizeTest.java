@@ -54,15 +54,42 @@ class ShardSizeTest {
     assertThat(store.bytes(0)).isCloseTo(LIVE_BYTES, withinPercentage(10));
   }
 
+  /** A size that is too small would send the replica to a node that it then fills. */
+  @Test
+  void editsOfSmallObjectsDoNotHideTheirLargeNeighbours() throws Exception {
+    byte[] drawing = new byte[VALUE_BYTES / 10];
+    byte[] flag = new byte[1];
+    storeAndMerge(
+        table -> {
+          for (int page = 1; page <= OBJECTS; page++) {
+            random.nextBytes(drawing);
+            table.visit(64L * page, 1, flag, 0, flag.length);
+            table.visit(64L * page + 1, 1, flag, 0, flag.length);
+            table.visit(64L * page + 2, 1, drawing, 0, drawing.length);
+          }
+        });
+    storeAndMerge(
+        table -> {
+          for (int page = 1; page <= OBJECTS; page++) {
+            table.visit(64L * page, 2, flag, 0, flag.length);
+          }
+        });
+
+    assertThat(store.bytes(0)).isGreaterThanOrEqualTo((long) OBJECTS * drawing.length);
+  }
+
   private void writeAndMerge(long commit, int pageStep) throws Exception {
-    Checkpoint.Contents contents =
+    storeAndMerge(
         table -> {
           byte[] value = new byte[VALUE_BYTES];
           for (int page = 1; page <= OBJECTS; page += pageStep) {
             random.nextBytes(value);
             table.visit(64L * page, commit, value, 0, value.length);
           }
-        };
+        });
+  }
+
+  private void storeAndMerge(Checkpoint.Contents contents) throws Exception {
     store.store(
         new Checkpoint(() -> new byte[0], List.of(), contents), new LogPosition(3, 8192, 17));
     while (store.merge(() -> ROOMY.forMerging(0, 0, false))) {}
