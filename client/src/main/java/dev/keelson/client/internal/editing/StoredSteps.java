@@ -114,12 +114,9 @@ final class StoredSteps {
     // What is stored takes less room than on the heap, but for long keys.
     long liveBytes = state.heapBytes() - state.log.heapBytes() + after.heapBytes();
     if (store.bytes() > GARBAGE_BYTES + 2 * Math.max(liveBytes, clears ? 0 : rewrittenBytes)) {
-      try {
-        rewrite(after, abandoned);
-        return true;
-      } catch (LimitExceededException tooLargeForOneCommit) {
-        rewrittenBytes = store.bytes();
-      }
+      rewrittenBytes = store.bytes(); // If it fails, as on a slow link, edits go on without it.
+      rewrite(after, abandoned);
+      return true;
     }
     return false;
   }

@@ -103,13 +103,12 @@ public final class Alternatives {
       long head = shared.runner.update(cache, tx -> findOrCreate(tx, name)).value();
       StoredAlternative taken = new StoredAlternative(this, name, checked(name, head));
       try {
-        if (taken.becomeWriter() instanceof byte[] content) {
-          decode(name, content, steps);
+        if (taken.becomeWriter(steps)) {
           return taken;
         }
       } catch (UnavailableException | OverloadedException | InDoubtException e) {
         throw e; // A release would only wait as long again.
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         taken.release();
         throw e;
       }
@@ -134,7 +133,7 @@ public final class Alternatives {
       throw new NoSuchObjectException("There is no alternative \"" + name + "\"");
     }
     StoredAlternative viewed = new StoredAlternative(this, name, checked(name, head));
-    decode(name, shared.runner.read(cache, viewed::content), steps);
+    viewed.read(steps);
     return viewed;
   }
 
@@ -278,21 +277,6 @@ public final class Alternatives {
               .formatted(name));
     }
     return head;
-  }
-
-  static void decode(String name, byte[] content, Consumer<Step> steps) {
-    try {
-      for (Input in = Input.ofOwn(content, 0, content.length); in.remaining() > 0; ) {
-        steps.accept(Step.CODEC.read(in));
-      }
-    } catch (MalformedException e) {
-      throw unreadable(name, e);
-    }
-  }
-
-  static KeelsonException unreadable(String name, MalformedException cause) {
-    return new KeelsonException(
-        "Cannot read the alternative \"" + name + "\": " + cause.getMessage(), cause);
   }
 
   private static <T> T decode(Codec<T> codec, byte[] stored) {

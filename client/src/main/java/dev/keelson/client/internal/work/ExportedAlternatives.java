@@ -23,16 +23,11 @@ public final class ExportedAlternatives {
   public record Found(String name, String writer, long head, List<Long> pieces) {
     /** Empty if it is damaged, or of a later format. */
     public Optional<List<Step.Edit>> edits(View view) {
-      Output steps = new Output();
-      for (byte[] piece : view.getMany(pieces.stream().mapToLong(id -> id).toArray())) {
-        if (piece == null || piece.length < WorkFormat.BYTES) {
-          return Optional.empty();
-        }
-        steps.append(piece, WorkFormat.BYTES, piece.length - WorkFormat.BYTES);
-      }
+      Map<Long, Step.Edit> edits = new LinkedHashMap<>();
       try {
-        return Optional.of(decode(name, steps.toArray()));
-      } catch (KeelsonException unreadable) {
+        readerInto(name, edits).read(view, pieces.stream().mapToLong(id -> id).toArray());
+        return Optional.of(List.copyOf(edits.values()));
+      } catch (StepReader.UnreadableException unreadable) {
         return Optional.empty();
       }
     }
@@ -78,13 +73,17 @@ public final class ExportedAlternatives {
     return out.toArray();
   }
 
+  private static StepReader readerInto(String name, Map<Long, Step.Edit> edits) {
+    return new StepReader(name, step -> step.applyTo(edits, edit -> edit));
+  }
+
   public static byte[] encode(List<Step.Edit> edits) {
     return Step.CODEC.encode(Step.of(edits));
   }
 
   public static List<Step.Edit> decode(String name, byte[] steps) {
     Map<Long, Step.Edit> edits = new LinkedHashMap<>();
-    Alternatives.decode(name, steps, step -> step.applyTo(edits, edit -> edit));
+    readerInto(name, edits).read(steps);
     return List.copyOf(edits.values());
   }
 

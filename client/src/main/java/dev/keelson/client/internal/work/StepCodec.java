@@ -17,59 +17,66 @@ import java.util.function.UnaryOperator;
 final class StepCodec {
   private static final int FORMAT = 2;
 
+  /** Stands in the format's place for a part of an alternative's rewrite. See {@link StepReader}. */
+  private static final int PART = 64 + FORMAT;
+
+  /** A step, and how it was stored. */
+  record Decoded(Step step, boolean isOfFirstFormat, boolean isPart) {}
+
   private final Codec<Step> current = Codec.of(Step.class);
   private final Codec<Step> first = current.at(FormatVersion.V0_5);
 
   byte[] encode(Step step) {
+    return encode(step, FORMAT);
+  }
+
+  byte[] encodePart(Step step) {
+    return encode(step, PART);
+  }
+
+  private byte[] encode(Step step, int format) {
     Output out = new Output();
     out.writeByte(0);
-    out.writeByte(FORMAT);
+    out.writeByte(format);
     return current.encode(step, out);
   }
 
   /** Decodes exactly these bytes. */
   Step decodeOwn(byte[] bytes, int offset, int length) {
     Input in = Input.ofOwn(bytes, offset, length);
-    return codecOfNext(in).decode(in);
+    return (formatOfNext(in) == 1 ? first : current).decode(in);
   }
 
   /** Decodes the next step of the input, which may hold more. */
-  Step read(Input in) {
-    return codecOfNext(in).read(in);
+  Decoded read(Input in) {
+    int format = formatOfNext(in);
+    return new Decoded((format == 1 ? first : current).read(in), format == 1, format == PART);
   }
 
   /** Changes each of these steps and keeps its format, so that its writer can still read it. */
   byte[] replaceAll(byte[] steps, UnaryOperator<Step> change) {
     Output out = new Output();
     for (Input in = Input.ofOwn(steps, 0, steps.length); in.remaining() > 0; ) {
-      boolean isFirst = in.peekByte() != 0;
-      Step changed = change.apply(read(in));
-      byte[] encoded = isFirst ? first.encode(changed) : encode(changed);
+      Decoded old = read(in);
+      Step changed = change.apply(old.step);
+      byte[] encoded =
+          old.isOfFirstFormat ? first.encode(changed) : encode(changed, old.isPart ? PART : FORMAT);
       out.append(encoded, 0, encoded.length);
     }
     return out.toArray();
   }
 
-  /** Whether release 0.5.0 can read all these steps. */
-  boolean areOfFirstFormat(byte[] steps) {
-    Input in = Input.ofOwn(steps, 0, steps.length);
-    while (in.remaining() > 0 && in.peekByte() != 0) {
-      first.read(in);
-    }
-    return in.remaining() == 0;
-  }
-
-  private Codec<Step> codecOfNext(Input in) {
+  private static int formatOfNext(Input in) {
     if (in.peekByte() != 0) {
-      return first;
+      return 1;
     }
     in.readByte();
     int format = in.readByte();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != PART) {
       throw new MalformedException(
           "it has edits of format %d, and this release reads those up to %d"
               .formatted(format, FORMAT));
     }
-    return current;
+    return format;
   }
 }

@@ -17,6 +17,8 @@ import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredAlternative implements StepStore {
   private static final System.Logger LOG = System.getLogger(StoredAlternative.class.getName());
-  private static final int CHUNK_BYTES = 1 << 20;
+  static final int CHUNK_BYTES = 1 << 20;
+
+  /** A rewrite commits so much at a time, or one larger edit. */
+  private static final int STAGE_BYTES = 16 * CHUNK_BYTES;
 
   /** So many small steps are joined into one chunk, which keeps the head short. */
   private static final int MOST_LOOSE = 128;
@@ -48,6 +53,9 @@ public final class StoredAlternative implements StepStore {
 
   /** The chunks that hold the steps which this session has read or written. */
   private long[] knownChunks = {};
+
+  /** Whether parts may follow those chunks, from a commit in doubt. */
+  private boolean mayEndInParts;
 
   private long bytes;
   private boolean isUncertain;
@@ -72,15 +80,15 @@ public final class StoredAlternative implements StepStore {
   public void append(Step step, int editsAfter) {
     byte[] added = Step.CODEC.encode(step);
     change(
+        true,
         tx -> {
           Head head = ownHead(tx);
-          if (!Arrays.equals(head.chunks(), knownChunks)) {
-            isUncertain = true; // Release 0.5.0 lets an undo take steps out.
+          if (!isAsKnown(head)) {
             return head;
           }
           boolean joins = head.loose() == MOST_LOOSE || added.length > Limits.SMALL_OBJECT_BYTES;
           int kept = head.chunks().length - (joins ? head.loose() : 0);
-          Output tail = read(tx, Arrays.copyOfRange(head.chunks(), kept, head.chunks().length));
+          Output tail = content(tx, Arrays.copyOfRange(head.chunks(), kept, head.chunks().length));
           tail.append(added, 0, added.length);
           long[] chunks = replaceFrom(tx, head, kept, tail.toArray());
           return new Head(token, head.writer(), editsAfter, chunks, joins ? 0 : head.loose() + 1);
@@ -90,15 +98,62 @@ public final class StoredAlternative implements StepStore {
 
   @Override
   public void rewrite(Step whole) {
-    byte[] content = Step.CODEC.encode(whole);
+    int staged = 0;
+    long written = 0;
+    Output parts = new Output();
+    for (Step.Edit edit : whole.edits()) {
+      byte[] part = Step.CODEC.encodePart(whole.adding(List.of(edit)));
+      if (parts.size() > 0 && parts.size() + part.length > STAGE_BYTES) {
+        staged = stage(parts.toArray(), staged);
+        parts = new Output();
+      }
+      parts.append(part, 0, part.length);
+      written += part.length;
+    }
+    byte[] last = Step.CODEC.encode(whole.withoutEdits());
+    parts.append(last, 0, last.length);
+    byte[] rest = parts.toArray();
+    int kept = staged;
     change(
+        true,
         tx -> {
-          Head head = ownHead(tx);
-          long[] chunks = replaceFrom(tx, head, 0, content);
+          Head head = headWithParts(tx, kept);
+          long[] chunks = replace(tx, head.chunks(), 0, head.chunks().length - kept, rest);
           return new Head(token, head.writer(), whole.edits().size(), chunks, 0);
         });
-    bytes = content.length;
+    bytes = written + last.length;
     isUncertain = false;
+  }
+
+  /** Stores further parts of a rewrite that has so many chunks, and returns how many it has now. */
+  private int stage(byte[] parts, int staged) {
+    change(
+        false,
+        tx -> {
+          Head head = headWithParts(tx, staged);
+          long[] chunks = replaceFrom(tx, head, head.chunks().length, parts);
+          return new Head(token, head.writer(), head.edits(), chunks, 0);
+        });
+    bytes += parts.length;
+    return staged + Math.ceilDiv(parts.length, CHUNK_BYTES);
+  }
+
+  private Head headWithParts(View view, int staged) {
+    Head head = ownHead(view);
+    if (!isAsKnown(head) && staged > 0) {
+      throw new KeelsonException(
+          "An undo has changed the alternative \"" + name + "\" meanwhile. Try again.");
+    }
+    return head;
+  }
+
+  /** If not, the steps are uncertain. Release 0.5.0 lets an undo take some out. */
+  private boolean isAsKnown(Head head) {
+    long[] chunks = head.chunks();
+    int compared = mayEndInParts ? Math.min(chunks.length, knownChunks.length) : chunks.length;
+    boolean isAsKnown = Arrays.equals(chunks, 0, compared, knownChunks, 0, knownChunks.length);
+    isUncertain |= !isAsKnown;
+    return isAsKnown;
   }
 
   @Override
@@ -127,14 +182,12 @@ public final class StoredAlternative implements StepStore {
     if (!head.isOfEarlierRelease()) {
       return id;
     }
-    try {
-      return Step.CODEC.areOfFirstFormat(content(tx))
-          ? id
-          : all.createAlone(
-              tx, new Head(0, head.writer(), head.edits(), head.chunks(), head.loose()).encode());
-    } catch (MalformedException e) {
-      throw Alternatives.unreadable(name, e);
-    }
+    StepReader reader = new StepReader(name, step -> {});
+    reader.read(tx, head.chunks());
+    return reader.areOfFirstFormat()
+        ? id
+        : all.createAlone(
+            tx, new Head(0, head.writer(), head.edits(), head.chunks(), head.loose()).encode());
   }
 
   /** Throws unless this is still its writer. */
@@ -170,13 +223,14 @@ public final class StoredAlternative implements StepStore {
         && head.writer().equals(holder);
   }
 
-  /** Returns the {@link #content}, or null if the alternative has been merged or dropped. */
-  byte @Nullable [] becomeWriter() {
+  /** Reads its steps, or returns false if the alternative has been merged or dropped. */
+  boolean becomeWriter(Consumer<Step> steps) {
     String writer = all.claims.take(id);
     holder = writer;
     token = (shared.session.platform.randomLong() | 1) << 1;
     try {
       change(
+          true,
           tx -> {
             checkExists(tx);
             Head head = head(tx);
@@ -184,9 +238,10 @@ public final class StoredAlternative implements StepStore {
           });
       // An earlier session that saw its own token may have released the claim, or be about to.
       all.claims.take(id);
-      return shared.runner.read(cache, this::content);
+      read(steps);
+      return true;
     } catch (NoSuchObjectException gone) {
-      return null;
+      return false;
     }
   }
 
@@ -196,13 +251,13 @@ public final class StoredAlternative implements StepStore {
    * writer, since the claim is gone.
    */
   void forgetVersions(Transaction tx) {
+    Head head = head(tx);
     byte[] steps;
     try {
-      steps = Step.CODEC.replaceAll(content(tx), Step::ofNoDatabase);
+      steps = Step.CODEC.replaceAll(content(tx, head.chunks()).toArray(), Step::ofNoDatabase);
     } catch (MalformedException e) {
-      throw Alternatives.unreadable(name, e);
+      throw new StepReader.UnreadableException(name, e);
     }
-    Head head = head(tx);
     long[] chunks = replaceFrom(tx, head, 0, steps);
     tx.put(id, new Head(0, head.writer(), head.edits(), chunks, 0).encode());
   }
@@ -219,28 +274,41 @@ public final class StoredAlternative implements StepStore {
     release();
   }
 
-  /** The encoded steps, one after another. */
-  byte[] content(View view) {
-    knownChunks = head(view).chunks();
-    byte[] content = read(view, knownChunks).toArray();
-    bytes = content.length;
+  /** Begins with a step that clears the edits, since the read may run again. */
+  void read(Consumer<Step> steps) {
+    bytes =
+        shared.runner.read(
+            cache,
+            view -> {
+              knownChunks = head(view).chunks();
+              steps.accept(Step.of(List.of()));
+              return new StepReader(name, steps).read(view, knownChunks);
+            });
+  }
+
+  private Output content(View view, long[] chunks) {
+    Output content = new Output();
+    view.getMany(chunks).forEach(chunk -> appendContent(name, chunk, content));
     return content;
   }
 
-  private Output read(View view, long[] chunks) {
-    Output content = new Output();
-    for (byte[] chunk : view.getMany(chunks)) {
-      if (chunk == null || chunk.length < WorkFormat.BYTES) {
-        throw new KeelsonException("A part of the alternative \"" + name + "\" has been deleted");
-      }
-      content.append(chunk, WorkFormat.BYTES, chunk.length - WorkFormat.BYTES);
+  /** Returns how many bytes of steps the chunk holds. */
+  static int appendContent(String name, byte @Nullable [] chunk, Output content) {
+    if (chunk == null || chunk.length < WorkFormat.BYTES) {
+      throw new StepReader.UnreadableException(name);
     }
-    return content;
+    content.append(chunk, WorkFormat.BYTES, chunk.length - WorkFormat.BYTES);
+    return chunk.length - WorkFormat.BYTES;
   }
 
   /** Replaces all but the first chunks by this content, and returns the new list. */
   private long[] replaceFrom(Transaction tx, Head head, int kept, byte[] content) {
-    long[] replaced = Arrays.copyOfRange(head.chunks(), kept, head.chunks().length);
+    return replace(tx, head.chunks(), kept, head.chunks().length, content);
+  }
+
+  /** Deletes a range of the chunks, adds this content at the end, and returns the new list. */
+  private long[] replace(Transaction tx, long[] chunks, int from, int to, byte[] content) {
+    long[] replaced = Arrays.copyOfRange(chunks, from, to);
     tx.prefetch(replaced);
     Arrays.stream(replaced).forEach(tx::delete);
     LongStream added =
@@ -250,7 +318,8 @@ public final class StoredAlternative implements StepStore {
                     value.length > Limits.SMALL_OBJECT_BYTES
                         ? all.createAlone((Tx) tx, value)
                         : tx.create(value, id));
-    return LongStream.concat(Arrays.stream(head.chunks(), 0, kept), added).toArray();
+    LongStream kept = LongStream.concat(Arrays.stream(chunks, 0, from), Arrays.stream(chunks, to, chunks.length));
+    return LongStream.concat(kept, added).toArray();
   }
 
   /** The values of the objects that hold these encoded steps. */
@@ -265,7 +334,7 @@ public final class StoredAlternative implements StepStore {
   }
 
   /** The body returns the new head. */
-  private void change(Function<Transaction, Head> body) {
+  private void change(boolean changesSteps, Function<Transaction, Head> body) {
     try {
       Runner.Result<Head> stored =
           shared.runner.update(
@@ -278,8 +347,11 @@ public final class StoredAlternative implements StepStore {
                 return head;
               });
       knownChunks = stored.value().chunks();
+      mayEndInParts = false;
     } catch (InDoubtException e) {
-      isUncertain = true; // The rewrite replaces the head, so this commit cannot land after it.
+      // The next change replaces the head, so this commit cannot land after it.
+      isUncertain |= changesSteps;
+      mayEndInParts = true;
       // The commit's outcome is not final for the session, so the id is of no database.
       KeelsonException failed =
           new InDoubtException(
