@@ -778,6 +778,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Undo, alternatives and claims
 
+- [An alternative took edits that it could not merge](an-alternative-took-edits-that-it-could-not-merge.md)
+- [A large alternative could not be opened](a-large-alternative-could-not-be-opened.md)
 - [A sum refused to undo an old addition](a-sum-refused-an-old-undo.md)
 - [A write by id damaged an alternative](a-blind-write-damaged-an-alternative.md)
 - [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
@@ -883,6 +885,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Checks
 
+- [A checker forgot an edit in doubt](a-checker-forgot-an-edit-in-doubt.md)
 - [Where the checkers' seventeen excuses stand](seventeen-excuses.md)
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)

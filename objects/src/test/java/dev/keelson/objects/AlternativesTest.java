@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.client.Alternative;
+import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.LockedException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.objects.SessionFileTest.Zone;
+import dev.keelson.protocol.Limits;
 import dev.keelson.testkit.TestDatabase;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +104,27 @@ class AlternativesTest {
     assertThat(ann.dropAlternative("long")).isFalse();
     assertThatThrownBy(longer::save).hasMessageContaining("dropped");
     assertThat(countObjects()).isEqualTo(before);
+  }
+
+  @Test
+  void theEditsThatReturnedBeforeOneWasTooManyCanBeMerged() {
+    for (int i = 0; i < 300; i++) {
+      trial.write("scan", tx -> tx.raw().create(new byte[Limits.SMALL_OBJECT_BYTES + 1]));
+    }
+    trial.write("many", tx -> create(tx, Limits.TRANSACTION_WRITES - 700));
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 50; i++) {
+                trial.write("more", tx -> create(tx, 10));
+              }
+            })
+        .isInstanceOf(LimitExceededException.class);
+
+    assertThat(trial.save()).isPositive();
+  }
+
+  private static void create(ObjectTransaction tx, int objects) {
+    IntStream.range(0, objects).forEach(_ -> tx.raw().create(new byte[1]));
   }
 
   private long countObjects() {

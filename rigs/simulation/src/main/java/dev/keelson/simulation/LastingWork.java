@@ -198,6 +198,7 @@ final class LastingWork implements Tap {
   private void work(Keelson connected, ObjectEditingSession session) {
     while (isStormy && (world.chance(0.7) || !connected.isOnline())) {
       workstation.sleep(world.spread(10 * MILLIS, SECONDS));
+      long inDoubt = attempted;
       try {
         attempted = returned + 1;
         session.write(Long.toString(attempted), this::edit);
@@ -208,7 +209,8 @@ final class LastingWork implements Tap {
         expect(shown == returned, "shows", shown);
       } catch (UnavailableException | OverloadedException e) {
         world.trace().count("lasting calls refused", 1);
-        attempted = returned;
+        attempted =
+            Math.max(returned, inDoubt); // A refused edit is no change, so it ends no doubt.
       } catch (InDoubtException e) {
         expect(isAlternative, "in a file has a doubt after", returned);
         world.trace().count("lasting edits in doubt", 1);

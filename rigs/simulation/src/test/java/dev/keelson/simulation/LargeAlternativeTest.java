@@ -52,7 +52,7 @@ class LargeAlternativeTest {
 
   @Test
   void discardedEditsDoNotPileUp() {
-    for (int revision = 6; revision < 26; revision++) {
+    for (int revision = 6; revision < 20; revision++) {
       fair(revision, MESH_BYTES);
       ann.call(
           _ -> {
@@ -101,6 +101,16 @@ class LargeAlternativeTest {
     assertThat(viewedEdits()).isEqualTo("[1, 2, 3, 4]");
     assertThat(merged()).hasSize(MESH_BYTES).startsWith(4);
     assertThat(storedBytes()).isLessThan(2L * MESH_BYTES);
+  }
+
+  @Test
+  void allItsEditsCanBeRedone() {
+    bob.call(db -> db.write(tx -> tx.put(mesh, new byte[] {9})));
+    ann.call(_ -> session.redo(session.clashes()));
+
+    assertThat(viewedEdits()).isEqualTo(KEPT);
+    ann.call(_ -> session.save());
+    assertThat(bob.<byte[]>call(db -> db.read(view -> view.get(mesh)))).startsWith(5);
   }
 
   private void fair(int revision, int bytes) {

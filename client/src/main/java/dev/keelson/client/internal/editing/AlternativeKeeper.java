@@ -9,6 +9,7 @@ import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.Rebase;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
+import dev.keelson.client.internal.editing.log.SaveSize;
 import dev.keelson.client.internal.editing.log.StoredEdits;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Footprint;
@@ -102,12 +103,31 @@ final class AlternativeKeeper implements Keeper {
 
   @Override
   public void onAdded(RecordedEdit edit) {
+    if (!fitsOneMerge(state.log)) {
+      throw SaveSize.tooLarge();
+    }
     steps.write(StoredSteps.Change.adding(List.of(edit)));
   }
 
   @Override
   public void onReplacing(EditLog next, PageMasks abandoned) {
+    // One of release 0.5.0 may be too large already, and its edits can still be discarded.
+    if (!fitsOneMerge(next) && fitsOneMerge(state.log)) {
+      throw SaveSize.tooLarge();
+    }
     steps.replace(next, abandoned);
+  }
+
+  /** A merge also deletes the alternative's objects, of which a rewrite leaves the fewest. */
+  private static boolean fitsOneMerge(EditLog log) {
+    return log.size.hasRoomToDelete(StoredAlternative.mostObjectsFor(log.heapBytes()));
+  }
+
+  @Override
+  public void prepareSave() {
+    if (!state.log.size.hasRoomToDelete(stored.objects())) {
+      steps.rewrite();
+    }
   }
 
   @Override

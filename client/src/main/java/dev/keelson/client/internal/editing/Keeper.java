@@ -71,6 +71,9 @@ interface Keeper {
   /** Stores what a display has shown. Does not throw. */
   default void onShown() {}
 
+  /** Comes before a save's transaction. */
+  default void prepareSave() {}
+
   /** Begins each attempt to save. */
   default void beginSave(Tx tx) {}
 

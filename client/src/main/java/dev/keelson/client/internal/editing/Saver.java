@@ -123,6 +123,7 @@ final class Saver {
 
   private long commit(@Nullable Consumer<Transaction> last) {
     state.keeper.checkWritable();
+    state.keeper.prepareSave();
     state.keeper.verify(true);
     EditLog log = state.log;
     Changes changes = log.structures.changes(log.objects);

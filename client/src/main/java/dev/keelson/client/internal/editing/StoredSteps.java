@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.editing;
 
-import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.RecordedEdit;

@@ -15,7 +15,6 @@ import dev.keelson.client.internal.txn.WriteGuard;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.Input;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Output;

@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.work;
 
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.work.Alternatives.Directory;
 import dev.keelson.client.internal.work.Alternatives.Named;

@@ -190,13 +190,31 @@ public record Step(
   /** One of the same database that only adds these edits. */
   Step adding(List<Edit> added) {
     return new Step(
-        basis, origin, false, new long[0], added, ObjectSet.EMPTY, sparePage, spareEnd, saving, Shown.NOTHING);
+        basis,
+        origin,
+        false,
+        new long[0],
+        added,
+        ObjectSet.EMPTY,
+        sparePage,
+        spareEnd,
+        saving,
+        Shown.NOTHING);
   }
 
   /** The same, but it leaves the edits as they are. */
   Step withoutEdits() {
     return new Step(
-        basis, origin, false, new long[0], List.of(), abandoned, sparePage, spareEnd, saving, shown);
+        basis,
+        origin,
+        false,
+        new long[0],
+        List.of(),
+        abandoned,
+        sparePage,
+        spareEnd,
+        saving,
+        shown);
   }
 
   /** The same, with version numbers that count for nothing in any database. */

@@ -17,7 +17,9 @@ import java.util.function.UnaryOperator;
 final class StepCodec {
   private static final int FORMAT = 2;
 
-  /** Stands in the format's place for a part of an alternative's rewrite. See {@link StepReader}. */
+  /**
+   * Stands in the format's place for a part of an alternative's rewrite. See {@link StepReader}.
+   */
   private static final int PART = 64 + FORMAT;
 
   /** A step, and how it was stored. */

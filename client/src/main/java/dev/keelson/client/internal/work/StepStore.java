@@ -2,7 +2,10 @@ package dev.keelson.client.internal.work;
 
 /** Where a session's steps are kept. A write that returns is durable. */
 public interface StepStore {
-  /** Adds nothing, and becomes uncertain, if it finds that somebody else has changed the steps. */
+  /**
+   * Adds nothing, and becomes uncertain, if somebody else has changed the steps or this one is too
+   * large.
+   */
   void append(Step step, int editsAfter);
 
   /** The same for a step that a power cut may take back. */

@@ -79,6 +79,10 @@ public final class StoredAlternative implements StepStore {
   @Override
   public void append(Step step, int editsAfter) {
     byte[] added = Step.CODEC.encode(step);
+    if (added.length > STAGE_BYTES && step.edits().size() > 1) {
+      isUncertain = true; // Only a rewrite takes several commits.
+      return;
+    }
     change(
         true,
         tx -> {
@@ -164,6 +168,17 @@ public final class StoredAlternative implements StepStore {
   @Override
   public long bytes() {
     return bytes;
+  }
+
+  /** How many objects hold it, as far as this session knows. */
+  public int objects() {
+    return 1 + knownChunks.length;
+  }
+
+  /** How many it takes after a rewrite, if its edits take so much of the heap. */
+  public static int mostObjectsFor(long heapBytes) {
+    // Long keys take up to three times as much when stored, and a commit's last chunk is not full.
+    return 2 + (int) (4 * heapBytes / CHUNK_BYTES);
   }
 
   /** Throws if it has been merged or dropped. */
@@ -318,7 +333,8 @@ public final class StoredAlternative implements StepStore {
                     value.length > Limits.SMALL_OBJECT_BYTES
                         ? all.createAlone((Tx) tx, value)
                         : tx.create(value, id));
-    LongStream kept = LongStream.concat(Arrays.stream(chunks, 0, from), Arrays.stream(chunks, to, chunks.length));
+    LongStream kept =
+        LongStream.concat(Arrays.stream(chunks, 0, from), Arrays.stream(chunks, to, chunks.length));
     return LongStream.concat(kept, added).toArray();
   }
 

@@ -120,6 +120,11 @@ public final class SaveSize {
     return fits(readCount + seals + Receipts.READS, writes + seals + Receipts.WRITES, keys, bytes);
   }
 
+  /** Whether the save can also delete so many objects. */
+  public boolean hasRoomToDelete(int objects) {
+    return fits(readCount + objects, writes + objects, keys, bytes);
+  }
+
   public static LimitExceededException tooLarge() {
     return new LimitExceededException(
         ("A session's edits read at most %d objects, and write at most %d objects and %d bytes,"
