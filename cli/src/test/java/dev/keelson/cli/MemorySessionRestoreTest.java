@@ -13,6 +13,7 @@ import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Outcome;
+import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.session.Session;
 import dev.keelson.client.internal.txn.Tx;
@@ -25,16 +26,26 @@ import dev.keelson.objects.Sum;
 import dev.keelson.protocol.Ids;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session in memory follows its running client into another history. */
 class MemorySessionRestoreTest extends RestoreFixture {
   record Pipe(int bore) {}
+
+  record Link(Ref<Pipe> to) {}
 
   Cluster original;
   Keelson db;
@@ -120,7 +131,6 @@ class MemorySessionRestoreTest extends RestoreFixture {
 
     assertThat(raw.clashes()).extracting(Clash::type).containsExactly(Clash.UNVERIFIED);
     raw.clashes().forEach(raw::keepMine);
-    record Link(Ref<Pipe> to) {}
     assertThatThrownBy(
             () ->
                 session.write("link", tx -> tx.create(new Link(Ref.of(Pipe.class, onALaterShard)))))
@@ -129,6 +139,29 @@ class MemorySessionRestoreTest extends RestoreFixture {
     raw.save();
     assertThat(db.raw().<byte[]>read(view -> Objects.requireNonNull(view.get(moved))))
         .isEqualTo(VALUE);
+  }
+
+  @Test
+  void aLaterEditsPlainBytesAreCheckedTooInMemoryAndInAFile() {
+    long onALaterShard = Ids.of(Ids.pageOf(1000, 1L << 27), 0);
+    Path file = scratch.resolve("work");
+    try (EditingSession inFile = db.raw().edit(file)) {
+      for (EditingSession each : List.of(session.raw(), inFile)) {
+        each.write("note", tx -> tx.create(VALUE));
+        each.write("make", tx -> ((Tx) tx).createAt(onALaterShard, VALUE));
+        each.write(
+            "link",
+            tx -> tx.create(ByteBuffer.allocate(Long.BYTES).putLong(onALaterShard).array()));
+      }
+    }
+    replace(original, backup(original));
+    assertThat(bore(main)).isOne();
+
+    for (EditingSession each : List.of(session.raw(), db.raw().edit(file))) {
+      assertThat(each.clashes())
+          .extracting(clash -> clash.edit().label())
+          .containsExactly("make", "link");
+    }
   }
 
   @Test
@@ -229,9 +262,6 @@ class MemorySessionRestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The save deletes an object on a page that the restored database never gave out",
-      withExceptions = AssertionError.class)
   void aResolvedClashOverAnObjectThatTheBackupLacksCanBeSaved() {
     Path backup = backup(original);
     // New clients get pages on each shard in turn, and some shards are empty in the backup.
@@ -245,6 +275,132 @@ class MemorySessionRestoreTest extends RestoreFixture {
       session.resolve(clash, Pipe.class, (base, mine, theirs) -> theirs);
     }
     assertThatCode(session::save).doesNotThrowAnyException();
+  }
+
+  @Test
+  void newObjectsKeepTheirIdsOnShardsThatWereEmptyInTheBackup() {
+    Path backup = backup(original);
+    Map<ObjectEditingSession, Ref<Pipe>> routed = new HashMap<>();
+    for (int client = 0; client < 8; client++) {
+      Keelson own = Keelson.of(connect(original.options()));
+      ObjectEditingSession each = own.edit();
+      Ref<Pipe> copy = each.update("route", tx -> tx.create(tx.get(spare)));
+      each.write("widen", tx -> tx.modify(copy, pipe -> new Pipe(pipe.bore + 5)));
+      routed.put(each, copy);
+    }
+    replace(original, backup);
+    setBore(spare, 20);
+
+    routed.forEach(
+        (each, copy) -> {
+          assertThat(each.redo(each.clashes())).hasToString("[route, widen]");
+          each.save();
+          assertThat(bore(copy)).isEqualTo(25);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clashesOverObjectsOfAShardThatTheBackupLacksCanBeResolvedAndSaved(boolean isInFile) {
+    Path backup = backup(original);
+    List<Ref<Pipe>> late = createOnANewShard(3);
+    Path file = scratch.resolve("work");
+    session = isInFile ? db.edit(file) : session;
+    session.write("drop", tx -> tx.put(late.get(0), new Pipe(4)));
+    session.write("keep", tx -> tx.put(late.get(1), new Pipe(5)));
+    session.write("read", tx -> tx.put(main, tx.get(late.get(2))));
+    Ref<Link> link = session.update("link", tx -> tx.create(new Link(late.get(1))));
+    session.close();
+    replace(original, backup);
+    assertThat(bore(main)).isOne();
+    session = isInFile ? db.edit(file) : session;
+
+    List<Clash> clashes = session.clashes();
+    assertThat(clashes).map(clash -> clash.edit().label()).containsExactly("drop", "keep", "read");
+    session.resolve(clashes.get(0), Pipe.class, (_, _, theirs) -> theirs);
+    session.resolve(clashes.get(1), Pipe.class, (_, mine, _) -> mine);
+    session.resolve(clashes.get(2), Pipe.class, (_, _, _) -> new Pipe(6));
+    session.save();
+    assertThat(bore(db.read(view -> view.get(link).to))).isEqualTo(5);
+    assertThat(bore(Ref.of(Pipe.class, clashes.get(2).id()))).isEqualTo(6);
+    assertThat(bore(main)).isEqualTo(3);
+  }
+
+  @Test
+  void anEditThatReadAnObjectOfAShardThatTheBackupLacksCanBeRedone() {
+    Path backup = backup(original);
+    Ref<Pipe> late = createOnANewShard(1).getFirst();
+    session.write("match", tx -> tx.put(main, tx.find(late).orElse(new Pipe(9))));
+    replace(original, backup);
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bore(main)).isEqualTo(9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only an admin can open the shard that the id names",
+      withExceptions = AssertionError.class)
+  void aNewObjectKeepsItsIdOnAShardThatWasOpenedAfterTheBackup() {
+    Path backup = backup(original);
+    Ref<Pipe> late = createOnANewShard(1).getFirst();
+    Ref<Pipe> routed = Ref.of(Pipe.class, late.id() + 1);
+    byte[] value = db.raw().read(view -> Objects.requireNonNull(view.get(main.id())));
+    session.raw().write("route", tx -> ((Tx) tx).createAt(routed.id(), value));
+    replace(original, backup);
+
+    session.save();
+    assertThat(db.<Optional<Pipe>>read(view -> view.find(routed))).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aSecondRestoreAsksAgainAboutPlainBytes(boolean isInFile, boolean accepts)
+      throws IOException {
+    Path backup = backup(original);
+    Path file = scratch.resolve("work");
+    EditingSession raw = isInFile ? db.raw().edit(file) : session.raw();
+    raw.write("note", tx -> tx.create(VALUE));
+    raw.write("scan", tx -> ((Tx) tx).createAt(Ids.of(Ids.pageOf(1000, 1L << 27), 0), VALUE));
+    Cluster running = original;
+    for (int restore = 0; restore < 2; restore++) {
+      raw.close();
+      running.stop();
+      running = successor(running, running.addresses());
+      keelson("restore", "--promote", GONE, "--abandon-later-commits", backup, running.at())
+          .succeeds();
+      assertThat(bore(main)).isOne();
+      raw = isInFile ? db.raw().edit(file) : raw;
+
+      assertThat(raw.clashes())
+          .extracting(clash -> clash.edit().label() + " " + clash.type())
+          .containsExactly("scan " + Clash.UNVERIFIED);
+      if (accepts || restore == 1) {
+        raw.keepMine(raw.clashes().getFirst());
+      }
+    }
+    raw.save();
+  }
+
+  /** Opens a shard, and commits pipes there. */
+  private List<Ref<Pipe>> createOnANewShard(int count) {
+    int shard;
+    try (AdminClient admin = AdminClient.connect(original.options())) {
+      shard = admin.describe().nextPages().size();
+      admin.provision(shard, 1L << 28);
+    }
+    long first = Ids.of(Ids.pageOf(shard, 1L << 27), 0);
+    Ref<Pipe> model = db.update(tx -> tx.create(new Pipe(3)));
+    List<Ref<Pipe>> pipes =
+        LongStream.range(first, first + count).mapToObj(id -> Ref.of(Pipe.class, id)).toList();
+    db.raw()
+        .write(
+            tx ->
+                pipes.forEach(
+                    pipe ->
+                        ((Tx) tx).createAt(pipe.id(), Objects.requireNonNull(tx.get(model.id())))));
+    return pipes;
   }
 
   private static Field field(Object owner, String name) throws NoSuchFieldException {

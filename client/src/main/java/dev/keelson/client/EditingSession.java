@@ -85,9 +85,10 @@ public interface EditingSession extends AutoCloseable {
      * others to {@link #keepMine}, which accepts several together. Such a query may not be checked
      * again, so do that just before the save.
      *
-     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and created or
-     * used an object that had to get another id, as after a restore. Ids in plain bytes are not
-     * changed: {@link Edit#written} has the new ones, and a further edit can correct the bytes.
+     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and it or an
+     * earlier edit created or read an object that had to get another id, as after a restore. Each
+     * further restore asks again. Ids in plain bytes are not changed: {@link Edit#written} has the
+     * new ones, and a further edit can correct the bytes.
      */
     public static final String UNVERIFIED = "Unverified";
 

@@ -42,6 +42,15 @@ public final class Limits {
   /** How far a restore may move the commit numbers on. */
   public static final long HIGHEST_SKIPPED_COMMIT = 1L << 39;
 
+  /**
+   * A shard whose next page is below this number leaps to a random start at its next allocation. It
+   * is empty, or from the first release, which counted up from 2.
+   */
+  public static final long LOWEST_START_PAGE = 1L << 27;
+
+  /** Every such start is below this number. */
+  public static final long HIGHEST_START_PAGE = 1L << 33;
+
   /** More pages than a shard can plausibly have handed out since a backup or a restore. */
   public static final long PAGES_SINCE_BACKUP = 1L << 26;
 

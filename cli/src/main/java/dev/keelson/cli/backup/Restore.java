@@ -275,7 +275,9 @@ public final class Restore {
   private void provision(AdminClient admin) {
     List<Long> nextPages = contents().header().nextPages();
     for (int shard = 0; shard < nextPages.size(); shard++) {
-      admin.provision(shard, nextPages.get(shard));
+      long next = nextPages.get(shard);
+      // A shard that had not chosen its start may have chosen any since.
+      admin.provision(shard, next < Limits.LOWEST_START_PAGE ? Limits.HIGHEST_START_PAGE : next);
     }
   }
 }

@@ -13,11 +13,6 @@ import java.util.function.LongSupplier;
  * back before it. A shard whose numbers are used up takes no more pages, and another opens.
  */
 final class PageNumbers {
-  /** The first release counted up from 2, so its databases lie below this. They leap too. */
-  private static final long LOWEST_START = 1L << 27;
-
-  private static final long HIGHEST_START = 1L << 33;
-
   private static final long MIN_RESTORE_LEAP = Limits.PAGES_SINCE_BACKUP;
   private static final long MAX_RESTORE_LEAP = 1L << 29;
   private static final long MIN_TERM_LEAP = 1L << 16;
@@ -42,8 +37,8 @@ final class PageNumbers {
   long allocate(int shard, long nextPage) {
     boolean first = !leapt.get(shard);
     leapt.set(shard);
-    if (nextPage < LOWEST_START) {
-      return between(LOWEST_START, HIGHEST_START);
+    if (nextPage < Limits.LOWEST_START_PAGE) {
+      return between(Limits.LOWEST_START_PAGE, Limits.HIGHEST_START_PAGE);
     }
     return first ? nextPage + between(MIN_TERM_LEAP, MAX_TERM_LEAP) : nextPage;
   }

@@ -78,15 +78,16 @@ final class Copies {
               .formatted(taken.getFirst().edit().label()));
     }
     Renumbering moves =
-        Renumbering.ofNewObjects(moved, SpareIds.fromCluster(state.shared, state.log.cache));
+        Renumbering.ofUncommitted(moved, SpareIds.fromCluster(state.shared, state.log.cache));
     EditLog next = new EditLog(state.log.cache);
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     Set<Long> unverified = new HashSet<>();
     for (RecordedEdit each : edits) {
       EditRevision edit = new EditRevision(each);
       moves.apply(edit);
-      edit.withdrawAcceptanceOf(unverified);
-      if (doubtful.contains(each.serial)) {
+      edit.dropBody();
+      edit.forgetVerdictsOn(unverified);
+      if (doubtful.contains(each.serial) || each.isUnverified()) {
         edit.markUnverified();
         unverified.add(each.evidence.seal());
       }

@@ -62,10 +62,7 @@ final class MemoryKeeper implements Keeper {
     EditLog next = old.isEmpty() ? new EditLog(present) : rebase.ofMemory();
     rebase.rebaseDisplay(next);
     PageMasks lostIds = new PageMasks();
-    old.objects
-        .ids()
-        .filter(id -> old.objects.isCreated(id) && !next.objects.isCreated(id))
-        .forEach(lostIds::add);
+    old.objects.ids().filter(id -> next.objects.latest(id) == null).forEach(lostIds::add);
     state.replace(next, lostIds);
   }
 
@@ -75,8 +72,10 @@ final class MemoryKeeper implements Keeper {
       throw new DatabaseReplacedException(
           "The database was restored or replaced while this session's save was in doubt, and may"
               + " have that save. Discard the edits, and see what the database holds.");
-    } else if (!Lineage.ask(state.shared, present)
-        .isRelatedTo(session.identityOf(former), former.origin)) {
+    }
+    Lineage lineage = Lineage.ask(state.shared, present);
+    present.origin = lineage.origin(); // Another restore may come before the next edit.
+    if (!lineage.isRelatedTo(session.identityOf(former), former.origin)) {
       throw new DatabaseReplacedException(
           "This session's edits were made in another database, which this one was not restored"
               + " from. They can only be listed and discarded here.");

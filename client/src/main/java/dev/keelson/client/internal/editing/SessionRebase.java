@@ -8,6 +8,7 @@ import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.editing.log.Renumbering;
 import dev.keelson.client.internal.editing.log.Seals;
 import dev.keelson.client.internal.txn.Transactions;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.work.Step;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.ObjectSet;
@@ -17,9 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -49,48 +51,37 @@ final class SessionRebase {
   EditLog ofFile(boolean isRestored) {
     Lineage lineage = skipLostPages();
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
-    ObjectSet homeless = homelessIn(lineage);
-    Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
-    Set<Long> doubtful = Renumbering.mayHideIds(old.edits(), homeless);
     catchUp();
     Function<RecordedEdit, Long> seals =
         shared
             .runner
             .update(present, tx -> Seals.adopt(tx, old, lineage::hasPageOf, unusedIds))
             .value();
+    // A save by release 0.5.0 leaves no record in a backup.
     return revise(
-        (original, edit) -> {
-          moves.apply(edit);
-          edit.setSeal(seals.apply(original));
-          // A save by release 0.5.0 leaves no record in a backup.
-          if ((isRestored && original.evidence.run() == 0) || doubtful.contains(original.serial)) {
-            edit.markUnverified();
-          }
-        });
+        lineage,
+        unusedIds,
+        edit -> isRestored && edit.evidence.run() == 0,
+        (edit, isUnverified) -> seals.apply(edit));
   }
 
   /** The edits keep their bodies unless a new object needs another id. */
   EditLog ofMemory() {
-    ObjectSet homeless = homelessIn(skipLostPages());
+    Lineage lineage = skipLostPages();
     LongSupplier unusedIds = SpareIds.fromCluster(shared, present);
-    Renumbering moves = Renumbering.ofNewObjects(homeless, unusedIds);
-    Set<Long> doubtful = Renumbering.mayHideIds(old.edits(), homeless);
-    catchUp();
+    // Only the clash needs a seal. No save writes it.
     return revise(
-        (original, edit) -> {
-          if (homeless.pageCount() > 0) {
-            moves.apply(edit);
-          }
-          if (doubtful.contains(original.serial)) {
-            edit.setSeal(unusedIds.getAsLong()); // Only the clash needs it. No save writes it.
-            edit.markUnverified();
-          }
-        });
+        lineage,
+        unusedIds,
+        edit -> false,
+        (edit, isUnverified) -> isUnverified ? unusedIds.getAsLong() : 0);
   }
 
   /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */
   private Lineage skipLostPages() {
-    old.newIds()
+    Lineage before = Lineage.ask(shared, present);
+    LongStream.concat(old.newIds(), writableIds())
+        .filter(id -> !before.hasPageOf(id))
         .boxed()
         .collect(Collectors.toMap(Ids::shard, id -> id, Math::min, TreeMap::new))
         .values()
@@ -98,27 +89,59 @@ final class SessionRebase {
     return Lineage.ask(shared, present);
   }
 
-  /** The new objects that cannot keep their ids. */
-  private ObjectSet homelessIn(Lineage lineage) {
-    return ObjectSet.of(
-        old.objects
-            .ids()
-            .filter(id -> old.objects.isCreated(id) && !lineage.hasPageOf(id))
-            .toArray());
+  /** The objects that the edits write, and those that a merge may bring back. */
+  private LongStream writableIds() {
+    LongStream found =
+        old.edits().stream()
+            .flatMap(edit -> versionsRead(edit).entrySet().stream())
+            .filter(read -> read.getValue() != 0 && !old.seals.contains(read.getKey()))
+            .mapToLong(Map.Entry::getKey);
+    return LongStream.concat(old.objects.ids(), found).filter(BaseView::isObject);
   }
 
   private void catchUp() {
     shared.fetcher.readIndex(present, shared.fetcher.newDeadline());
   }
 
-  private EditLog revise(BiConsumer<RecordedEdit, EditRevision> change) {
+  /**
+   * Moves the objects whose ids this database cannot store. The user is asked anew about each
+   * unverified edit, since an earlier answer was about other ids and another backup.
+   *
+   * @param seals gives an edit's new seal, and is told whether it is unverified
+   */
+  private EditLog revise(
+      Lineage lineage,
+      LongSupplier unusedIds,
+      Predicate<RecordedEdit> mayBeSaved,
+      BiFunction<RecordedEdit, Boolean, Long> seals) {
     List<RecordedEdit> edits = old.edits();
+    ObjectSet moved =
+        ObjectSet.of(writableIds().filter(id -> !lineage.hasPageOf(id)).distinct().toArray());
+    Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
+    Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
+    boolean movesNewObject = LongStream.of(moved.toArray()).anyMatch(old.objects::isCreated);
+    catchUp();
     List<EditRevision> revised = shared.runner.read(present, view -> Rebase.onto(view, edits));
     EditLog next = new EditLog(present);
     for (int i = 0; i < edits.size(); i++) {
+      RecordedEdit original = edits.get(i);
+      boolean isUnverified =
+          original.isUnverified()
+              || mayBeSaved.test(original)
+              || doubtful.contains(original.serial);
       EditRevision edit = revised.get(i);
       edit.enterNewHistory();
-      change.accept(edits.get(i), edit);
+      if (moved.pageCount() > 0) {
+        moves.apply(edit);
+      }
+      if (movesNewObject) {
+        edit.dropBody();
+      }
+      edit.forgetVerdictsOn(old.seals);
+      edit.setSeal(seals.apply(original, isUnverified));
+      if (isUnverified) {
+        edit.markUnverified();
+      }
       next.add(edit.toEdit());
     }
     return next;

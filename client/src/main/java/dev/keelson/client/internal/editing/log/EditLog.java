@@ -145,7 +145,11 @@ public final class EditLog {
         seals.add(edit.evidence.seal());
       }
       if (edit.origin == Step.Origin.RESOLVED) {
-        edit.reads.forEach(id -> resolvedObjects.put(id, edit.serial));
+        // A merge that is itself unverified accepts nothing by the read of its seal.
+        long mark = edit.isUnverified() ? edit.evidence.seal() : 0;
+        LongStream.of(edit.reads.toArray())
+            .filter(id -> id != mark)
+            .forEach(id -> resolvedObjects.put(id, edit.serial));
         edit.indexes.forEach(
             (index, use) -> {
               Map<Object, Long> keys =

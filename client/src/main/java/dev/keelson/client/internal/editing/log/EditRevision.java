@@ -45,7 +45,7 @@ public final class EditRevision {
   long snapshot;
   long newestRead;
   long seal;
-  boolean keepsBody = true;
+  private boolean keepsBody = true;
   private int rebases;
 
   public EditRevision(RecordedEdit edit) {
@@ -92,9 +92,14 @@ public final class EditRevision {
     reads.put(seal, new Read(STALE, Evidences.UNKNOWN));
   }
 
-  /** If the user has accepted the edits of any of these seals through it, they are asked again. */
-  public void withdrawAcceptanceOf(Set<Long> seals) {
-    reads.replaceAll((id, read) -> seals.contains(id) ? new Read(STALE, Evidences.UNKNOWN) : read);
+  /** It no longer clashes through any of these seals, nor accepts other edits that do. */
+  public void forgetVerdictsOn(Set<Long> seals) {
+    reads.keySet().removeAll(seals);
+  }
+
+  /** For a body that may hold the former id of a new object. */
+  public void dropBody() {
+    keepsBody = false;
   }
 
   /** The result equals the original, so the application's references to that stay valid. */

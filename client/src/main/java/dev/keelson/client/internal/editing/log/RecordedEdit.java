@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +180,10 @@ public final class RecordedEdit implements Edit {
 
   /** See {@link EditRevision#markUnverified}. */
   public boolean isUnverified() {
-    return evidence.seal() != 0 && reads.contains(evidence.seal());
+    long[] versions = objects.versions();
+    return evidence.seal() != 0
+        && IntStream.iterate(0, i -> i < versions.length, i -> i + 2)
+            .anyMatch(i -> versions[i] == evidence.seal() && versions[i + 1] == EditRevision.STALE);
   }
 
   /** Whether the other is this edit, and their version numbers belong to one history. */

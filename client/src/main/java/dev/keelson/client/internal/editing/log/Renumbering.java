@@ -35,8 +35,8 @@ public final class Renumbering {
     this.reordersSets = reordersSets;
   }
 
-  /** For some objects that have never been committed. */
-  public static Renumbering ofNewObjects(ObjectSet moved, LongSupplier unusedIds) {
+  /** For some objects that this database has never had. */
+  public static Renumbering ofUncommitted(ObjectSet moved, LongSupplier unusedIds) {
     Map<Long, Long> ids = new HashMap<>();
     moved.forEach(id -> ids.put(id, unusedIds.getAsLong()));
     return new Renumbering(id -> ids.getOrDefault(id, id), false);
@@ -64,11 +64,12 @@ public final class Renumbering {
 
   /**
    * The serials of the edits whose plain bytes may hold one of these ids. A program can store an id
-   * without reading its object, so that is all from the first creation on.
+   * without reading its object, so that is all from the first edit that created or read one.
    */
   public static Set<Long> mayHideIds(List<RecordedEdit> edits, ObjectSet moved) {
     return edits.stream()
-        .dropWhile(edit -> !edit.objects.created().intersects(moved))
+        .dropWhile(
+            edit -> !edit.objects.created().intersects(moved) && !edit.reads.intersects(moved))
         .filter(
             edit ->
                 edit.objects.writes().stream()
@@ -84,9 +85,7 @@ public final class Renumbering {
         : LongStream.empty();
   }
 
-  /** The edit loses its body, which knows the old ids. */
   public void apply(EditRevision edit) {
-    edit.keepsBody = false;
     edit.seal = idOf(edit.seal);
     edit.created.forEach(
         id -> {
