@@ -31,3 +31,5 @@ A new edit that held such an id was refused until the next display.
 **Open again.** A held id can reach something else if it is the only object of its type, if serial numbers shift, or if only the program knows what it stands for. Changed siblings lose the ids that 0.5.0 promised them.
 
 **Tests.** `HeldIdsTest` has the tester's cases. Three of its tests, and one of `RedoIdsTest`, are expected to fail.
+
+A later review showed that [no rule ends both](no-rule-for-ids-suits-every-body.md).

@@ -237,7 +237,19 @@ public interface EditingSession extends AutoCloseable {
    * is unchanged. A body may run more than once. After any exception the session is as it was. The
    * constraints of tables are checked by the save.
    *
-   * <p>The rules for ids, in detail:
+   * <p>An object can keep its id only in these cases, and plain bytes never do:
+   *
+   * <ul>
+   *   <li>The body creates one object of the type, as it did before.
+   *   <li>It creates as many as before, and reads the same objects and entries before each. The
+   *       n-th then stands for the n-th. It may read more than before, or find another last key
+   *       with {@code findFirst}. This does not apply if one now has the value that another had, or
+   *       if an element has moved in a list that the body read.
+   *   <li>Otherwise, or if it creates its types in another order: the object's value is unchanged,
+   *       and no other had it.
+   * </ul>
+   *
+   * <p>In those cases, it does so by these rules:
    *
    * <ul>
    *   <li>If the body reads the same as before, and creates the same types in the same order, the
@@ -250,7 +262,6 @@ public interface EditingSession extends AutoCloseable {
    *       all of them share may change.
    *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
    *       with one element for each, and an element has changed without its object.
-   *   <li>Plain bytes always get new ids.
    * </ul>
    *
    * <p>A later edit that refers to an object which lost its id throws {@link

@@ -279,7 +279,7 @@ class EntryClashTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aChangedLabelKeepsItsIdWhereverItStandsInItsList(boolean shifts) {
+  void changedLabelsKeepTheirIdsUnlessTheirListHasShifted(boolean shifts) {
     record Sheet(int revision, List<String> names) {}
     record Label(int revision, String name) {}
     Ref<Sheet> sheet = bob.update(tx -> tx.create(new Sheet(1, List.of("a", "b"))));
@@ -294,7 +294,7 @@ class EntryClashTest {
 
     session.redo(session.clashes());
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
-        .contains(new Label(2, "b"));
+        .isEqualTo(shifts ? Optional.empty() : Optional.of(new Label(2, "b")));
     assertThat(session.<Optional<Label>>read(view -> view.find(labels.getFirst()))).isEmpty();
   }
 

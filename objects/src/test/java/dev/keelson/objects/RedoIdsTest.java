@@ -72,7 +72,7 @@ class RedoIdsTest {
   }
 
   @Test
-  void objectsKeepTheirIdsIfOnlyWhatAllOfThemShareChanges() {
+  void objectsKeepTheirIdsIfOnlyWhatAllShareChangesAndNoSourceIsLost() {
     record Leg(int position, long obstacles, Sum grams, Optional<Ref<Leg>> previous) {}
     bob.write(tx -> taken.putAll(tx, Map.of(1, route, 2, route)));
     Ref<Leg> second =
@@ -86,11 +86,14 @@ class RedoIdsTest {
     Leg before = session.read(view -> view.get(second));
     session.write("weigh", tx -> before.grams.add(tx, 7));
     bob.write(tx -> taken.remove(tx, 1));
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class);
+    bob.write(tx -> taken.putAll(tx, Map.of(1, route, 3, route)));
 
     session.redo(session.clashes());
     session.save();
     assertThat(bob.<Leg>read(view -> view.get(second)))
-        .isEqualTo(new Leg(2, 1, before.grams, before.previous));
+        .isEqualTo(new Leg(2, 3, before.grams, before.previous));
     assertThat(bob.read(before.grams::get)).isEqualTo(7);
   }
 

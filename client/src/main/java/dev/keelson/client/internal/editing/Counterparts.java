@@ -5,6 +5,7 @@ import dev.keelson.client.internal.editing.log.IndexUse;
 import dev.keelson.client.internal.index.IndexId;
 import dev.keelson.client.internal.index.StoredForms;
 import dev.keelson.protocol.Write;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,15 +15,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Tells which objects of two runs of a body are the same thing. {@code EditingSession.redo} states
- * the rules, and journal/a-redo-went-by-a-serial-number.md why they can be no wider.
+ * the rules, and journal/no-rule-for-ids-suits-every-body.md why they can be no wider.
  *
- * <p>An object's <i>marks</i> are its fields and the places that refer to it. It is known by those
- * in which the objects of its type differ, in either run.
+ * <p>Two objects must have the same position or the same value, and also look alike. An object's
+ * <i>marks</i> are its fields and the places that refer to it. It is known by those in which the
+ * objects of its type differ, in either run.
  */
 final class Counterparts {
   /** A place in another object, or a key of an index, or the name of a root. */
@@ -37,8 +40,17 @@ final class Counterparts {
   private final Map<Long, Map<Object, Object>> after;
   private final Creations first;
   private final Creations second;
+  private final List<Write> firstWrites;
+  private final List<Write> secondWrites;
+  private final LongPredicate isShifted;
 
-  Counterparts(Output before, Output after) {
+  /**
+   * @param isShifted see {@link ShiftedLists}
+   */
+  Counterparts(Output before, Output after, LongPredicate isShifted) {
+    this.isShifted = isShifted;
+    firstWrites = before.writes;
+    secondWrites = after.writes;
     this.before = fieldsOf(before);
     this.after = fieldsOf(after);
     first = before.creations;
@@ -46,11 +58,29 @@ final class Counterparts {
   }
 
   /** For each of the later run's objects of a type, the earlier run's id of it, or else 0. */
-  List<Long> of(List<Long> earlier, List<Long> later) {
-    if (first.wentTheSameWayAs(second)
-        && first.values() == second.values()
-        && !swapValues(earlier, later)) {
-      return earlier;
+  List<Long> of(String type, List<Long> earlier, List<Long> later) {
+    List<Long> sameValue =
+        formerOwners(earlier, valuesOf(earlier, firstWrites), valuesOf(later, secondWrites));
+    List<Long> allowed =
+        first.keepsPositionsIn(second, type, isShifted) && !swap(earlier, sameValue)
+            ? earlier
+            : sameValue;
+    List<Long> alike = alike(earlier, later);
+    return IntStream.range(0, later.size())
+        .mapToObj(n -> allowed.get(n).equals(alike.get(n)) ? allowed.get(n) : Long.valueOf(0))
+        .toList();
+  }
+
+  private List<Long> alike(List<Long> earlier, List<Long> later) {
+    if (first.wentTheSameWayAs(second) && first.values() == second.values()) {
+      List<Long> sameMarks =
+          formerOwners(
+              earlier,
+              earlier.stream().map(before::get).toList(),
+              later.stream().map(after::get).toList());
+      if (!swap(earlier, sameMarks)) {
+        return earlier;
+      }
     }
     List<Long> matches = byMarks(earlier, later);
     return hideAChange(earlier, matches) ? Collections.nCopies(later.size(), 0L) : matches;
@@ -93,15 +123,22 @@ final class Counterparts {
                                     && !old.getValue().get(was).equals(fresh.get(n))));
   }
 
-  /** Whether, of equally many objects, one has the value that only one at another position had. */
-  private boolean swapValues(List<Long> earlier, List<Long> later) {
-    Map<Object, Long> old = owners(earlier, earlier.stream().map(before::get).toList());
-    return IntStream.range(0, later.size())
-        .anyMatch(
-            n ->
-                old.get(after.get(later.get(n))) instanceof Long owner
-                    && owner != 0
-                    && !owner.equals(earlier.get(n)));
+  /** For each later value, the only earlier object that had it, or 0. */
+  private static List<Long> formerOwners(List<Long> earlier, List<?> then, List<?> now) {
+    Map<Object, Long> owners = owners(earlier, then);
+    return now.stream().map(value -> owners.getOrDefault(value, 0L)).toList();
+  }
+
+  /** Whether, of equally many objects, one has the value of one at another position. */
+  private static boolean swap(List<Long> earlier, List<Long> formerOwners) {
+    return IntStream.range(0, earlier.size())
+        .anyMatch(n -> formerOwners.get(n) != 0 && !formerOwners.get(n).equals(earlier.get(n)));
+  }
+
+  private static List<ByteBuffer> valuesOf(List<Long> ids, List<Write> writes) {
+    Map<Long, byte[]> values = new HashMap<>();
+    writes.forEach(write -> values.put(write.id(), write.value()));
+    return ids.stream().map(id -> ByteBuffer.wrap(values.getOrDefault(id, new byte[0]))).toList();
   }
 
   /** By mark, the only object that has it, or 0 if several do. */

@@ -60,7 +60,7 @@ final class Drafter {
   RecordedEdit make(String label, Consumer<Transaction> body, long present) {
     Run run =
         new Run(state.log, label, body, present, state.abandoned, null, new Accepted(List.of()));
-    return run.append(new NewIds());
+    return run.append(new NewIds(), id -> false);
   }
 
   /**
@@ -68,7 +68,13 @@ final class Drafter {
    *
    * @param gone the objects that will never exist. Those that the body no longer creates join them.
    */
-  RecordedEdit redo(RecordedEdit old, EditLog to, long present, PageMasks gone, Accepted accepted) {
+  RecordedEdit redo(
+      RecordedEdit old,
+      EditLog to,
+      long present,
+      PageMasks gone,
+      Accepted accepted,
+      ShiftedLists shifted) {
     if (old.body == null) {
       throw new KeelsonException(
           ("Nothing was redone, because \"%s\" has no body to run: it was reopened, or resolves a"
@@ -77,7 +83,7 @@ final class Drafter {
     }
     gone.addAll(old.objects.created());
     Run run = new Run(to, old.label(), old.body, present, gone, old, accepted);
-    return run.append(new NewIds(old));
+    return run.append(new NewIds(old), shifted::contains);
   }
 
   private final class Run {
@@ -107,7 +113,7 @@ final class Drafter {
     }
 
     /** Runs the body, again if its objects must not have the ids that it was given. */
-    RecordedEdit append(NewIds ids) {
+    RecordedEdit append(NewIds ids, LongPredicate isShifted) {
       for (NewIds next = ids; ; ) {
         try (Past past = new Past(state.history)) {
           var unseen = new UnseenEntries(state.shownEntries, accepted, past);
@@ -120,7 +126,7 @@ final class Drafter {
                 redone == null
                     ? null
                     : next.corrected(
-                        new Counterparts.Output(creations, draft.writesInOrder(), uses));
+                        new Counterparts.Output(creations, draft.writesInOrder(), uses), isShifted);
             if (corrected == null) {
               RecordedEdit edit =
                   state.shared.fetcher.outsideCall(() -> record(host, uses, creations, past));

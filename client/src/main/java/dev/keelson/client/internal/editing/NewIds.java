@@ -6,6 +6,7 @@ import dev.keelson.client.internal.index.StoredForms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ final class NewIds {
   }
 
   /** The ids for another run, or null if this one had the right ones. */
-  @Nullable NewIds corrected(Counterparts.Output run) {
+  @Nullable NewIds corrected(Counterparts.Output run, LongPredicate isShifted) {
     if (former == null || offered.isEmpty()) {
       return null;
     }
@@ -71,14 +72,15 @@ final class NewIds {
     var counterparts =
         new Counterparts(
             new Counterparts.Output(former.creations, former.objects.writes(), former.indexes),
-            run);
+            run,
+            isShifted);
     Map<String, List<Long>> before = former.creations.byType();
     Map<String, List<Long>> next = new HashMap<>(offered);
     now.byType()
         .forEach(
             (type, ids) -> {
               if (offered.containsKey(type) && before.get(type) instanceof List<Long> old) {
-                List<Long> right = counterparts.of(old, ids);
+                List<Long> right = counterparts.of(type, old, ids);
                 if (IntStream.range(0, ids.size())
                     .anyMatch(n -> right.get(n) != offered(type, n))) {
                   next.compute(

@@ -44,12 +44,13 @@ final class Redo {
 
   List<Edit> run() {
     Set<Edit> clashing = new HashSet<>();
-    acceptedClashes().forEach(clash -> clashing.add(clash.edit()));
+    List<Clash> clashes = acceptedClashes();
+    clashes.forEach(clash -> clashing.add(clash.edit()));
     if (clashing.isEmpty()) {
       return List.of();
     }
     long present = state.readIndex();
-
+    ShiftedLists shifted = new ShiftedLists(state, clashes, present);
     Accepted accepted = new Accepted(listed);
     EditLog next = new EditLog(state.log.cache);
     PageMasks gone = new PageMasks();
@@ -61,9 +62,9 @@ final class Redo {
       if (clashing.contains(edit) || withdrawn.support(edit) || isAffected(edit)) {
         withdrawn.add(edit);
         accepted.add(edit);
-        RecordedEdit again = drafter.redo(edit, next, present, gone, accepted);
+        RecordedEdit again = drafter.redo(edit, next, present, gone, accepted, shifted);
         onRedone(again);
-
+        shifted.onRedone(edit, again);
         redone.add(again);
       } else {
         next.add(edit);

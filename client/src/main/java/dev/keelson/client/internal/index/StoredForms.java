@@ -59,6 +59,9 @@ public interface StoredForms {
    */
   void forEachList(byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told);
 
+  /** Whether an element of a collection in one value has another position in a later one. */
+  boolean hasMovedElement(byte[] before, byte[] after);
+
   /** Whether a typed value is like {@code after} in each field that differs from {@code before}. */
   boolean keepsChanges(byte[] before, byte[] after, byte[] value);
 

@@ -6,9 +6,13 @@ import dev.keelson.objects.Document;
 import dev.keelson.objects.WrongTypeException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -45,6 +49,34 @@ final class DocumentPaths {
   static void forEachList(
       byte[] value, LongPredicate isNew, BiConsumer<String, Stream<String>> told) {
     new DocumentPaths(isNew).addLists(treeOf(value), "", told);
+  }
+
+  /** Plain bytes may hold anything. */
+  static boolean hasMovedElement(byte[] before, byte[] after) {
+    JsonNode earlier = treeOf(before);
+    JsonNode later = treeOf(after);
+    return earlier.isMissingNode() || later.isMissingNode() || hasMovedElement(earlier, later);
+  }
+
+  private static boolean hasMovedElement(JsonNode before, JsonNode after) {
+    List<Object> earlier = elementsOrKeys(before);
+    List<Object> later = elementsOrKeys(after);
+    Set<Object> known = new HashSet<>(earlier);
+    Iterator<JsonNode> earlierValues = before.iterator();
+    Iterator<JsonNode> laterValues = after.iterator();
+    for (int i = 0; i < Math.min(earlier.size(), later.size()); i++) {
+      if ((!later.get(i).equals(earlier.get(i)) && known.contains(later.get(i)))
+          || hasMovedElement(earlierValues.next(), laterValues.next())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Object> elementsOrKeys(JsonNode node) {
+    List<Object> all = new ArrayList<>();
+    (node.isObject() ? node.fieldNames() : node.iterator()).forEachRemaining(all::add);
+    return all;
   }
 
   /**

@@ -72,6 +72,11 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
+  public boolean hasMovedElement(byte[] before, byte[] after) {
+    return DocumentPaths.hasMovedElement(before, after);
+  }
+
+  @Override
   public boolean keepsChanges(byte[] before, byte[] after, byte[] value) {
     return DocumentChanges.areKept(before, after, value);
   }

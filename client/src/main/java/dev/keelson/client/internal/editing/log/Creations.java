@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,18 @@ import org.jspecify.annotations.Nullable;
  * stand for the same things as before: see {@code NewIds}.
  *
  * @param objects in the order of creation
- * @param sources a digest of the ids, entries and sums that the body read, in order
+ * @param sources none unless it created several objects of a type
+ * @param answers a digest of the ids, entries and sums that the body read, in order
  * @param values a digest of the values of the objects that it read
  * @param lists see {@link ParallelLists}
  */
 public record Creations(
-    List<Created> objects, long sources, long values, Map<String, List<Long>> lists) {
-  public static final Creations NONE = new Creations(List.of(), 0, 0, Map.of());
+    List<Created> objects,
+    Sources sources,
+    long answers,
+    long values,
+    Map<String, List<Long>> lists) {
+  public static final Creations NONE = new Creations(List.of(), Sources.NONE, 0, 0, Map.of());
 
   private static final int LIST_BYTES = 160;
   private static final int ELEMENT_BYTES = 24;
@@ -42,6 +48,7 @@ public record Creations(
 
   long heapBytes() {
     return (long) CREATED_BYTES * objects.size()
+        + sources.heapBytes()
         + lists.values().stream()
             .mapToLong(list -> LIST_BYTES + (long) ELEMENT_BYTES * list.size())
             .sum();
@@ -57,7 +64,32 @@ public record Creations(
 
   /** Whether another run read the same objects and entries, and created the same types in turn. */
   public boolean wentTheSameWayAs(Creations other) {
-    return sources == other.sources && types().equals(other.types());
+    return answers == other.answers && types().equals(other.types());
+  }
+
+  /**
+   * Whether a later run made as many objects of a type, in the same order among the other types,
+   * and several only from the same sources.
+   *
+   * @param isShifted whether an element has moved in a list of an object
+   */
+  public boolean keepsPositionsIn(Creations later, String type, LongPredicate isShifted) {
+    Map<String, Long> counts = counts();
+    counts.entrySet().retainAll(later.counts().entrySet());
+    Sources own = sources.before(type, types());
+    return counts.get(type) instanceof Long count
+        && types().stream()
+            .filter(counts::containsKey)
+            .toList()
+            .equals(later.types().stream().filter(counts::containsKey).toList())
+        && (count == 1
+            || (own.ids().noneMatch(isShifted)
+                && own.recurIn(later.sources.before(type, later.types()))));
+  }
+
+  private Map<String, Long> counts() {
+    return objects.stream()
+        .collect(Collectors.groupingBy(Created::type, HashMap::new, Collectors.counting()));
   }
 
   private List<String> types() {
@@ -67,7 +99,8 @@ public record Creations(
   /** Follows a body as it runs. Its threads may differ. */
   public static final class Recorder {
     private final List<Created> objects = new ArrayList<>();
-    private final MessageDigest sources = Evidences.newDigest();
+    private final Sources.Recorder sources = new Sources.Recorder();
+    private final MessageDigest answers = Evidences.newDigest();
     private final MessageDigest values = Evidences.newDigest();
     private final List<LongStream.Builder> streams = new ArrayList<>();
     private final PageMasks own = new PageMasks();
@@ -77,12 +110,14 @@ public record Creations(
     public synchronized void onCreated(Created object) {
       objects.add(object);
       own.add(object.id);
+      sources.onCreated(object.id);
     }
 
     /** The body is given the value at the cursor. */
     public synchronized void onRead(long id, Cursor at) {
       if (!own.contains(id) && !read.contains(id)) {
         read.add(id);
+        sources.onRead(id);
         onTold(id);
         if (at.exists()) {
           values.update(at.bytes, at.offset, at.length);
@@ -92,7 +127,7 @@ public record Creations(
 
     /** The body is given a number, such as a sum or the id under a key. */
     public synchronized void onTold(long answer) {
-      sources.update(ByteBuffer.allocate(Long.BYTES).putLong(answer).array());
+      answers.update(ByteBuffer.allocate(Long.BYTES).putLong(answer).array());
     }
 
     /**
@@ -102,13 +137,14 @@ public record Creations(
     public synchronized Entries.Scan following(Entries.Scan stream) {
       LongStream.Builder given = LongStream.builder();
       streams.add(given);
+      Entries.Scan followed = sources.following(stream);
       return new Entries.Scan() {
         private boolean isFirst = true;
         private @Nullable Entry lastOfIndex;
 
         @Override
         public @Nullable Entry next() {
-          Entry entry = stream.next();
+          Entry entry = followed.next();
           if (entry != null) {
             given.add(digestOf(entry));
           }
@@ -158,7 +194,8 @@ public record Creations(
       }
       return new Creations(
           List.copyOf(objects),
-          ByteBuffer.wrap(sources.digest()).getLong(),
+          counts.size() < objects.size() ? sources.finish() : Sources.NONE,
+          ByteBuffer.wrap(answers.digest()).getLong(),
           ByteBuffer.wrap(values.digest()).getLong(),
           lists.finish());
     }
