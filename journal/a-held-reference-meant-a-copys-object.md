@@ -12,4 +12,8 @@
 
 **Left.** A display with the held `Ref` shows the copy's object. So does an edit after reopening, or one that also reads a reference to that object. Nothing tells the two meanings apart there.
 
+**A second model review** agreed. Once both copies have given the id out, two equal `Ref`s mean two objects, and either can be used outside the session. A clash cannot reach that, and refusing the id in displays would also hide the copy's object from the records that rightly refer to it.
+So only keeping the ids apart would do. Two equal files, offline, can do that only by chance. Binding the spare ids to a file's place would leave a file that was carried to a laptop without its promised ids, and miss a cloned disk.
+The same holds for [edits that may mean both objects](plain-bytes-barred-a-whole-file.md). Their refusal is the safe answer: they stay in the file, and can be listed.
+
 **Tests.** `SessionCopiesTest.aHeldReferenceDoesNotChangeOrLinkTheCopysObject`, and the expected failure `aHeldReferenceDoesNotShowTheCopysObject`.

@@ -30,4 +30,10 @@ Always giving what was read: that undoes a colleague's change if the body only c
 The library sees the same calls and bytes. The first must have what it read as its base, so the second gets that too, and a merge that adds both changes drops Ada's. A null base for both would refuse every merge after an ordinary `modify` of an undisplayed version.
 `MergeBaseTest` has the pair, of which the second is expected to fail.
 
+**A second model review** confirmed that the pair cannot be told apart. Both edits clash already, so the only safer answer is a null base for both.
+That would refuse the manual's merge by field after any `modify` of an undisplayed version, which 0.5.0 merges rightly if the colleague committed once. A merge that chooses by field also loses nothing here: it ends as if Ada had saved just before Bo's next commit. Only one that adds is wrong.
+
+The likeliest case is not like the pair, though. If both add 1 to a count, and Ada changes nothing else, she stores just what she read. No ordinary `modify` does that on purpose, so such an edit now has a null base.
+That closes the case for plain bytes altogether. It costs a base to an edit that happens to store a colleague's undisplayed value unchanged.
+
 **Tests.** `MergeBaseTest`, and `SessionModelTest.checkBase`, which excuses no seed, and a null base only by a value that the session read, displayed, or displayed an edit of.

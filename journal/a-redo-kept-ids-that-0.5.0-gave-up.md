@@ -15,3 +15,4 @@ The redo removed a hanger of that pipe, and this could be saved. 0.5.0 refused t
 An edit with several new objects of a type again keeps about 50 bytes for each thing that it read. After a restore, a changed object counts as shifted, since its old value is gone.
 
 **Test.** `RedoSourcesTest`. All eight cases pass on 0.5.0, and six failed before this fix.
+One comparison ran 1,500 random bodies on all three versions. Before the fix, 137 kept an id that 0.5.0 gave up, and now none does. None lost an id that both others kept. In 111, 0.5.0 keeps an id that is still refused.

@@ -146,10 +146,10 @@ public interface EditingSession extends AutoCloseable {
      *
      * @param base what the session's value was made from: what the edit read, or else what was
      *     displayed. It is null if that is not known. So it is if the session saw two values of a
-     *     field, and mine lacks the later one, since it may then come from either. Plain bytes
-     *     count as one field. If the function needs that base, the call throws {@link
-     *     KeelsonException} and changes nothing. Where null would equal an absent side, theirs
-     *     stands in for such a base, and the call throws if the function returns mine.
+     *     field, and mine lacks the later one or changes nothing else, since it may then come from
+     *     either. Plain bytes count as one field. If the function needs that base, the call throws
+     *     {@link KeelsonException} and changes nothing. Where null would equal an absent side,
+     *     theirs stands in for such a base, and the call throws if the function returns mine.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */

@@ -132,6 +132,13 @@ class MergeBaseTest {
         .isIn(Optional.empty(), Optional.of(new Pipe(50, 1)));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DISPLAY_AFTER_A_CHECK", "EARLIER_EDIT"})
+  void aCountThatBothHaveRaisedByOneDoesNotLookUnchanged(Source source) {
+    var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
+    assertThat(baseOf(Pipe.class, versions, source, old -> new Pipe(50, old.length + 1))).isEmpty();
+  }
+
   @Test
   void aFieldThatAnEditSetsBackToItsDisplayedValueDoesNotLookUnchanged() {
     var versions = List.of(new Pipe(50, 1), new Pipe(50, 3), new Pipe(60, 3));

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -289,6 +290,46 @@ class SessionCopiesTest {
     bob.write(tx -> approved.remove(tx, deck));
 
     assertThat(bob.edit(copy).clashes()).singleElement().matches(Clash::isSavedCopy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void whatACopyHasSavedCountsAsShownAndWhatCameAfterDoesNot(boolean changesAgain, boolean reopens)
+      throws IOException {
+    Index<String, Deck> decks = bob.update(tx -> tx.createIndex(String.class, Deck.class));
+    Ref<Deck> other = bob.update(tx -> tx.create(new Deck("other", List.of())));
+    Path file = folder.resolve("file");
+    ObjectEditingSession session = bob.edit(file);
+    session.write("rename", tx -> tx.put(deck, new Deck("main", List.of())));
+    session.write("file", tx -> decks.put(tx, "A", deck));
+    session.read(view -> List.of(view.get(deck), decks.get(view, "A")));
+    bob.edit(Files.copy(file, folder.resolve("copy"))).save();
+    if (changesAgain) {
+      bob.write(tx -> tx.put(deck, new Deck("lower", List.of())));
+      bob.write(tx -> decks.put(tx, "A", other));
+    }
+    for (Clash clash : session.clashes()) {
+      session.discard(clash.edit());
+    }
+    if (reopens) {
+      session.close();
+      session = bob.edit(file);
+    }
+
+    session.write("name back", tx -> tx.put(deck, new Deck("upper", List.of())));
+    session.write("take out", tx -> decks.remove(tx, "A"));
+    List<Clash> clashes = session.clashes();
+    assertThat(clashes).hasSize(changesAgain ? 2 : 0);
+    if (changesAgain) {
+      session.resolve(
+          clashes.getFirst(),
+          Deck.class,
+          (base, mine, theirs) -> Objects.equals(base, mine) ? theirs : mine);
+      assertThat(clashes.getLast().entry().orElseThrow().readId()).isEqualTo(deck.id());
+      session.keepMine(clashes.getLast());
+    }
+    session.save();
+    assertThat(bob.<String>read(view -> view.get(deck).name)).isEqualTo("upper");
   }
 
   @Test

@@ -42,6 +42,7 @@ final class Copies {
               for (RecordedEdit edit : log.edits()) {
                 if (dropped.contains(edit)) {
                   saved.addSaved(edit);
+                  SavedWork.countAsShown(edit, view, state.shownVersions, state.shownEntries);
                   affected.add(edit);
                 } else if (affected.support(edit)) {
                   kept.add(saved.revise(edit, view));

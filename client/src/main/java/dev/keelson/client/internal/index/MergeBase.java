@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the base of a three-way merge, if one is certain.
  *
  * <p>The sources are the versions that the display and the edits saw, oldest first. The last is
- * what the edit read. It is the base if mine has everything in which it differs from the others.
- * Otherwise mine may have been made from either, and the wrong one would make a merge drop a change
- * or count it twice.
+ * what the edit read. It is the base if mine has everything in which it differs from the others,
+ * and some change besides. Otherwise mine may have been made from either, and the wrong one would
+ * make a merge drop a change or count it twice.
  */
 public final class MergeBase {
   private MergeBase() {}
@@ -42,11 +42,13 @@ public final class MergeBase {
   }
 
   private static boolean keepsChanges(byte[] earlier, byte[] read, byte[] mine) {
+    // An edit is meant to change something, so one that stores what it read may have another
+    // source.
     return Arrays.equals(earlier, read)
-        || Arrays.equals(mine, read)
-        || StoredForms.ifInstalled()
-            .filter(forms -> forms.keepsChanges(earlier, read, mine))
-            .isPresent();
+        || (!Arrays.equals(mine, read)
+            && StoredForms.ifInstalled()
+                .filter(forms -> forms.keepsChanges(earlier, read, mine))
+                .isPresent());
   }
 
   private static @Nullable ByteBuffer wrap(byte @Nullable [] value) {

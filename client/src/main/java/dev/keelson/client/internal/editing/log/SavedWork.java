@@ -47,6 +47,30 @@ public final class SavedWork {
     edit.indexes.forEach((index, use) -> keys.of(index).putAll(use.changed()));
   }
 
+  /**
+   * A saved edit's changes are no news to the display, as after the session's own save. An object
+   * that has another value by now counts as changed since, from a version that is not known.
+   */
+  public static void countAsShown(
+      RecordedEdit saved, View present, ShownVersions objects, ShownEntries entries) {
+    for (long id : saved.written()) {
+      if (objects.of(id).isPresent()) {
+        long version = Rebase.read(present, id, Evidences.digest(saved.value(id))).version();
+        objects.put(id, Math.max(version, 0), present.commitNumber());
+      }
+    }
+    long savedAt = present.version(saved.evidence.seal());
+    saved.indexes.forEach(
+        (index, use) ->
+            use.changed()
+                .forEach(
+                    (key, id) -> {
+                      if (entries.of(index, key) != null) {
+                        entries.put(index, EntryRead.of(key, id), savedAt);
+                      }
+                    }));
+  }
+
   public void addKept(RecordedEdit edit) {
     edit.objects.writes().forEach(write -> objects.remove(write.id()));
     edit.indexes.forEach((index, use) -> use.changed().keySet().forEach(keys.of(index)::remove));
