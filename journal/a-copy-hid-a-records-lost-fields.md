@@ -10,7 +10,7 @@
 
 **What failed.** The first version skipped the check where no field's count had fallen. A copy within one list keeps the count, which a new case of the shared table showed. A second tester then lost a field under a map's key, which now counts as a place of its own.
 
-**What no rule can tell.** Within one list, rebuilding an element and adding a changed copy of it gives the same value as changing it and adding a new one. That write passes.
+**Since then** a list index is a place too: see [a copy in a list](a-copy-in-a-list-hid-a-lost-field.md).
 
 **Cost.** A write compares the contents of nested records whenever one lacks unknown fields that another of its type had. Changing a record as it moves, and putting a new one in its place, takes two `put`s.
 

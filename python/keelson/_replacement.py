@@ -213,96 +213,94 @@ def _keep_pairs(new: list[Json], old: list[Json]) -> None:
 
 
 class _Placed(NamedTuple):
-    """A record, and the field of another that holds it, with its keys in any maps."""
+    """A record, with the fields, map keys and list indexes that lead to it.
 
-    place: Hashable
+    In a set or a map's key, nothing says which record a changed one replaces, so its place equals
+    no other.
+    """
+
+    place: tuple[Hashable, ...]
     record: Fields
-    route: Hashable
-    """All the fields and keys that lead to it from the object."""
-
-    def along_route(self) -> "_Placed":
-        return self._replace(place=self.route)
-
-    def content(self) -> Hashable:
-        return content(self.record)
-
-    def unknown(self) -> Hashable:
-        return content(self.record.unknown)
 
     def identity(self) -> Hashable:
         """A record is known by its unknown fields, or if it has none, by all its content."""
         return content(self.record.unknown or self.record)
 
-    def content_in_place(self) -> Hashable:
-        return self.place, self.content()
-
     def unknown_in_place(self) -> Hashable:
-        return self.place, self.unknown()
+        return self.place, content(self.record.unknown)
+
+
+_Identity = Callable[[_Placed], Hashable]
 
 
 def _check_unknown_fields(new: Json, old: Json) -> None:
-    """Refuses if a record goes with its unknown fields, and one of its class comes without them."""
+    """Refuses if a new or changed record lacks unknown fields, and may be a stored one, rebuilt.
+
+    It is not if each stored one with those fields is still there: unchanged in any place, or with
+    its unknown fields in its own.
+    """
     for after, before in _grouped(_by_class(new), _by_class(old)).values():
         keys = {key for each in before for key in each.record.unknown}
         if any(keys - each.record.unknown.keys() for each in after):
-            appeared = _appeared(before, after)
-            _check_none_omits(appeared, _unmatched(before, after, _Placed.unknown))
-            _check_places(before, after, appeared)
-            routed = ([each.along_route() for each in some] for some in (before, after, appeared))
-            _check_places(*routed)
+            own_content = _own_content([*before, *after])
+            if appeared := _appeared(before, after, own_content):
+                _check_none_omits(appeared, _gone(before, after, own_content))
 
 
-def _check_places(before: list[_Placed], after: list[_Placed], appeared: list[_Placed]) -> None:
-    left = _left_their_places(before, after)
-    for there, gone in _grouped(_by_place(appeared), _by_place(left)).values():
-        _check_none_omits(there, gone)
+def _own_content(records: list[_Placed]) -> _Identity:
+    """Leaves out the fields that hold records of the same class, which answer for themselves."""
+    codec = records[0].record.codec
+    steps = {step for each in records for step in each.place}
+    own = {key for each in records for key in each.record if (codec, key) not in steps}
+    return lambda each: content({key: part for key, part in each.record.items() if key in own})
 
 
-def _appeared(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
+def _appeared(before: list[_Placed], after: list[_Placed], own_content: _Identity) -> list[_Placed]:
     """The new records that stand for no old one. An ancestor stays itself when it loses a child."""
-    skipped = {key for each in before for key in _keys_to_unknown(each.record)}
     changed = _unmatched(before, after, _Placed.identity)
-    return _unmatched(
-        _unmatched(after, before, _Placed.identity),
-        [each for each in changed if _keys_to_unknown(each.record)],
-        lambda each: content(
-            {key: part for key, part in each.record.items() if key not in skipped}
-        ),
-    )
+    ancestors = [each for each in changed if _is_ancestor_of_unknown(each.record)]
+    return _unmatched(_unmatched(after, before, _Placed.identity), ancestors, own_content)
 
 
-def _keys_to_unknown(record: Fields) -> list[str]:
-    return [
-        key
-        for key in record.codec.keys
-        if any(each.unknown and each.codec is record.codec for each in _records(record[key]))
-    ]
+def _is_ancestor_of_unknown(record: Fields) -> bool:
+    inner = (each for each in _records(record) if each is not record)
+    return any(each.unknown and each.codec is record.codec for each in inner)
 
 
-def _left_their_places(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
-    """The old records that are not there unchanged, and whose place has no changed one instead."""
-    left = _unmatched(before, after, _Placed.content_in_place)
-    came = _unmatched(after, before, _Placed.content_in_place)
-    old = {each.content() for each in before}
-    changed = [each for each in came if each.content() not in old]
-    return _unmatched(_unmatched(left, came, _Placed.content), changed, _Placed.unknown_in_place)
+def _gone(before: list[_Placed], after: list[_Placed], own_content: _Identity) -> list[_Placed]:
+    """The old records with unknown fields that no new one stands for.
+
+    A changed record may happen to equal its old neighbour, and a moved one to take its neighbour's
+    place, so both ways of pairing are tried.
+    """
+
+    def content_in_place(each: _Placed) -> Hashable:
+        return each.place, own_content(each)
+
+    def unpaired(*identities: _Identity) -> list[_Placed]:
+        old, new = ([each for each in some if each.record.unknown] for some in (before, after))
+        for identity in identities:
+            old, new = _unmatched(old, new, identity), _unmatched(new, old, identity)
+        return old
+
+    if not unpaired(_Placed.unknown_in_place, own_content):
+        return []
+    return unpaired(content_in_place, own_content, _Placed.unknown_in_place)
 
 
 def _check_none_omits(appeared: list[_Placed], gone: list[_Placed]) -> None:
     keys = {key for each in gone for key in each.record.unknown}
-    for _, record, _ in appeared:
+    for _, record in appeared:
         if omitted := sorted(map(unescape, keys - record.unknown.keys())):
             raise WrongTypeError(
                 f"a stored {record.codec.name} has the fields {', '.join(omitted):.200},"
-                " which this value would omit. Pass on its UnknownFields, as `replace`"
-                " does. To exchange it for another, remove it in one put and add in the"
-                " next. To discard them, force the write"
+                " which this value may omit. Pass on its UnknownFields, as `replace` does. If you"
+                " do, or if you remove it, add or change the records that lack them in a put of"
+                " their own. To discard them, force the write"
             )
 
 
-def _unmatched(
-    records: list[_Placed], others: list[_Placed], identity: Callable[[_Placed], Hashable]
-) -> list[_Placed]:
+def _unmatched(records: list[_Placed], others: list[_Placed], identity: _Identity) -> list[_Placed]:
     left = Counter(map(identity, others))
     unmatched = []
     for record in records:
@@ -347,17 +345,15 @@ def _records(value: Json) -> Iterator[Fields]:
 
 
 def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
-    pending: list[tuple[Hashable, tuple[Hashable, ...], Json]] = [(None, (), value)]
+    pending: list[tuple[tuple[Hashable, ...], Json]] = [((), value)]
     while pending:
-        place, route, value = pending.pop()
+        place, value = pending.pop()
         if isinstance(value, Fields):
-            yield value.codec, _Placed(place, value, route)
-            place = None
-        pending += (((place, key), (*route, key), part) for key, part in _parts([value]))
-
-
-def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:
-    return ((each.place, each) for each in records)
+            yield value.codec, _Placed(place, value)
+        is_list = isinstance(value, list) or marked(value)[0] == "$array"
+        for index, (key, part) in enumerate(_entries(value)):
+            if isinstance(part, dict | list):
+                pending.append(((*place, index if is_list else key or object()), part))
 
 
 def _by_field(values: list[Json]) -> Iterator[tuple[Hashable, Json]]:

@@ -5,33 +5,66 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.objects.UnknownFields;
+import dev.keelson.objects.versions.WriteModel.Carrier;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** What a write may do to the unknown and the absent fields of nested records. */
 final class NestedModel {
   private NestedModel() {}
 
-  /** Whether a record's unknown fields are gone, and a changed record of its class lacks them. */
+  /**
+   * Whether a changed record lacks the unknown fields of one of its class, which is neither
+   * unchanged nor in its place with them.
+   */
   static boolean mayDropUnknownFields(WriteModel before, WriteModel after) {
-    List<Object> gone = new ArrayList<>(before.carriers);
-    List<Object> come = new ArrayList<>();
-    for (Object record : after.carriers) {
-      gone.stream()
-          .filter(old -> old.getClass() == record.getClass() && rest(old).equals(rest(record)))
-          .filter(old -> !rest(old).isEmpty() || old.equals(record))
-          .findFirst()
-          .ifPresentOrElse(gone::remove, () -> come.add(record));
-    }
-    for (Object old : gone) {
-      for (Object record : come) {
-        if (old.getClass() == record.getClass()
-            && !rest(record).names().containsAll(rest(old).names())) {
-          return true;
-        }
+    List<Carrier> unclaimed = new ArrayList<>(before.carriers);
+    for (Carrier next : after.carriers) {
+      Object record = next.record();
+      Optional<Carrier> earlier =
+          unclaimed.stream()
+              .filter(old -> haveSameRest(old, next))
+              .filter(old -> !rest(record).isEmpty() || old.record().equals(record))
+              .findFirst();
+      earlier.ifPresent(unclaimed::remove);
+      List<Carrier> atRisk =
+          before.carriers.stream()
+              .filter(old -> old.record().getClass() == record.getClass())
+              .filter(old -> !rest(record).names().containsAll(rest(old.record()).names()))
+              .toList();
+      Map<Integer, Carrier> pairs = new HashMap<>();
+      if (earlier.isEmpty()
+          && !atRisk.stream().allMatch(old -> pair(old, after.carriers, pairs, new HashSet<>()))) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Finds an old record a successor of its own, if need be by giving others another. */
+  private static boolean pair(
+      Carrier old, List<Carrier> after, Map<Integer, Carrier> pairs, Set<Integer> tried) {
+    for (int i = 0; i < after.size(); i++) {
+      Carrier next = after.get(i);
+      if (haveSameRest(old, next)
+          && (old.place().equals(next.place()) || old.record().equals(next.record()))
+          && tried.add(i)
+          && (!pairs.containsKey(i) || pair(pairs.get(i), after, pairs, tried))) {
+        pairs.put(i, old);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean haveSameRest(Carrier one, Carrier other) {
+    return one.record().getClass() == other.record().getClass()
+        && rest(one.record()).equals(rest(other.record()));
   }
 
   private static UnknownFields rest(Object record) {

@@ -34,8 +34,11 @@ final class WriteModel {
   /** The records and sets in it that were read in part. */
   final List<Object> readInPart = new ArrayList<>();
 
+  /** A record, and the names, keys and indexes that lead to it. */
+  record Carrier(Object record, List<Object> place) {}
+
   /** The records in it that end with {@code UnknownFields}. */
-  final List<Object> carriers = new ArrayList<>();
+  final List<Carrier> carriers = new ArrayList<>();
 
   /** For each record's node, the fields that hold their defaults. */
   final IdentityHashMap<JsonNode, List<String>> defaults = new IdentityHashMap<>();
@@ -54,12 +57,20 @@ final class WriteModel {
   private final Schema schema;
   private final ReadModel reads;
   private final Editor editor;
+  private final List<Object> place = new ArrayList<>();
 
   WriteModel(Schema schema, ReadModel reads, Editor editor, Object value) {
     this.schema = schema;
     this.reads = reads;
     this.editor = editor;
     tree = record(value);
+  }
+
+  private JsonNode tree(Object step, Shape shape, Object value) {
+    place.add(step);
+    JsonNode node = tree(shape, value);
+    place.removeLast();
+    return node;
   }
 
   private JsonNode tree(Shape shape, Object value) {
@@ -83,9 +94,10 @@ final class WriteModel {
             .forEach(
                 (key, item) -> {
                   if (keyed.hasTextKeys()) {
-                    object.set((String) key, tree(keyed.value(), item));
+                    object.set((String) key, tree(key, keyed.value(), item));
                   } else {
-                    pairs.add(Document.list().add((Integer) key).add(tree(keyed.value(), item)));
+                    pairs.add(
+                        Document.list().add((Integer) key).add(tree(key, keyed.value(), item)));
                   }
                 });
         yield keyed.hasTextKeys() ? object : pairs;
@@ -123,7 +135,7 @@ final class WriteModel {
   private ArrayNode array(Many many, Collection<?> items) {
     ArrayNode array = many.isSet() ? emptySet(items) : Document.list();
     for (Object item : items) {
-      array.add(tree(many.element(), item));
+      array.add(tree(many.isSet() ? new Object() : array.size(), many.element(), item));
     }
     return array;
   }
@@ -142,13 +154,14 @@ final class WriteModel {
     defaults.put(node, new ArrayList<>());
     for (int i = 0; i < record.fields().size(); i++) {
       Field field = record.fields().get(i);
-      node.set(field.name(), tree(field.shape(), parts.get(i)));
+      node.set(
+          field.name(), tree(List.of(value.getClass(), field.name()), field.shape(), parts.get(i)));
       if (ReadModel.isDefault(field.shape(), parts.get(i))) {
         defaults.get(node).add(field.name());
       }
     }
     if (record.carries()) {
-      carriers.add(value);
+      carriers.add(new Carrier(value, List.copyOf(place)));
     }
     if (record.carries() && !((UnknownFields) parts.getLast()).isEmpty()) {
       node.setAll(reads.unknown.get(parts.getLast()));

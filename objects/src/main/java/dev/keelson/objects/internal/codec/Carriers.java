@@ -7,120 +7,70 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records in one value that end with {@code UnknownFields}, by type.
  *
- * <p>A write may remove a record with all its fields. But if a record of that type also appears
- * without the fields, it may be the same one, rebuilt. Such a write is refused.
+ * <p>If a write has a new or changed record that lacks some unknown fields, it may be a stored one,
+ * rebuilt. So every stored record of its type with those fields must still be there: unchanged in
+ * any place, or with its unknown fields in its own. The Python package has the same rule.
  */
 final class Carriers {
   /**
-   * @param place the field of another record that holds it, with its keys in any maps
-   * @param route that place, and those of the records around it
+   * @param place the fields, map keys and list indexes that lead to it. In a set or a map's key it
+   *     equals no other, since nothing there says which record a changed one replaces
    * @param isAncestor whether a record of its own type inside it has unknown fields
    */
   private record Carrier(
       RecordBinding binding,
       Object record,
       CarriedFields unknown,
-      Object place,
-      Object route,
+      List<Object> place,
       boolean isAncestor) {
-    Carrier alongRoute() {
-      return new Carrier(binding, record, unknown, route, route, isAncestor);
-    }
-
-    Object content() {
-      return Content.ofValue(binding, record);
-    }
-
     /** A record is known by its unknown fields, or if it has none, by all its content. */
     Object identity() {
-      return unknown.isEmpty() ? content() : unknown;
+      return unknown.isEmpty() ? Content.ofValue(binding, record) : unknown;
     }
 
     Object unknownInPlace() {
       return List.of(place, unknown);
     }
+  }
 
-    Object contentInPlace() {
-      return List.of(place, content());
+  private record FieldOf(Declared owner, String name) {
+    FieldOf(RecordField field) {
+      this(field.owner().declared(), field.name());
     }
   }
 
   private final Map<Declared, List<Carrier>> byType = new LinkedHashMap<>();
 
-  /** The places of the record that is being read, and of those around it. */
-  private final List<String> path = new ArrayList<>();
+  /** The fields, map keys and list indexes that lead to what is being read. */
+  private final List<Object> place = new ArrayList<>();
 
-  /** The same, each with its keys. */
-  private final List<Object> route = new ArrayList<>();
-
-  /** The places that have a record with unknown fields in them, at any depth. */
-  private final Set<String> leadToUnknown = new HashSet<>();
+  /** The fields that hold records of their owner's type, as a tree's children, in either value. */
+  private final Set<FieldOf> recursive;
 
   /** By type, how many records with unknown fields have been read. */
   private final Map<Declared, Integer> withUnknown = new HashMap<>();
 
-  /** The keys of the maps that lie between the innermost record and what is being read. */
-  private List<Object> keys = List.of();
-
-  /** Those of the record that comes next, itself included. */
-  static Carriers of(RecordBinding record, Decoding in) {
-    Carriers carriers = new Carriers();
-    in.carriers = carriers;
+  private Carriers(RecordBinding record, Decoding in, Set<FieldOf> recursive) {
+    this.recursive = recursive;
+    in.carriers = this;
     record.read(in);
-    return carriers;
   }
 
-  /** Constructs the record whose fields come next, and takes note of it. */
-  Object read(RecordBinding binding, Decoding in) {
-    int earlier = withUnknown.getOrDefault(binding.declared(), 0);
-    path.add(in.holder == null ? "" : in.holder.place());
-    route.add(List.of(path.getLast(), keys));
-    List<Object> outerKeys = keys;
-    keys = List.of();
-    Object record = binding.construct(in);
-    keys = outerKeys;
-    if (binding.carries()) {
-      byType
-          .computeIfAbsent(binding.declared(), type -> new ArrayList<>())
-          .add(
-              new Carrier(
-                  binding,
-                  record,
-                  in.lastUnknownFields,
-                  route.getLast(),
-                  List.copyOf(route),
-                  withUnknown.getOrDefault(binding.declared(), 0) > earlier));
-      if (!in.lastUnknownFields.isEmpty()) {
-        withUnknown.merge(binding.declared(), 1, Integer::sum);
-        leadToUnknown.addAll(path);
-      }
-    }
-    path.removeLast();
-    route.removeLast();
-    return record;
-  }
-
-  /** Reads the value of a map's key. */
-  @Nullable Object readUnder(Object key, Binding binding, Decoding in) {
-    List<Object> outerKeys = keys;
-    keys = List.of(outerKeys, key);
-    Object value = Items.read(binding, in);
-    keys = outerKeys;
-    return value;
-  }
-
-  /** Refuses a next value that may have lost the unknown fields of one of these records. */
-  void checkKeptIn(Carriers next) {
-    byType.forEach((type, before) -> checkKept(before, next.byType.getOrDefault(type, List.of())));
+  /** Refuses a written value that may have lost the unknown fields of a stored record. */
+  static void checkKept(RecordBinding record, Decoding stored, Decoding written) {
+    Carriers before = new Carriers(record, stored, new HashSet<>());
+    Carriers after = new Carriers(record, written, before.recursive);
+    after.byType.forEach(
+        (type, records) -> after.checkKept(before.byType.getOrDefault(type, List.of()), records));
   }
 
   private void checkKept(List<Carrier> before, List<Carrier> after) {
@@ -129,23 +79,44 @@ final class Carriers {
       return;
     }
     List<Carrier> appeared = appeared(before, after);
-    checkNoneOmits(appeared, unmatched(before, after, Carrier::unknown));
-    checkPlaces(before, after, appeared);
-    checkPlaces(alongRoutes(before), alongRoutes(after), alongRoutes(appeared));
+    if (!appeared.isEmpty()) {
+      checkNoneOmits(appeared, gone(withUnknownFields(before), withUnknownFields(after)));
+    }
   }
 
-  private static List<Carrier> alongRoutes(List<Carrier> records) {
-    return records.stream().map(Carrier::alongRoute).toList();
+  /** Constructs the record whose fields come next, and takes note of it. */
+  Object read(RecordBinding binding, Decoding in) {
+    Declared type = binding.declared();
+    int earlier = withUnknown.getOrDefault(type, 0);
+    place.add(in.holder == null ? "" : new FieldOf(in.holder));
+    Object record = binding.construct(in);
+    if (binding.carries()) {
+      boolean isAncestor = withUnknown.getOrDefault(type, 0) > earlier;
+      byType
+          .computeIfAbsent(type, absent -> new ArrayList<>())
+          .add(new Carrier(binding, record, in.lastUnknownFields, List.copyOf(place), isAncestor));
+      withUnknown.merge(type, in.lastUnknownFields.isEmpty() ? 0 : 1, Integer::sum);
+      for (Object step : place) {
+        if (step instanceof FieldOf field && field.owner.equals(type)) {
+          recursive.add(field);
+        }
+      }
+    }
+    place.removeLast();
+    return record;
   }
 
-  private static void checkPlaces(
-      List<Carrier> before, List<Carrier> after, List<Carrier> appeared) {
-    leftTheirPlaces(before, after).stream()
-        .collect(Collectors.groupingBy(Carrier::place))
-        .forEach(
-            (place, gone) ->
-                checkNoneOmits(
-                    appeared.stream().filter(each -> each.place.equals(place)).toList(), gone));
+  /** Reads what is under a map's key or a list's index, or given null, what has no place. */
+  static @Nullable Object readUnder(@Nullable Object key, Binding binding, Decoding in) {
+    List<Object> place = Objects.requireNonNull(in.carriers).place;
+    place.add(key == null ? new Object() : key);
+    Object value = Items.read(binding, in);
+    place.removeLast();
+    return value;
+  }
+
+  static Object readKey(Binding key, Decoding in) {
+    return Objects.requireNonNull(readUnder(null, key, in));
   }
 
   /** The new records that stand for no old one. An ancestor stays itself when it loses a child. */
@@ -155,19 +126,40 @@ final class Carriers {
     return unmatched(unmatched(after, before, Carrier::identity), ancestors, this::ownContent);
   }
 
-  private Object ownContent(Carrier carrier) {
-    return Content.ofFields(
-        carrier.binding, carrier.record, field -> !leadToUnknown.contains(field.place()));
+  /**
+   * The old records that no new one stands for. A changed record may happen to equal its old
+   * neighbour, and a moved one to take its neighbour's place, so both ways of pairing are tried.
+   */
+  private List<Carrier> gone(List<Carrier> before, List<Carrier> after) {
+    List<Carrier> ifStayed =
+        unpaired(before, after, List.of(Carrier::unknownInPlace, this::ownContent));
+    if (ifStayed.isEmpty()) {
+      return ifStayed;
+    }
+    Function<Carrier, Object> contentInPlace = each -> List.of(each.place, ownContent(each));
+    return unpaired(
+        before, after, List.of(contentInPlace, this::ownContent, Carrier::unknownInPlace));
   }
 
-  /** The old records that are not there unchanged, and whose place has no changed one instead. */
-  private static List<Carrier> leftTheirPlaces(List<Carrier> before, List<Carrier> after) {
-    List<Carrier> left = unmatched(before, after, Carrier::contentInPlace);
-    List<Carrier> came = unmatched(after, before, Carrier::contentInPlace);
-    List<Carrier> notMoved = unmatched(left, came, Carrier::content);
-    Set<Object> old = before.stream().map(Carrier::content).collect(Collectors.toSet());
-    came.removeIf(each -> old.contains(each.content()));
-    return unmatched(notMoved, came, Carrier::unknownInPlace);
+  /** The old records that are left after pairing them off by each identity in turn. */
+  private static List<Carrier> unpaired(
+      List<Carrier> before, List<Carrier> after, List<Function<Carrier, Object>> identities) {
+    for (Function<Carrier, Object> identity : identities) {
+      List<Carrier> left = unmatched(before, after, identity);
+      after = unmatched(after, before, identity);
+      before = left;
+    }
+    return before;
+  }
+
+  /** Its content without the records of its type in it, which answer for themselves. */
+  private Object ownContent(Carrier carrier) {
+    return Content.ofFields(
+        carrier.binding, carrier.record, field -> !recursive.contains(new FieldOf(field)));
+  }
+
+  private static List<Carrier> withUnknownFields(List<Carrier> records) {
+    return records.stream().filter(each -> !each.unknown.isEmpty()).toList();
   }
 
   private static Set<String> unknownNames(List<Carrier> records) {
@@ -183,9 +175,9 @@ final class Carriers {
       record.unknown.names().forEach(omitted::remove);
       if (!omitted.isEmpty()) {
         throw new WrongTypeException(
-            ("a stored %s has the fields %.200s, which this value would omit. Pass on its"
-                    + " UnknownFields. To exchange it for another, remove it in one put and add in"
-                    + " the next. To discard them, use forcePut")
+            ("a stored %s has the fields %.200s, which this value may omit. Pass on its"
+                    + " UnknownFields. If you do, or if you remove it, add or change the records that"
+                    + " lack them in a put of their own. To discard them, use forcePut")
                 .formatted(record.binding.name(), omitted));
       }
     }

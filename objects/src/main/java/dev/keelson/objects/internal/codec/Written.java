@@ -55,8 +55,7 @@ public final class Written {
       }
     }
     if (stored.hasNestedUnknownFields) {
-      Carriers.of(record, stored.again())
-          .checkKeptIn(Carriers.of(record, Decoding.from(bytes, objectStart())));
+      Carriers.checkKept(record, stored.again(), Decoding.from(bytes, objectStart()));
     }
     byte[] next = checked(notes.parts, stored, origin);
     if (widest(next) > Limits.OBJECT_BYTES && stored.bareArray == ArrayKind.UNSTATED) {
