@@ -8,7 +8,11 @@
 - `Table.add` stores the constructor's result, as a `put` would. An object that it reads only in part stays as it is.
 - `addIndex` refuses to build over such a member, and names it. A build does not rewrite members, which may be locked or in somebody's session. That includes a constructor that supplies a new field's default, where 0.5.0 built an index that missed the old members. The message gives the `put` to make.
 
-**Why the rest is open.** It is a write by a program without the constructor, to a table that has the index. This is an argument on paper.
+Python [has the same rule](python-indexed-a-key-that-its-class-changes.md).
+
+**Why the rest is open.** It is a write by a program without the constructor, to a table that has the index, or an `add` by a program that reads the object only in part. This is an argument on paper.
+
+The index and the query do agree on the stored key: `d-1` finds the member. What differs is the record that a read makes of it.
 
 - The writer has only bytes and the definition, so it cannot know that `d-1` and `D-1` are twins. It could only refuse every write, and tables promise that any program can write.
 - The reader would need all stored values that its constructor turns into `D-1`. A constructor is any code, and may use other fields, so only constructing every member finds them.

@@ -5,8 +5,10 @@ import os
 import threading
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Self, TypeVar
 
+from ._codec import Json
 from ._copies import Copies
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
@@ -14,11 +16,13 @@ from ._pipe import Pipe
 from ._run import Exchange, Run
 from ._tables import TableIndex
 from ._transaction import Transaction, View
+from ._values import Document
 from ._watch import Watch
 
 T = TypeVar("T")
 
 _PROTOCOL_VERSION = 1
+_MEMBERS_A_READ = 4096
 
 
 @dataclass(frozen=True)
@@ -75,9 +79,14 @@ class Database:
         return Watch(self._pipe, lambda id: Ref(query._target, id), "follow", query._arguments)
 
     def add_index(self, table: Table[Any], index: TableIndex) -> None:
-        """Builds an index while others use the table. If it is cut short, call it again."""
-        checked(table, Table)
-        self._pipe.call("tableAddIndex", table=table.id, index=index._declared_for(table.target))
+        """Builds an index while others use the table. If it is cut short, call it again.
+
+        Raises `ValueError` if the class's `__post_init__` changes a member's stored key.
+        """
+        declared = index._declared_for(checked(table, Table).target)
+        if table.target is not Document:
+            self._check_keys(table, declared)
+        self._pipe.call("tableAddIndex", table=table.id, index=declared)
 
     def drop_index(self, table: Table[Any], index: TableIndex) -> bool:
         """Tells whether the table had it. If it is cut short, call it again."""
@@ -110,6 +119,28 @@ class Database:
 
     def __exit__(self, *error: object) -> None:
         self.close()
+
+    def _check_keys(self, table: Table[Any], index: Json) -> None:
+        """Reads the members for an index that is not complete yet, some in each transaction."""
+
+        def read(body: Callable[[View], list[int]]) -> list[int]:
+            exchange = Exchange(self._pipe, "read", None)  # The caller may be in a body.
+            return exchange.complete(lambda run: body(View(run, self._copies)))[0]
+
+        def unindexed(view: View) -> list[int]:
+            is_complete = view._call("tableHas", table=table.id, index=index)["has"]
+            return [] if is_complete else [member.id for member in view.query(table.all())]
+
+        members = read(unindexed)
+        for start in range(0, len(members), _MEMBERS_A_READ):
+            some = members[start : start + _MEMBERS_A_READ]
+            if misfits := read(partial(View._misfits, table=table, ids=some, index=index)):
+                raise ValueError(
+                    f"Object {misfits[0]} does not fit the index on {', '.join(index['fields'])}:"
+                    " its class's __post_init__ changes the stored key, or supplies an absent one."
+                    " Store that with tx.put(member, tx.get(member), force=True) for each member,"
+                    " and call add_index again."
+                )
 
     def _transact(
         self, kind: str, body: Callable[[Run], T], at: str | int | None = None

@@ -159,9 +159,11 @@ class Table(Handle, Generic[T]):
         return tx._create(self.target, value, near, self.id)
 
     def add(self, tx: Transaction, member: Ref[T]) -> None:
-        """Makes an existing object a member, unless it is one."""
-        tx.get(Ref(self.target, checked(member, Ref).id))  # Refuses an object of another type.
-        tx._call("tableAdd", table=self.id, member=checked(member, Ref).id)
+        """Makes an existing object a member, unless it is one.
+
+        If `__post_init__` changes one of its keys, the object is stored as the class leaves it.
+        """
+        tx._add_member(self, Ref(self.target, checked(member, Ref).id))
 
     def remove(self, tx: Transaction, member: Ref[T]) -> None:
         """Takes a member out. The object itself stays."""

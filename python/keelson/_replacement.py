@@ -20,11 +20,18 @@ _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 """New and old values that have something in common."""
 
 
+class _Ignored(list[str]):
+    def append(self, loss: str) -> None: ...
+
+
 class Original(Reading):
     """A stored object, and what the program's class makes of it."""
 
-    def __init__(self, ref: Ref[Any], stored: Json, made: Made) -> None:
+    def __init__(self, ref: Ref[Any], stored: Json, made: Made, *, in_part: bool = False) -> None:
+        """Refuses an object that the class does not read whole, unless `in_part` allows that."""
         super().__init__(ref, stored["value"], made)
+        if in_part:
+            self.losses = _Ignored()
         objects = objects_of(ref.target)
         self._sources: dict[int, tuple[object, Json]] = {}
         value = objects.read_object(stored["type"], self._whole, self)
@@ -56,6 +63,17 @@ class Original(Reading):
                     del record[key]
                 elif all(record.codec.is_none(key, each[key]) for each in (record, source)):
                     record[key] = source[key]
+        return self._seen
+
+    def as_constructed(self) -> Json:
+        """The same, but with the absent fields that a constructor supplies. It is only compared."""
+        for record in list(_records(self._seen)):
+            codec, source = record.codec, self._source(record)
+            for key in codec.keys:
+                if key not in source and (
+                    codec.default_may_vary(key) or codec.is_default(key, record[key])
+                ):
+                    del record[key]
         return self._seen
 
     def _with_sources(self, successor: Fields) -> Iterator[tuple[Fields, list[Json]]]:

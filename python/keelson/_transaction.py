@@ -70,6 +70,21 @@ class View:
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
 
+    def _misfits(self, table: Table[Any], ids: Iterable[int], index: Json = None) -> list[int]:
+        """Those whose keys the table's class changes: in this index, or else in any that it has."""
+        if table.target is Document:
+            return []
+        changed = {}
+        for ref, copy in self._fetch(Ref(table.target, id) for id in ids):
+            if copy and (value := _changed_by_class(ref, copy.stored)):
+                changed[ref.id] = value
+        arguments = {"table": table.id, "index": index}
+        return [
+            id
+            for id, value in changed.items()
+            if not self._call("tableSameKeys", object=id, **value, **arguments)["same"]
+        ]
+
     def _take_cursor(self) -> int:
         try:
             return self._free_cursors.pop()
@@ -88,6 +103,15 @@ class View:
                 for id, copy, stored in zip(ids, held, answer["objects"], strict=False)
             ]
         return zip(refs, copies, strict=True)
+
+
+def _changed_by_class(ref: Ref[Any], stored: Json) -> Json:
+    """An object as its constructors leave it, or None if that is what is stored."""
+    try:
+        value = Original(ref, stored, {}, in_part=True).as_constructed()
+    except Exception:  # The class cannot read it, so the program never sees it with any key.
+        return None
+    return None if value == stored["value"] else {"type": stored["type"], "value": value}
 
 
 def _missing(ref: Ref[Any]) -> NoReturn:
@@ -179,6 +203,19 @@ class Transaction(View):
         near_id = None if near is None else checked(near, Handle).id
         answer = self._call("create", type=name, value=fields, near=near_id, table=table)
         return Ref(target, answer["object"])
+
+    def _add_member(self, table: Table[T], member: Ref[T]) -> None:
+        value = self.get(member)  # Refuses an object of another type.
+        self._call("tableAdd", table=table.id, member=member.id)
+        if self._misfits(table, [member.id]):
+            try:
+                name, fields = objects_of(table.target).write_object(value)
+                self._as_read(member, fields)
+            except WrongTypeError:
+                return  # The keys may differ just because this class lacks their fields.
+            # It is read whole, so this discards only what the constructors have changed.
+            self._call("put", object=member.id, type=name, value=fields, force=True)
+            self._made[member.id] = {table.target: left_unstored(fields)}
 
     def _as_read(self, ref: Ref[Any], successor: dict[str, Json] | None) -> Json:
         """The stored object as its class gives it back. The bridge compares the two.

@@ -1,10 +1,10 @@
 """A member's key is the one that its class reads, also if `__post_init__` changes it."""
 
 import unittest
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from uuid import UUID, uuid4
 
-import keelson
-from keelson import Document, KeyIndex, Ref, Table
+from keelson import ConstraintError, Document, KeyIndex, Ref, Table
 
 from .cluster import connection
 
@@ -29,20 +29,69 @@ class TableKeysTest(unittest.TestCase):
         found = self.db.read(lambda view: table.find(view, BY_NUMBER, view.get(ref).number))
         self.assertEqual(found, ref)
 
-    @unittest.expectedFailure
     def test_an_object_joins_with_the_key_that_its_class_gives_it(self):
         table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
         ref = Ref(Drawing, self.db.update(lambda tx: tx.create(LOWER_CASE)).id)
         self.db.write(lambda tx: table.add(tx, ref))
         self.assert_is_found_by_its_number(table, ref)
 
-    @unittest.expectedFailure
-    def test_an_index_is_not_built_over_keys_that_its_class_changes(self):
-        table = self.db.update(lambda tx: tx.create_table(Drawing))
-        member = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
-        try:
+        with self.assertRaises(ConstraintError):
+            self.db.write(lambda tx: table.create(tx, Drawing("D-1")))
+
+    def table_of(self, cls, *members):
+        table = self.db.update(lambda tx: tx.create_table(cls))
+        refs = self.db.update(
+            lambda tx: tx.create_all(Document, members, Table(Document, table.id))
+        )
+        return table, Ref(cls, refs[-1].id)
+
+    def test_an_index_is_built_over_keys_that_its_class_changes_only_once_they_are_stored(self):
+        others = [Document("Drawing", {"number": f"E-{n}"}) for n in range(5000)]
+        table, member = self.table_of(Drawing, *others, LOWER_CASE)
+        with self.assertRaisesRegex(ValueError, f"{member.id} .*__post_init__"):
             self.db.add_index(table, BY_NUMBER)
-        except (ValueError, keelson.KeelsonError) as refusal:
-            self.assertIn("__post_init__", str(refusal))
-        else:
-            self.assert_is_found_by_its_number(table, Ref(Drawing, member.id))
+        self.assertFalse(self.db.drop_index(table, BY_NUMBER))
+
+        self.db.write(lambda tx: tx.put(member, tx.get(member), force=True))
+        self.db.add_index(table, BY_NUMBER)
+        self.assert_is_found_by_its_number(table, member)
+
+    def test_nor_over_a_member_that_is_read_in_part(self):
+        table, _ = self.table_of(Drawing, LOWER_CASE.replace(scale=50))
+        self.assertRaises(ValueError, self.db.add_index, table, BY_NUMBER)
+
+    def test_nor_over_a_key_that_its_class_supplies(self):
+        @dataclass
+        class Plate:
+            grade: str | None = None
+
+            def __post_init__(self):
+                self.grade = self.grade or "A"
+
+        table, _ = self.table_of(Plate, Document("Plate", {}))
+        self.assertRaises(ValueError, self.db.add_index, table, KeyIndex({"grade": str}))
+
+    def test_defaults_other_changes_and_unreadable_members_do_not_stop_an_index(self):
+        @dataclass
+        class Plate:
+            tag: str
+            deck: int = 3
+            serial: UUID = field(default_factory=uuid4)
+
+            def __post_init__(self):
+                self.tag = self.tag.strip()
+
+        table, _ = self.table_of(Plate, Document("Plate", {}), Document("Plate", {"tag": " p "}))
+        self.db.add_index(table, KeyIndex({"deck": int}))
+        self.db.add_index(table, KeyIndex({"serial": UUID}))
+
+    def test_an_index_that_is_complete_is_not_checked_again(self):
+        table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
+        self.db.write(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
+        self.db.add_index(table, BY_NUMBER)
+
+    def test_an_object_that_is_read_in_part_joins_with_all_its_fields(self):
+        table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
+        ref = self.db.update(lambda tx: tx.create(LOWER_CASE.replace(scale=50)))
+        self.db.write(lambda tx: table.add(tx, Ref(Drawing, ref.id)))
+        self.assertEqual(self.db.read(lambda view: view.get(ref)).fields["scale"], 50)

@@ -40,6 +40,14 @@ final class ReadCalls {
         List<String> fields = call.texts("fields");
         yield ids(call.tableKeys("keys").stream().map(key -> table.find(view, fields, key)));
       }
+      case "tableHas" ->
+          Json.object().put("has", call.table().has(view, call.declaration("index")));
+      case "tableSameKeys" -> {
+        var index = call.has("index") ? call.declaration("index") : null;
+        yield Json.object()
+            .put(
+                "same", call.table().hasSameKeys(view, call.ref("object"), call.document(), index));
+      }
       case "tableQuery" -> queries.begin(call);
       case "tableNext" -> queries.resume(call);
       case "setContains" ->

@@ -174,6 +174,29 @@ public final class DocumentTable {
     return Dropper.dropIndex(db.raw(), id, index.spec());
   }
 
+  /** See {@link Table#has}. */
+  public boolean has(ObjectView view, Declaration index) {
+    try (var held = view.guard.lock()) {
+      return TableDefinition.read(view.view(), id).has(index.spec());
+    }
+  }
+
+  /**
+   * Whether an object has the keys of this value, which is what a program's class makes of it.
+   *
+   * @param index null for all the table's complete indexes
+   */
+  public boolean hasSameKeys(
+      ObjectView view, Ref<Document> object, Document value, @Nullable Declaration index) {
+    List<IndexSpec> indexes = index == null ? definition(view).ready() : List.of(index.spec());
+    byte[] stored = view.raw().get(object.id());
+    if (stored == null) {
+      throw view.missing(object);
+    }
+    byte[] read = value.encode();
+    return indexes.stream().allMatch(each -> each.hasSameKeysIn(stored, read));
+  }
+
   /** Like {@link Table#create}, near another object if one is given. */
   public Ref<Document> createMember(ObjectTransaction tx, Document value, @Nullable Handle near) {
     definition(tx);

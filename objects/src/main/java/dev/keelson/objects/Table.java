@@ -89,11 +89,8 @@ public final class Table<T> implements Handle {
   public void add(ObjectTransaction tx, Ref<T> object) {
     try (var held = tx.guard.lock()) {
       List<IndexSpec> indexes = readyIndexes(tx);
-      byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
-      if (Membership.tableOf(stored) == 0) {
-        storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
-      }
+      storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
     }
   }
 

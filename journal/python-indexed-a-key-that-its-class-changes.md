@@ -1,0 +1,19 @@
+# Python indexed a key that its class changes
+
+**Found by** a model review of the fix for [Java's constructors](a-constructor-changes-a-key.md).
+
+**How it showed.** A class's `__post_init__` turns a drawing's number to upper case, and another program had stored `d-1`. After `table.add` or `add_index`, the program read `D-1` and did not find the member under that.
+
+**Cause.** The bridge has no classes, so neither call had Java's check.
+
+**Fix.** Java's rule. Python reads the object through its class, and if that changes anything, asks the bridge whether the keys differ (`tableSameKeys`).
+- `table.add` then stores the object as the class leaves it. One that it reads only in part stays as it is. Both languages now do this for an object that is a member already, too.
+- `add_index` raises `ValueError` and names the member. It checks before the build, 4,096 members to a transaction, unless the index is complete (`tableHas`).
+
+**Turned down.** Calling back into Python during the build. A foreign write between the check and the build is no worse than one after it, which no check sees.
+
+**A trap.** Comparing everything that a read gives would count a `default_factory`'s value as a changed key. No `put` stores it, so the index could never be built.
+
+**Cost.** `add_index` reads every member in Python and holds their ids, and `add` decodes the object once more. Neither was timed. The bridge has two more calls.
+
+**Tests.** `test_table_keys.py`.
