@@ -18,8 +18,11 @@ The reads are still recorded. So 0.5.0, which passes over the result, clashes ne
 
 **Cost.** No format changes: the result is stored as the look-up of a key that no entry has. A save may run such a query once more. A polled follower has a thread, and is told 0.1 to 5 s late, by the size of the table. Speed was not measured.
 
-**Left.**
-- Once the result has changed, the other changed candidates are listed as clashes too. So they are for a query in a nested `read`, or one whose result the same body had changed by rewriting a member.
-- Offline, a new member that is not cached makes the query unavailable, if only its value can decide. Release 0.5.0 answered, but missed members. The cache would have to fetch the members of new entries, as it does new nodes. That was not attempted.
+**Two cases came later.** The digest did not fit the committed result, so the edit still clashed.
+- The body had moved a member into or out of the result. The result now lists the members that the body had written before the query, and both digests leave them out.
+  Leaving out all that the edit writes would need no list, but would hide a colleague's change to the result when the body writes that member after the query.
+- A nested `read` kept no result at all. It now keeps one that counts the members of earlier edits as committed, since that is what it saw. A member that the read also gets for itself still clashes.
+
+**Left.** Once the result has changed, the other changed candidates are listed as clashes too. For offline views, see [new candidates](a-new-candidate-was-missing-offline.md).
 
 **Tests.** `OldTableQueriesTest` and `QueryCandidatesTest`.

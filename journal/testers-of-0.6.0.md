@@ -44,7 +44,6 @@ Most programs for promotion passed only once or twice, as did those for two outa
 
 - A restarted node that only interpreted refused connections after 66 s under load. Its log is gone.
 - A killed import by 0.5.0 with `@table` started afresh under 0.6.0, instead of resuming.
-- An `addIndex` that `dropIndex` overtakes names an internal tree in its error. An `overwrite` after the transaction's own `delete` blames a commit.
 - At 14 to 15 ms an event, a contended `write` sometimes throws `ConflictException` in the simulation.
 - `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2, 8 and 9 of 20.
 - A second restore may not ask again about plain bytes that were accepted after the first.

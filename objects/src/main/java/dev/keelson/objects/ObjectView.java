@@ -4,6 +4,7 @@ import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.table.Membership;
+import dev.keelson.client.internal.txn.Tx;
 import dev.keelson.objects.internal.cbor.Links;
 import dev.keelson.objects.internal.cbor.WrongType;
 import java.util.ArrayList;
@@ -177,6 +178,9 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   final NoSuchObjectException missing(Ref<?> ref) {
     long version = view().version(ref.id());
     String fate = version > 0 ? " was deleted by commit " + version : " does not exist";
+    if (Tx.hasUncommittedDeletion(view(), ref.id())) {
+      fate = " was deleted by this transaction, or by an earlier write that is not committed yet";
+    }
     return new NoSuchObjectException(
         ref + fate + ". Use find where a reference may outlive its object.");
   }

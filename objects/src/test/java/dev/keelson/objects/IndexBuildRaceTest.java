@@ -3,11 +3,17 @@ package dev.keelson.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.client.Database;
 import dev.keelson.client.DuplicateKeyException;
 import dev.keelson.testkit.TestDatabase;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two programs add one index, as tools do when they start. */
 class IndexBuildRaceTest {
@@ -48,6 +54,32 @@ class IndexBuildRaceTest {
           assertThat(db.<Boolean>read(view -> parts.has(view, TAG))).isEqualTo(commits.get() >= 2);
         };
     Keelson.of(CopyTest.beforeEachCommit(db.raw(), colleague)).addIndex(parts, TAG);
+  }
+
+  /** The commits begin the build, fill the index, and begin the sweep. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aBuildThatADropOvertakesSaysSo(int commitsBefore) {
+    AtomicInteger commits = new AtomicInteger();
+    Database overtaken =
+        (Database)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Database.class},
+                (proxy, method, arguments) -> {
+                  try {
+                    Object result = method.invoke(db.raw(), arguments);
+                    if (Set.of("write", "update").contains(method.getName())
+                        && commits.incrementAndGet() == commitsBefore) {
+                      db.dropIndex(parts, TAG);
+                    }
+                    return result;
+                  } catch (InvocationTargetException e) {
+                    throw e.getTargetException();
+                  }
+                });
+    assertThatThrownBy(() -> Keelson.of(overtaken).addIndex(parts, TAG))
+        .hasMessage("The unique index on tag was dropped while it was being built");
   }
 
   private Keelson overtakenBeforeCommit(int commit, Runnable colleague) {

@@ -105,6 +105,24 @@ class KeelsonTest {
   }
 
   @Test
+  void aDeletionThatIsNotCommittedBlamesNoCommit() {
+    try (var tx = alice.begin()) {
+      tx.delete(pipe);
+      assertThatThrownBy(() -> tx.overwrite(pipe, new Pipe("P1", 1)))
+          .isInstanceOf(NoSuchObjectException.class)
+          .hasMessageContaining("deleted by this transaction");
+      assertThatThrownBy(() -> tx.get(pipe)).hasMessageContaining("deleted by this transaction");
+    }
+    try (var session = alice.edit()) {
+      session.write("delete", tx -> tx.delete(pipe));
+      assertThatThrownBy(() -> session.write("read", tx -> tx.get(pipe)))
+          .hasMessageContaining("not committed");
+      assertThatThrownBy(() -> session.read(view -> view.get(pipe)))
+          .hasMessageContaining("not committed");
+    }
+  }
+
+  @Test
   void aWrongTypeIsNeitherReadNorReplaced() {
     Ref<Deck> wrong = pipe.as(Deck.class);
     assertThatThrownBy(() -> bob.read(tx -> tx.get(wrong)))

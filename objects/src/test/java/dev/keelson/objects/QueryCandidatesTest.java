@@ -9,12 +9,14 @@ import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries for which an index with other rounding or defaults only gives the candidates. */
 class QueryCandidatesTest {
@@ -57,6 +59,7 @@ class QueryCandidatesTest {
   static final UnratedPipe INSIDE =
       new UnratedPipe(250_000, new Box(250_000, 260_000), List.of(new UnratedFlange()));
 
+  @TempDir Path folder;
   @AutoClose final TestDatabase database = TestDatabase.start();
   @AutoClose final Keelson db = Keelson.of(database.connect());
   final Table<Pipe> pipes = createTable(db);
@@ -80,7 +83,7 @@ class QueryCandidatesTest {
 
   @ParameterizedTest
   @EnumSource
-  void aChangeSinceTheListingIsNotAcceptedInAReopenedSession(Query query, @TempDir Path folder) {
+  void aChangeSinceTheListingIsNotAcceptedInAReopenedSession(Query query) {
     try (var session = db.edit(folder.resolve("work"))) {
       storeCount(session, query);
       Ref<Pipe> candidate = add(OUTSIDE);
@@ -144,7 +147,6 @@ class QueryCandidatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = ConflictException.class)
   void aCandidateOutsideTheResultOfANestedReadIsNoClash() {
     try (var session = db.edit()) {
       session.write(
@@ -156,13 +158,11 @@ class QueryCandidatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = ConflictException.class)
   void aCandidateOutsideTheResultIsNoClashAfterTheBodyMovedAMemberIn() {
     saveBesideACandidateAfterMoving(1, 250_000);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = ConflictException.class)
   void aCandidateOutsideTheResultIsNoClashAfterTheBodyMovedAMemberOut() {
     saveBesideACandidateAfterMoving(250_000, 1);
   }
@@ -173,15 +173,147 @@ class QueryCandidatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = UnavailableException.class)
   void aNewCandidateLeavesTheQueryReadableOffline() {
     add(OUTSIDE);
-    try (Keelson laptop = Keelson.of(database.connect())) {
+    try (Keelson laptop = withCacheFile()) {
       assertThat(laptop.<Long>read(view -> count(view, Query.DEFAULT))).isZero();
       db.write(tx -> pipes.add(tx, tx.createApart(OUTSIDE)));
       assertThat(laptop.<Long>read(view -> pipes.all(view).count())).isEqualTo(2);
       assertThat(count(laptop.offline(), Query.DEFAULT)).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoManyThatSplitItsLeaves(Query query) {
+    try (Keelson laptop = withCacheFile()) {
+      assertThat(laptop.<Long>read(view -> count(view, query))).isZero();
+      for (int round = 1; round <= 3; round++) {
+        addApart(150);
+        laptop.write(tx -> tx.create(new Count(0))); // Its offline view is then at least this new.
+        assertThat(count(laptop.offline(), query)).isEqualTo(150L * round);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesAnUnreadMemberThatMovesIntoTheResult(Query query) {
+    Ref<Pipe> member = db.update(tx -> tx.createApart(rated(1)));
+    db.write(tx -> pipes.add(tx, member));
+    try (Keelson laptop = withCacheFile();
+        var session = laptop.edit()) {
+      storeCount(session, query);
+      moveInside(member);
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(count(laptop.offline(), query)).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoThoseThatCameWhileTheProgramWasClosed(Query query) {
+    addApart(100);
+    try (Keelson laptop = withCacheFile()) {
+      assertThat(laptop.<Long>read(view -> count(view, query))).isEqualTo(100);
+    }
+    addApart(100);
+    try (Keelson laptop = withCacheFile()) {
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(count(laptop.offline(), query)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aQueryThatEntriesDecideFetchesNoMembers() {
+    try (Keelson laptop = withCacheFile()) {
+      assertThat(laptop.<Long>read(view -> pipes.where(view, BY_RATING, 40).count())).isZero();
+      Ref<Pipe> member = db.update(tx -> tx.createApart(rated(1)));
+      db.write(tx -> pipes.add(tx, member));
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(pipes.where(laptop.offline(), BY_RATING, 40)).containsExactly(member);
+      assertThatThrownBy(() -> laptop.offline().get(member))
+          .isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  /** The body stays at its snapshot, or moves on with the nested read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNestedReadClashesOnlyOnceItsResultHasChanged(boolean isApart) {
+    Ref<Pipe> candidate = add(OUTSIDE);
+    Ref<Pipe> own = add(OUTSIDE);
+    moveInside(own);
+    try (Keelson laptop = Keelson.of(database.connect());
+        var session = laptop.edit()) {
+      session.write("move out", tx -> tx.forcePut(own, rated(1)));
+      session.write("count", tx -> tx.create(new Count(countNested(laptop, tx, isApart, null))));
+      db.write(tx -> tx.put(candidate, new Pipe(OUTSIDE.x, new Box(7, 8), List.of())));
+      add(OUTSIDE);
+      assertThat(session.clashes()).isEmpty();
+      moveInside(candidate);
+      assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCandidateThatANestedReadAlsoGetsClashes(boolean isApart) {
+    Ref<Pipe> candidate = add(OUTSIDE);
+    try (Keelson laptop = Keelson.of(database.connect());
+        var session = laptop.edit()) {
+      session.write(
+          "count", tx -> tx.create(new Count(countNested(laptop, tx, isApart, candidate))));
+      db.write(tx -> tx.put(candidate, new Pipe(OUTSIDE.x, new Box(7, 8), List.of())));
+      assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBodyThatMovedAndDeletedMembersClashesOnlyOnceItsResultHasChanged(Query query) {
+    List<Ref<Pipe>> inside = addApart(3);
+    Ref<Pipe> comes = add(rated(1));
+    try (var session = db.edit()) {
+      session.write(
+          "move and count",
+          tx -> {
+            tx.delete(inside.get(0));
+            tx.forcePut(inside.get(1), OUTSIDE);
+            tx.forcePut(comes.as(UnratedPipe.class), INSIDE);
+            tx.create(new Count(count(tx, query)));
+            tx.forcePut(inside.get(2), OUTSIDE);
+          });
+      Ref<Pipe> candidate = add(OUTSIDE);
+      assertThat(session.clashes()).isEmpty();
+      moveInside(candidate);
+      assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  /** A body cannot move on once it has shown its commit's number and a later commit exists. */
+  private long countNested(
+      Keelson laptop, ObjectTransaction tx, boolean isApart, @Nullable Ref<Pipe> alsoRead) {
+    if (isApart) {
+      assertThat(tx.raw().commitNumber()).isPositive();
+      db.write(other -> other.create(new Count(0)));
+    }
+    return laptop.read(
+        view -> {
+          long count = count(view, Query.ROUNDED_KEY);
+          return alsoRead == null ? count : count + view.get(alsoRead).flanges().size();
+        });
+  }
+
+  /** Members that are in every query's result, each on a page of its own. */
+  private List<Ref<Pipe>> addApart(int count) {
+    return db.update(
+        tx -> {
+          List<Ref<Pipe>> added =
+              Stream.generate(() -> tx.createApart(INSIDE).as(Pipe.class)).limit(count).toList();
+          added.forEach(member -> pipes.add(tx, member));
+          return added;
+        });
   }
 
   private void saveBesideACandidateAfterMoving(double from, double to) {
@@ -196,6 +328,10 @@ class QueryCandidatesTest {
       add(OUTSIDE);
       assertThat(session.save()).isPositive();
     }
+  }
+
+  private Keelson withCacheFile() {
+    return Keelson.of(database.connect(database.options().withCacheFile(folder.resolve("cache"))));
   }
 
   private static Table<Pipe> createTable(Keelson db) {

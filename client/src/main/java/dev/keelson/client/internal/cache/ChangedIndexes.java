@@ -2,6 +2,7 @@ package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * run has changed and had a wanted node, all its nodes are needed. So are the children of a needed
  * branch that has changed too.
  *
+ * <p>A leaf among the {@link CandidateNodes} that has changed needs the members of both versions,
+ * since an entry that came, went or moved can make one a candidate.
+ *
  * <p>If a table drops an index, each tree that was in use is followed by the whole of that tree in
  * the other indexes on the same fields. Guarded by the client's lock.
  */
@@ -34,6 +38,9 @@ public final class ChangedIndexes {
 
   /** What a tree's root is taken to need, since it has no parent to judge by. */
   private static final int ROOT_BYTES = 2048;
+
+  /** What a member is taken to need until it has come. */
+  private static final int MEMBER_BYTES = 1024;
 
   /** Begins the run of the children before any that both versions have. */
   private static final long FIRST_RUN = 0;
@@ -49,11 +56,16 @@ public final class ChangedIndexes {
   /** What a child takes in {@link #inViews}, and a node in {@link #added}. */
   private static final int ENTRY_BYTES = 104;
 
-  /** A node's children up to a commit. A leaf has none, and may be a root that has grown since. */
+  /**
+   * A node's children up to a commit. A leaf has none, or its members if it has given candidates.
+   * It may be a root that has grown since.
+   */
   public record Before(long id, List<Long> children, long until) {}
 
   /** A replaced branch that an open view can still descend from, and its version's number. */
   private record InView(Before before, long from) {}
+
+  public final CandidateNodes candidates = new CandidateNodes();
 
   private final Cache cache;
 
@@ -91,11 +103,15 @@ public final class ChangedIndexes {
 
   /** The heap that all these notes take, which counts towards the cache's bound. */
   long bytes() {
-    return changedBytes + inViewsBytes + ((long) added.size() + surplus.size()) * ENTRY_BYTES;
+    return changedBytes
+        + inViewsBytes
+        + candidates.bytes()
+        + ((long) added.size() + surplus.size()) * ENTRY_BYTES;
   }
 
   void clear() {
     changed.clear();
+    candidates.clear();
     inViews.clear();
     stripesInUse.clear();
     added.clear();
@@ -132,10 +148,13 @@ public final class ChangedIndexes {
         compareLater(parent.before);
       }
     }
-    if (head == null || head.isWithheld() || IndexNodes.isBranch(head.value())) {
-      Before before = new Before(id, IndexNodes.children(old.value()), until);
+    if (head == null
+        || head.isWithheld()
+        || IndexNodes.isBranch(head.value())
+        || candidates.contains(id)) {
+      Before before = new Before(id, below(id, old), until);
       compareLater(before);
-      if (cache.hasReaderIn(old.number(), until)) {
+      if (IndexNodes.isBranch(old.value()) && cache.hasReaderIn(old.number(), until)) {
         InView inView = new InView(before, old.number());
         for (long child : before.children) {
           List<InView> parents = inViews.computeIfAbsent(child, unused -> new ArrayList<>(1));
@@ -183,8 +202,14 @@ public final class ChangedIndexes {
     }
     for (Before before : toCompareWith(number)) {
       if (cache.find(before.id, number) instanceof Copy now) {
-        List<Long> nodes = inChangedRuns(before.children, IndexNodes.children(now.value()));
-        addChildren(nodes, now, before.until, number, needed);
+        List<Long> children = IndexNodes.children(now.value());
+        if (candidates.contains(before.id) && Collections.disjoint(before.children, children)) {
+          before.children.forEach(member -> add(member, MEMBER_BYTES, number, number, needed));
+          addChildren(before.id, children, now, before.until, number, needed);
+        } else {
+          List<Long> nodes = inChangedRuns(before.children, children);
+          addChildren(before.id, nodes, now, before.until, number, needed);
+        }
         List<TableStripe> stripes = TableStripe.allIn(now.value());
         stripesInUse.getOrDefault(before.id, Set.of()).stream()
             .flatMap(used -> used.successorsAmong(stripes).stream())
@@ -208,7 +233,7 @@ public final class ChangedIndexes {
           changed.remove(id, Map.of());
         }
         if (cache.page(Ids.page(id)) instanceof Page page && page.number(Ids.slot(id)) > number) {
-          compareLater(new Before(id, IndexNodes.children(copy.value()), number));
+          compareLater(new Before(id, below(id, copy), number));
         }
       }
     }
@@ -223,6 +248,7 @@ public final class ChangedIndexes {
   /** Lets go of the branches of views that have ended, and of added nodes that are deleted. */
   void tidy() {
     forgetEndedViews();
+    candidates.sweep(id -> isWanted(id) || cache.unloaded.contains(Ids.page(id)));
     surplus.removeIf(id -> !isSurplus(id));
     PageMasks nodes = new PageMasks();
     added.keySet().forEach(nodes::add);
@@ -329,9 +355,21 @@ public final class ChangedIndexes {
     return runs;
   }
 
-  /** A child's keys are like its parent's. */
+  /** See {@link Before}. */
+  private List<Long> below(long id, Copy node) {
+    return candidates.contains(id) && !IndexNodes.isBranch(node.value())
+        ? IndexNodes.members(node.value())
+        : IndexNodes.children(node.value());
+  }
+
+  /** A child's keys are like its parent's, and so are the queries that read it. */
   private void addChildren(
-      List<Long> some, Copy parent, long since, long number, Set<Long> needed) {
+      long id, List<Long> some, Copy parent, long since, long number, Set<Long> needed) {
+    if (candidates.contains(id)) {
+      some.forEach(candidates::add);
+      IndexNodes.members(parent.value())
+          .forEach(member -> add(member, MEMBER_BYTES, number, number, needed));
+    }
     if (!some.isEmpty()) {
       long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();
       some.forEach(child -> add(child, bytes, since, number, needed));
@@ -343,7 +381,7 @@ public final class ChangedIndexes {
         && needed.add(id)
         && cache.find(id, number) instanceof Copy node
         && node.number() > since) {
-      addChildren(IndexNodes.children(node.value()), node, since, number, needed);
+      addChildren(id, IndexNodes.children(node.value()), node, since, number, needed);
     }
   }
 

@@ -86,9 +86,15 @@ public final class IndexNodes {
 
   /** The nodes under a branch, in the order of their keys. None for any other value. */
   public static List<Long> children(byte @Nullable [] value) {
-    if (value == null || !isBranch(value)) {
-      return List.of();
-    }
+    return value == null || !isBranch(value) ? List.of() : referencesIn(value);
+  }
+
+  /** The objects that the entries of a leaf name. None for any other value. */
+  static List<Long> members(byte @Nullable [] value) {
+    return value == null || !begins(value, LEAF) ? List.of() : referencesIn(value);
+  }
+
+  private static List<Long> referencesIn(byte[] value) {
     return CHILD
         .matcher(new String(value, StandardCharsets.ISO_8859_1))
         .results()

@@ -360,6 +360,8 @@ public final class CacheFile implements Session.Participant {
       List<Long> children = Arrays.stream(branch.children()).boxed().toList();
       if (branch.id() == SavedPages.Branch.SURPLUS) {
         saving.picture.indexes.restoreSurplus(children);
+      } else if (branch.id() == SavedPages.Branch.CANDIDATES) {
+        children.forEach(saving.picture.indexes.candidates::add);
       } else {
         saving.picture.indexes.compareLater(
             new ChangedIndexes.Before(branch.id(), children, branch.until()));

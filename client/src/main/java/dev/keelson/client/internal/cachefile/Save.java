@@ -69,6 +69,10 @@ final class Save {
     if (surplus.length > 0) {
       branches.add(new SavedPages.Branch(SavedPages.Branch.SURPLUS, surplus, 0));
     }
+    long[] candidates = cache.picture.indexes.candidates.toArray();
+    if (candidates.length > 0) {
+      branches.add(new SavedPages.Branch(SavedPages.Branch.CANDIDATES, candidates, 0));
+    }
     cache.picture.touched.clear();
     for (Page page : listed) {
       if (page.newest() > picture) {

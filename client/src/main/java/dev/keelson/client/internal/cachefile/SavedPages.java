@@ -96,6 +96,9 @@ public sealed interface SavedPages {
      * In place of an id, since format 5: the children are pages of unread nodes, which go first.
      */
     static final long SURPLUS = Long.MAX_VALUE;
+
+    /** Likewise: the children are the nodes that have given queries their candidates. */
+    static final long CANDIDATES = Long.MAX_VALUE - 1;
   }
 
   /** A whole page. Format 1 had no other kind. */

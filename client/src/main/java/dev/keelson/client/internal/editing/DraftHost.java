@@ -156,10 +156,6 @@ final class DraftHost implements Draft.Host, Structures {
 
       @Override
       public Entries.Scan answer(TableQuery query, TableReader reader) {
-        if (reader.writes().isEmpty()) {
-          return query.run(
-              reader); // A nested read, which sees no edits, rests on all that it reads.
-        }
         RecordedQuery recorded = new RecordedQuery(DraftHost.this, query, reader);
         Entries.Scan result = recorded.run();
         if (recorded.hasCandidates()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class QueryScan implements Entries.Scan {
   final List<QueryResult.Scan> reported = new ArrayList<>();
 
   private final Map<DraftEntries, List<Entry>> fetched = new LinkedHashMap<>();
+  private final List<Entries.Scan> ofTrees = new ArrayList<>();
   private final BaseView nodes;
   private final Entries.Scan union;
   private final KeyRange range;
@@ -53,6 +55,7 @@ final class QueryScan implements Entries.Scan {
     List<Entry> entries = new ArrayList<>();
     fetched.put(stripe, entries);
     Entries.Scan scan = new Tree(nodes, stripe.index).scan(range, ascending);
+    ofTrees.add(scan);
     return () -> {
       Entry entry = scan.next();
       if (entry != null) {
@@ -69,6 +72,11 @@ final class QueryScan implements Entries.Scan {
     Entry entry = union.next();
     covered = entry == null ? range : range.through(entry.key(), ascending);
     return entry;
+  }
+
+  @Override
+  public void tellOfNodes(LongConsumer listener) {
+    ofTrees.forEach(scan -> scan.tellOfNodes(listener));
   }
 
   /** Tells each stripe what was read of it. The body has ended. */

@@ -12,6 +12,7 @@ import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.protocol.ObjectSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,16 @@ final class RecordedQuery implements TableReader.Scanner {
   private final DraftHost host;
   private final TableQuery query;
   private final TableReader reader;
+
+  /** A nested read sees neither the earlier edits nor the body's writes. */
+  private final boolean seesEdits;
+
+  /** What the body had written when the query began. */
+  private final LongPredicate isOwn;
+
   private final List<QueryScan> scans = new ArrayList<>();
   private final PageMasks membersRead = new PageMasks();
+  private final PageMasks ownMembers = new PageMasks();
   private ObjectSet candidates = ObjectSet.EMPTY;
   private boolean hasCandidates;
   private boolean hasEnded;
@@ -34,6 +43,8 @@ final class RecordedQuery implements TableReader.Scanner {
     this.host = host;
     this.query = query;
     this.reader = reader;
+    seesEdits = !reader.writes().isEmpty();
+    isOwn = seesEdits ? host.draft.writtenAsOfNow() : id -> false;
   }
 
   Entries.Scan run() {
@@ -44,10 +55,9 @@ final class RecordedQuery implements TableReader.Scanner {
         hasEnded = true;
       } else {
         last = (TableKey) entry.key();
-        digest +=
-            host.unsaved(entry.id()) == null && !host.draft.hasCreated(entry.id())
-                ? query.digest(entry)
-                : 0;
+        boolean isUncommitted =
+            isOwn.test(entry.id()) || (seesEdits && host.unsaved(entry.id()) != null);
+        digest += isUncommitted ? 0 : query.digest(entry);
       }
       return entry;
     };
@@ -63,6 +73,9 @@ final class RecordedQuery implements TableReader.Scanner {
       return reader.members().get(id);
     }
     membersRead.add(id);
+    if (isOwn.test(id) && !host.draft.hasCreated(id)) {
+      ownMembers.add(id);
+    }
     return host.draft.readCandidate(reader.members(), id);
   }
 
@@ -95,7 +108,15 @@ final class RecordedQuery implements TableReader.Scanner {
     if (!read.isEmpty() && (hasEnded || last != null)) {
       host.entries(new IndexId(read.getFirst().root(), IndexId.TABLE))
           .use
-          .noteResult(new QueryResult(query, hasEnded ? null : last, digest, read, candidates));
+          .noteResult(
+              new QueryResult(
+                  query,
+                  hasEnded ? null : last,
+                  digest,
+                  seesEdits,
+                  ownMembers.toSet(),
+                  read,
+                  candidates));
     }
   }
 }

@@ -52,7 +52,10 @@ final class UnchangedQueries {
       Entries.Scan present = query.run(TableReader.of(now));
       while (present.next() instanceof Entry entry
           && !(result.last() instanceof TableKey last && query.comesAfter(entry, last))) {
-        digest += unsaved.find(entry.id()) == null ? query.digest(entry) : 0;
+        boolean wasUncommitted =
+            result.ownMembers().contains(entry.id())
+                || (result.seesEdits() && unsaved.find(entry.id()) != null);
+        digest += wasUncommitted ? 0 : query.digest(entry);
       }
     } catch (NoSuchObjectException dropped) {
       return false;

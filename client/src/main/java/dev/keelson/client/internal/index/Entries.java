@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.index;
 
 import java.util.NavigableMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One index as one view sees it. Calls must not overlap. */
@@ -16,6 +17,9 @@ public interface Entries {
     default @Nullable Entry nextAtHand() {
       return null;
     }
+
+    /** Has it tell of each stored node before it reads that. Call it before {@link #next}. */
+    default void tellOfNodes(LongConsumer listener) {}
   }
 
   /** The id under a key, or {@link Entry#NONE}. */

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.index;
 
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class TreeScan implements Entries.Scan {
   private long changesSeen;
   private long prefetchedBranch;
   private int leavesRead;
+  private LongConsumer nodeListener = id -> {};
 
   TreeScan(Tree tree, KeyRange range, boolean ascending) {
     this.tree = tree;
@@ -59,6 +61,16 @@ public final class TreeScan implements Entries.Scan {
     return low < high && tree.changes() == 0 ? take() : null;
   }
 
+  @Override
+  public void tellOfNodes(LongConsumer listener) {
+    nodeListener = listener;
+  }
+
+  private Node load(long id) {
+    nodeListener.accept(id);
+    return tree.load(id);
+  }
+
   private Entry take() {
     int position = ascending ? low++ : --high;
     lastKey = leaf.key(position);
@@ -81,7 +93,7 @@ public final class TreeScan implements Entries.Scan {
   private void nextLeaf() {
     Cut fence = ascending ? rest.to() : rest.from();
     long id = tree.root();
-    Node node = tree.load(id);
+    Node node = load(id);
     while (!node.isLeaf()) {
       int first = node.childAbove(rest.from());
       int last = node.childBelow(rest.to());
@@ -93,7 +105,7 @@ public final class TreeScan implements Entries.Scan {
         fence = Cut.below(node.key(ascending ? first + 1 : last));
       }
       id = node.id(ascending ? first : last);
-      node = tree.load(id);
+      node = load(id);
     }
     leaf = node;
     leafId = id;

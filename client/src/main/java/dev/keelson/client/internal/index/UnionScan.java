@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Several scans of one range as one. A key that more than one has comes once. */
@@ -57,5 +58,10 @@ public final class UnionScan implements Entries.Scan {
       due.add(heads.remove().rest);
     }
     return first.entry;
+  }
+
+  @Override
+  public void tellOfNodes(LongConsumer listener) {
+    due.forEach(scan -> scan.tellOfNodes(listener));
   }
 }

@@ -120,7 +120,7 @@ public final class IndexBuilder {
         throw e;
       }
       job.write(tx -> advance(tx, table, index.in(State.BUILDING), State.SWEEPING));
-      index.trees().forEach(tree -> sweep(job, table, tree));
+      index.trees().forEach(tree -> sweep(job, table, index, tree));
       job.write(tx -> advance(tx, table, index.in(State.SWEEPING), State.READY));
     }
     Predicate<StoredIndex> isForerunner =
@@ -286,6 +286,7 @@ public final class IndexBuilder {
                     .getFirst());
     walk(
         job,
+        view -> stillWith(view, table, index),
         members,
         some ->
             builder.read(
@@ -304,9 +305,10 @@ public final class IndexBuilder {
     }
   }
 
-  private static void sweep(Job job, long table, IndexId tree) {
+  private static void sweep(Job job, long table, StoredIndex index, IndexId tree) {
     walk(
         job,
+        view -> stillWith(view, table, index),
         tree,
         some -> {
           List<Object> tombstones =
@@ -315,6 +317,7 @@ public final class IndexBuilder {
             job.write(
                 tx -> {
                   Upkeep.bypass(tx);
+                  stillWith(tx, table, index);
                   Tree now = new Tree(tx, tree);
                   NavigableMap<Object, Long> removals = new TreeMap<>();
                   tombstones.stream()
@@ -326,19 +329,22 @@ public final class IndexBuilder {
         });
   }
 
-  /** Tells of a tree's entries, some from each transaction. */
-  private static void walk(Job job, IndexId tree, Consumer<List<Entry>> told) {
-    List<Entry> some = firstEntries(job, tree, KeyRange.ALL);
+  /** Tells of a tree's entries, some from each transaction. Each begins with the guard. */
+  private static void walk(
+      Job job, Consumer<View> guard, IndexId tree, Consumer<List<Entry>> told) {
+    List<Entry> some = firstEntries(job, guard, tree, KeyRange.ALL);
     told.accept(some);
     while (some.size() == MEMBERS_A_READ) {
-      some = firstEntries(job, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
+      some = firstEntries(job, guard, tree, KeyRange.ALL.beyond(some.getLast().key(), true));
       told.accept(some);
     }
   }
 
-  private static List<Entry> firstEntries(Job job, IndexId tree, KeyRange range) {
+  private static List<Entry> firstEntries(
+      Job job, Consumer<View> guard, IndexId tree, KeyRange range) {
     return job.read(
         view -> {
+          guard.accept(view);
           Entries.Scan scan = new Tree(view, tree).scan(range, true);
           List<Entry> some = new ArrayList<>();
           while (some.size() < MEMBERS_A_READ && scan.next() instanceof Entry entry) {

@@ -2,6 +2,7 @@ package dev.keelson.client.internal.table;
 
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.CandidateNodes;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.index.Entries;
 import dev.keelson.client.internal.index.Entry;
@@ -115,9 +116,18 @@ public record TableReader(
     return new TableReader(view::get, view, Scanner.of(stored::entries), id -> false, List.of());
   }
 
-  /** See {@link Scanner#ofCandidates}. */
+  /** See {@link Scanner#ofCandidates}. The cache learns which nodes such a query reads. */
   TableReader ofCandidates() {
-    return with(members, trees.ofCandidates());
+    Scanner candidates = trees.ofCandidates();
+    return with(
+        members,
+        (stripes, uncommitted, range, ascending) -> {
+          Entries.Scan scan = candidates.scan(stripes, uncommitted, range, ascending);
+          if (internals instanceof CandidateNodes.Holder view) {
+            scan.tellOfNodes(view.candidateNodes()::add);
+          }
+          return scan;
+        });
   }
 
   public TableReader with(Values values, Scanner scanner) {

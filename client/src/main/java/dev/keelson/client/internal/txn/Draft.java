@@ -428,7 +428,7 @@ public final class Draft extends Tx {
   }
 
   ReadApart viewOf(Attempt nestedRead) {
-    return new ReadApart(nestedRead, host);
+    return new ReadApart(nestedRead, host, () -> viewLock.isHeld() && readsCandidate);
   }
 
   /** What the draft has read already is checked from an earlier number. */
@@ -442,7 +442,9 @@ public final class Draft extends Tx {
               .toSet()
               .forEach(
                   id -> {
-                    restOnNode(id);
+                    if (read.seen.contains(id)) {
+                      restOnNode(id);
+                    }
                     readByBody.add(id);
                     if (!reads.contains(id)) {
                       readApart.putIfAbsent(id, number);

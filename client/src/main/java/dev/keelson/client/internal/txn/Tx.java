@@ -29,6 +29,7 @@ import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
@@ -50,6 +51,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -688,6 +690,27 @@ public sealed class Tx extends Attempt
         viewLock.holder = outer;
       }
     };
+  }
+
+  /** Whether a write that the view sees, and that is not committed, has deleted the object. */
+  public static boolean hasUncommittedDeletion(View view, long id) {
+    if (!(view instanceof BaseView own) || !isObject(id)) {
+      return false;
+    }
+    long outer = own.viewLock.acquire();
+    try {
+      own.locate(id, Need.VALUE);
+      return !own.at.exists() && !own.at.isNumbered();
+    } finally {
+      own.viewLock.holder = outer;
+    }
+  }
+
+  /** Tells the members that it has written, without those that it first writes later. */
+  public final LongPredicate writtenAsOfNow() {
+    int writesSoFar = changing(() -> tableWrites == null ? 0 : tableWrites.count());
+    return id ->
+        changing(() -> tableWrites != null && tableWrites.valueAfter(id, writesSoFar) != null);
   }
 
   public final boolean hasWritten(long id) {

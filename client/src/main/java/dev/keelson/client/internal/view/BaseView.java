@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import dev.keelson.client.Decoder;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.CandidateNodes;
 import dev.keelson.client.internal.cache.Copy;
 import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.DecodedShare;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Every way to read, in terms of one: pointing the cursor at an object. Each public method of a
  * view holds {@link #viewLock}, which is taken before the client's lock.
  */
-public abstract class BaseView implements View, StoredVersions {
+public abstract class BaseView implements View, StoredVersions, CandidateNodes.Holder {
   /** How much of an object a caller looks at. */
   public enum Need {
     VALUE,
@@ -70,6 +71,11 @@ public abstract class BaseView implements View, StoredVersions {
     this.cache = below.cache;
     this.viewLock = below.viewLock;
     this.at = below.at;
+  }
+
+  @Override
+  public final CandidateNodes candidateNodes() {
+    return cache.picture.indexes.candidates;
   }
 
   /** Throws if the view has ended. */

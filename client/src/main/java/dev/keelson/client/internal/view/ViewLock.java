@@ -61,7 +61,7 @@ public final class ViewLock {
   }
 
   /** Whether the calling thread holds it. */
-  boolean isHeld() {
+  public boolean isHeld() {
     return holder == Thread.currentThread().threadId();
   }
 

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
  * read are no clash while it still has this result.
  *
  * @param last the last key that the body took, or null if it took the whole result
- * @param digest of what it took, without the members that earlier edits had written
+ * @param digest of what it took, without the members whose values were not the committed ones
+ * @param seesEdits whether earlier edits' writes were among those. A nested read sees none
+ * @param ownMembers the committed members that it met, and that its own body had written before
  * @param candidates the committed members that only such queries read
  */
 public record QueryResult(
     TableQuery query,
     @Nullable TableKey last,
     long digest,
+    boolean seesEdits,
+    ObjectSet ownMembers,
     List<Scan> scans,
     ObjectSet candidates) {
   /** A position in {@link IndexUse#scanned} of the tree with this root. */
@@ -31,6 +35,9 @@ public record QueryResult(
     query.write(out);
     TableQuery.writeKey(out, last);
     out.writeFixedLong(digest);
+    out.writeByte(seesEdits ? 1 : 0);
+    out.writeVarLong(ownMembers.toArray().length);
+    ownMembers.forEach(out::writeVarLong);
     out.writeVarLong(scans.size());
     for (Scan scan : scans) {
       out.writeVarLong(scan.root);
@@ -43,6 +50,9 @@ public record QueryResult(
     TableQuery query = TableQuery.read(in);
     TableKey last = TableQuery.readKey(in);
     long digest = in.readFixedLong();
+    boolean seesEdits = in.readByte() == 1;
+    ObjectSet own =
+        ObjectSet.of(LongStream.range(0, in.readVarLong()).map(i -> in.readVarLong()).toArray());
     List<Scan> scans = new ArrayList<>();
     for (long left = in.readVarLong(); left > 0; left--) {
       scans.add(new Scan(in.readVarLong(), in.readBelow(Integer.MAX_VALUE)));
@@ -51,6 +61,7 @@ public record QueryResult(
     while (in.remaining() > 0) {
       candidates.add(in.readVarLong());
     }
-    return new QueryResult(query, last, digest, scans, ObjectSet.of(candidates.build().toArray()));
+    return new QueryResult(
+        query, last, digest, seesEdits, own, scans, ObjectSet.of(candidates.build().toArray()));
   }
 }

@@ -1,0 +1,22 @@
+# A new candidate made a query unavailable offline
+
+**Found by** a model review of the fix for [queries that read their own defaults](a-query-missed-its-own-default.md). Release 0.5.0 answered, though it could miss members.
+
+**How it showed.** A laptop ran a query whose default or number type its index lacks. A colleague added a member. Offline, the query threw `UnavailableException`.
+
+**Cause.** Such a query reads members to decide. The offline picture followed the index's nodes, but not the members that their entries name.
+
+**Fix.** The scan tells the cache which nodes it read (`CandidateNodes`). When such a leaf changes, the picture needs the members of both its versions, as it needs new nodes. The nodes that a split makes inherit the mark, and the cache file keeps it.
+
+**Turned down on paper.**
+- Marking the tree. A node that 0.5.0 wrote does not name its root.
+- Fetching only the members that came or went. A box can move into the result within one leaf.
+- Following every table's leaves, which would cost all programs what few need.
+
+**Wrong guess.** The test had no cache file, and so no picture: it failed with the fix too. Only a cache file promises offline reads, so the test now has one, and fails that way without the fix.
+
+**What is left.** Members come only while they fit the free room, like new nodes. A leaf that changes between a view's start and the first such query of it is followed only from its next change. Neither gives a wrong answer.
+
+**Cost.** A client with a cache file that runs such a query fetches up to 64 members for each changed leaf that it read, however large, and keeps them current. `addIndex` with the query's declaration avoids that. Speed was not measured.
+
+**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`.
