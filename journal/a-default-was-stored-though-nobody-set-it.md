@@ -25,9 +25,23 @@ An independent model tester then broke the first commit in three ways, each of w
 | A reread gets factories' values by the number of the call | After a put they shifted to other elements, and the wrong one was removed | Each put numbers them anew |
 | A `uuid4` that is passed on stays absent too | The serial that `modify` returned was never read again, where 0.5.0 had stored it | Stored in the object's own fields, since it differs from the factory's next. Doing that at every depth made untouched elements store serials |
 
-**Still open.** Doubt stores: a rebuilt element, and a factory's value that is copied or exists only once, such as `True`. `new Point(x + 1, old.z())` and `new Point(x + 1, 0)` are the same call.
+**Later: rebuilt elements.** A rebuilt element that passes on its `UnknownFields` says which stored one it is, so that is no guess. A read gives each nested record that lacks a field an instance of its own, even an empty one.
+It counts last, for a written and a stored record that nothing else has paired, and only if one record alone passes it on. So a changed copy beside its source, or two copies, are new and store everything.
+Handing out a marked copy of each constant default was turned down on paper: it fails for flags, enums and small numbers, and breaks a `__post_init__` that tests its placeholder with `is`.
+
+**Still open, and why no rule can close it.** In each row, two programs give the library values that nothing tells apart. One wants the field absent, and the other has set it.
+
+| nobody set it | somebody did | why they are alike |
+|---|---|---|
+| `[Flange(8)]` in place of `[Flange(4)]` | `[Flange(8, "A")]`, a new element whose grade is the default | The constructor has filled the field in before the library sees it |
+| `new Point(x + 1, old.z())`, without `UnknownFields` | `new Point(x + 1, 0)` | They are the same call |
+| `replace(old, n=2)`, where a factory gave `True` | `replace(old, n=2, mark=True)` | There is only one `True`. The next reader's factory may give `False` |
+| A copy of what a factory gave | The program's own equal value | Neither is the instance that was handed out |
+
+Leaving the field out loses the second program's value for every reader with another default, and the table above shows that this happened. Storing it loses nothing that anybody set.
 A refusal would stop a program that adds a field and then moves its points, which 0.5.0's manual allows.
 
 **Cost.** A read notes each nested record that lacks a field: about 190 bytes in Java, counted in the cache's budget. A write of such an object compares more records. Neither was timed. No format changed.
+In Java, such a record's empty `UnknownFields` equals `NONE`, but is no longer that instance.
 
 **Tests.** `test_unstored_fields.py`, `AbsentFieldsTest` and `typed-rules.txt`.

@@ -18,7 +18,10 @@ FROM_FACTORIES: IdentityTable[Hashable] = IdentityTable()
 """The values that reads took from factories, each with its object's id and its description."""
 
 WITH_DEFAULTS: IdentityTable[tuple[int, int]] = IdentityTable()
-"""The nested records that lacked a field, each with its `Reading.origin` and its number there."""
+"""The nested records that lacked a field, each with its `Reading.origin` and its number there.
+
+The `UnknownFields` of such a record has the same note.
+"""
 
 
 class Reading:
@@ -60,10 +63,11 @@ class Reading:
             FROM_FACTORIES.add(value, (self._id, describe(value)))
         return value
 
-    def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
-        """Is told of each dataclass instance, and of the fields that it was made from."""
+    def note_record(self, record: object, rest: object, stored: Json, *, lacks_field: bool) -> None:
+        """Is told of each dataclass instance, any `UnknownFields` of it, and its stored fields."""
         if lacks_field and self._id is not None and stored is not self._whole:
-            WITH_DEFAULTS.add(record, (self.origin, len(self._lacking)))
+            for each in (record,) if rest is None else (record, rest):
+                WITH_DEFAULTS.add(each, (self.origin, len(self._lacking)))
             self._lacking.append(stored)
 
 

@@ -29,8 +29,9 @@ class Fields(dict[str, Json]):
     def __init__(self, codec: "RecordCodec", record: object) -> None:
         self.codec = codec
         self.record = record
+        self.rest: UnknownFields | None = None
         self.unknown: dict[str, Json] = {}
-        """Those that its `UnknownFields` gave."""
+        """The fields that `rest` gave."""
         self.content: Hashable = None
         """Remembers its `content`, which each level above it asks for."""
 
@@ -125,7 +126,9 @@ class RecordCodec(Codec):
             if not hasattr(record, "__dict__"):
                 raise WrongTypeError(f"{losses[-1]}, and a class with slots must read all")
             vars(record)[_LOSS] = losses[-1]
-        reading.note_record(record, stored, lacks_field=lacks_field)
+        reading.note_record(
+            record, values.get(self._carrier or ""), stored, lacks_field=lacks_field
+        )
         return record
 
     def is_default(self, key: str, encoded: Json) -> bool:
@@ -199,7 +202,7 @@ class RecordCodec(Codec):
                 raise unwritable(f"UnknownFields in {self.name}.{self._carrier}", unknown)
             if unknown._stored and unknown._owner is not self.cls:
                 raise WrongTypeError(f"This {self.name} holds another class's unknown fields")
-            fields.unknown = unknown._stored
+            fields.rest, fields.unknown = unknown, unknown._stored
             fields.update(fields.unknown)
         return fields
 

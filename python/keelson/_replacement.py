@@ -38,8 +38,8 @@ class Original(Reading):
         self._seen = objects.encode_object(value)[1]
         self._trace_copies()
 
-    def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
-        super().note_record(record, stored, lacks_field=lacks_field)
+    def note_record(self, record: object, rest: object, stored: Json, *, lacks_field: bool) -> None:
+        super().note_record(record, rest, stored, lacks_field=lacks_field)
         self._sources[id(record)] = record, stored  # Holding the record keeps its id taken.
 
     def fit(self, successor: dict[str, Json]) -> None:
@@ -89,14 +89,18 @@ class Original(Reading):
     def _certain_pairs(self, successor: Fields) -> list[tuple[Fields, Fields]]:
         """Written and stored records. An instance that is passed on overrules places and values."""
         by_source = {id(self._source(old)): old for old in _records(self._seen)}
-        known = [
-            (new, by_source[id(self._read_from(new))])
-            for new in _records(successor)
-            if new is not successor and id(self._read_from(new)) in by_source
-        ]
-        taken = {id(each) for pair in known for each in pair}
-        others = _counterparts(successor, self._seen)
-        return known + [pair for pair in others if taken.isdisjoint(map(id, pair))]
+        nested = [new for new in _records(successor) if new is not successor]
+
+        def known_by(instance: Callable[[Fields], object]) -> list[tuple[Fields, Fields]]:
+            found = ((new, by_source.get(id(self._read_from(instance(new))))) for new in nested)
+            return [(new, old) for new, old in found if old is not None]
+
+        pairs = known_by(lambda new: new.record)
+        pairs += _beside(pairs, _counterparts(successor, self._seen))
+        # A record that is left stands for the one whose UnknownFields only it passes on.
+        heirs = _beside(pairs, known_by(lambda new: new.rest))
+        claims = Counter(id(old) for _, old in heirs)
+        return pairs + [(new, old) for new, old in heirs if claims[id(old)] == 1]
 
     def _distinct_sources(self, records: list[Fields]) -> list[Json]:
         """Their stored fields, but only once for those that have the same blanks."""
@@ -106,9 +110,9 @@ class Original(Reading):
         }
         return list(by_blanks.values())
 
-    def _read_from(self, record: Fields) -> Json:
-        """Its stored fields, if this very instance was read from this stored value."""
-        note = WITH_DEFAULTS.find(record.record)
+    def _read_from(self, instance: object) -> Json:
+        """Its record's stored fields, if this very instance was read from this stored value."""
+        note = WITH_DEFAULTS.find(instance)
         return self._lacking[note[1]] if note and note[0] == self.origin else None
 
     def _keep_blanks(self, record: Fields, sources: list[Json], *, is_object: bool) -> None:
@@ -135,7 +139,7 @@ class Original(Reading):
             return False
         note = FROM_FACTORIES.find(codec.value_in(record.record, key))
         return note == (self._id, (codec, key, content(record[key]))) or (
-            self._read_from(record) is not None and is_immutable(record.record)
+            self._read_from(record.record) is not None and is_immutable(record.record)
         )
 
     def _source(self, seen: Fields) -> Json:
@@ -179,6 +183,14 @@ def left_unstored(written: Json) -> Made:
             calls[factory] += 1
             made[factory, calls[factory]] = distinct_copy(value.codec.value_in(value.record, key))
     return made
+
+
+def _beside(
+    pairs: list[tuple[Fields, Fields]], others: Iterable[tuple[Fields, Fields]]
+) -> list[tuple[Fields, Fields]]:
+    """Those of the other pairs that share no record with these."""
+    taken = {id(each) for pair in pairs for each in pair}
+    return [pair for pair in others if taken.isdisjoint(map(id, pair))]
 
 
 def _counterparts(

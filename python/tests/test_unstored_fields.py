@@ -8,7 +8,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from uuid import UUID, uuid4
 
-from keelson import Document, Ref, StoredSet
+from keelson import Document, Ref, StoredSet, UnknownFields
 from keelson._identity import IdentityTable
 
 from .cluster import connection
@@ -40,6 +40,13 @@ class Flange:
 class SlottedFlange:
     bolts: int
     grade: str = "A"
+
+
+@dataclass(frozen=True)
+class FlangeWithRest:
+    bolts: int
+    grade: str = "A"
+    rest: UnknownFields = field(default_factory=UnknownFields)
 
 
 class UnstoredFieldsTest(unittest.TestCase):
@@ -158,6 +165,39 @@ class UnstoredFieldsTest(unittest.TestCase):
         self.assert_doubles_the_bolts(
             lambda old: replace(old, parts=[replace(p, bolts=p.bolts * 2) for p in old.parts])
         )
+
+    def test_so_does_a_rebuilt_one_that_passes_on_its_unknown_fields(self):
+        def rebuilt(old):
+            parts = [replace(part, bolts=part.bolts + 5) for part in old.parts]
+            return replace(old, parts=parts[1::-1], named={"a": parts[2]})
+
+        stored = self.stored_after(self.mixed(FlangeWithRest), rebuilt)
+        self.assertEqual(stored["parts"], ({"bolts": 9}, {"bolts": 9, "grade": "A"}))
+        self.assertEqual(stored["named"], {"a": {"bolts": 11}})
+
+    def test_also_in_a_set(self):
+        ref = self.store([("parts", set[FlangeWithRest])], parts=StoredSet([{"bolts": 4}]))
+        stored = self.stored_after(
+            ref, lambda old: replace(old, parts={replace(p, bolts=8) for p in old.parts})
+        )
+        self.assertEqual(stored["parts"], ({"bolts": 8},))
+
+    def test_a_changed_copy_is_new_beside_its_source_or_another_copy(self):
+        def copied(old):
+            _, kept, split = old.parts
+            copies = [replace(kept, bolts=7), replace(split, bolts=8), replace(split, bolts=9)]
+            return replace(old, parts=[kept, *copies])
+
+        parts = self.stored_after(self.mixed(FlangeWithRest), copied)["parts"]
+        self.assertEqual(parts, ({"bolts": 4}, *({"bolts": n, "grade": "A"} for n in (7, 8, 9))))
+
+    def test_a_copy_that_replaces_a_stored_field_has_it(self):
+        declared = [("inlet", FlangeWithRest), ("parts", list[FlangeWithRest])]
+        ref = self.store(declared, inlet={"bolts": 4, "grade": "B"}, parts=[{"bolts": 6}])
+        stored = self.stored_after(
+            ref, lambda old: replace(old, inlet=replace(old.parts[0], bolts=7), parts=[])
+        )
+        self.assertEqual(stored["inlet"], {"bolts": 7, "grade": "A"})
 
     def assert_doubles_the_bolts(self, change):
         parts = self.stored_after(self.mixed(Flange), change)["parts"]

@@ -133,6 +133,42 @@ class AbsentFieldsTest extends SharedObjects {
         .isEqualTo("{'marks':[{'x':0.1},{'x':9.0,'z':0},{'x':0.1,'z':0}],'named':{'a':{'x':0.3}}}");
   }
 
+  record Hole(float x, @MayBeAbsent int z, UnknownFields rest) {
+    Hole at(float other) {
+      return new Hole(other, z, rest);
+    }
+  }
+
+  record Web(List<Hole> holes, Map<String, Hole> named) {}
+
+  @Test
+  void soDoesARebuiltOneThatPassesOnItsUnknownFields() {
+    Ref<Web> web =
+        imported(Web.class, "{'holes':[{'x':0.1},{'x':1,'z':0},{'x':2},{'x':3}],'named':{}}");
+    assertThat(read(web).holes().getFirst().rest()).isEqualTo(UnknownFields.NONE);
+    modify(
+        web,
+        w ->
+            new Web(
+                List.of(w.holes().get(0), w.holes().get(2).at(7), w.holes().get(1).at(8)),
+                Map.of("a", w.holes().get(3).at(9))));
+    assertThat(json(web))
+        .isEqualTo("{'holes':[{'x':0.1},{'x':7.0},{'x':8.0,'z':0}],'named':{'a':{'x':9.0}}}");
+  }
+
+  @Test
+  void aChangedCopyIsNewBesideItsSourceOrAnotherCopyOrOverAStoredField() {
+    Ref<Web> web =
+        imported(Web.class, "{'holes':[{'x':0.5},{'x':2},{'x':3}],'named':{'a':{'x':4,'z':1}}}");
+    List<Hole> old = read(web).holes();
+    var holes = List.of(old.get(0), old.get(0).at(6), old.get(1).at(7), old.get(1).at(8));
+    db.write(tx -> tx.put(web, new Web(holes, Map.of("a", old.get(2).at(9)))));
+    assertThat(json(web))
+        .isEqualTo(
+            "{'holes':[{'x':0.5},{'x':6.0,'z':0},{'x':7.0,'z':0},{'x':8.0,'z':0}],"
+                + "'named':{'a':{'x':9.0,'z':0}}}");
+  }
+
   @Test
   void equalRecordsThatChangePlacesKeepTheirOwnFields() {
     Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':0.5,'z':0},{'x':0.5}],'named':{}}");

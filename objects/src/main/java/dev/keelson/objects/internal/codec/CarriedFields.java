@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The stored fields that a record does not declare, as its {@code UnknownFields} holds them. */
 public final class CarriedFields {
   public static final CarriedFields NONE =
-      new CarriedFields(Declared.of(Record.class), new byte[] {(byte) Cbor.MAP});
+      new CarriedFields(Declared.of(Record.class), new byte[] {(byte) Cbor.MAP}, null);
 
   /** Converts to and from the type of the component that holds them. */
   public interface Component {
@@ -30,7 +30,14 @@ public final class CarriedFields {
   /** One map, in the newest format. */
   private final byte[] map;
 
-  private CarriedFields(Declared owner, byte[] map) {
+  /** Where they were read, if their record is nested and lacks a field. */
+  final @Nullable Source source;
+
+  /** The {@linkplain Gaps#originOf fingerprint} of an object, and a record's offset in it. */
+  record Source(long origin, int at) {}
+
+  private CarriedFields(Declared owner, byte[] map, @Nullable Source source) {
+    this.source = source;
     this.owner = owner;
     this.map = map;
   }
@@ -53,7 +60,16 @@ public final class CarriedFields {
     }
     return unknown.isEmpty()
         ? NONE
-        : new CarriedFields(record.declared(), CborOutput.bytesOf(unknown));
+        : new CarriedFields(record.declared(), CborOutput.bytesOf(unknown), null);
+  }
+
+  CarriedFields readAt(Source place) {
+    return new CarriedFields(owner, map, place);
+  }
+
+  /** Whether there are none, and they tell nothing of their record either. */
+  public boolean isBlank() {
+    return isEmpty() && source == null;
   }
 
   /** Whether there are none. */

@@ -16,8 +16,9 @@ import java.util.function.Consumer;
  * lacks which the written one may be. The Python package has the same rule.
  *
  * <p>An instance that was read from the stored value is known. Otherwise a field, a map's key or an
- * unchanged element says which record is replaced. A changed record may also be an equal one that
- * left another place. Any other record may be new, and stores every field.
+ * unchanged element says which record is replaced, or else the {@code UnknownFields} that only one
+ * record passes on. A changed record may also be an equal one that left another place. Any other
+ * record may be new, and stores every field.
  */
 final class NestedAbsences {
   /** A record or a collection in some bytes. */
@@ -59,30 +60,46 @@ final class NestedAbsences {
    * The fields that may stay absent, by the offsets of their records in the write.
    *
    * @param readFrom by the same offsets, where in the stored value an instance was read
+   * @param restFrom likewise, where a record's {@code UnknownFields} were read
    */
   static Map<Integer, List<Absence>> find(
-      Item written, Item stored, Map<Integer, Integer> readFrom) {
-    return new NestedAbsences().compare(written, stored, readFrom);
+      Item written, Item stored, Map<Integer, Integer> readFrom, Map<Integer, Integer> restFrom) {
+    return new NestedAbsences().compare(written, stored, readFrom, restFrom);
   }
 
   private Map<Integer, List<Absence>> compare(
-      Item written, Item stored, Map<Integer, Integer> readFrom) {
+      Item written, Item stored, Map<Integer, Integer> readFrom, Map<Integer, Integer> restFrom) {
     fitParts(written, stored);
     Set<Item> before = new HashSet<>();
     forEachRecord(stored, before::add);
 
     // An instance that is passed on overrules places and values.
     Map<Item, Item> known = new HashMap<>();
+    Map<Item, List<Item>> heirs = new HashMap<>();
     forEachRecord(
         written,
         record -> {
           Item source = new Item(record.binding, stored.bytes, readFrom.getOrDefault(record.at, 0));
           if (before.contains(source)) {
             known.put(record, source);
+          } else if (restFrom.get(record.at) instanceof Integer at) {
+            heirs
+                .computeIfAbsent(
+                    new Item(record.binding, stored.bytes, at), old -> new ArrayList<>(1))
+                .add(record);
           }
         });
     counterparts.values().removeAll(new HashSet<>(known.values()));
     counterparts.putAll(known);
+    heirs.keySet().retainAll(before);
+    counterparts.values().forEach(heirs::remove);
+    heirs.forEach(
+        (old, records) -> {
+          records.removeIf(counterparts::containsKey);
+          if (records.size() == 1) {
+            counterparts.put(records.getFirst(), old);
+          }
+        });
 
     Set<Item> unchanged = unchanged();
     Map<Object, List<Absence>> ofMoved = new HashMap<>();

@@ -247,6 +247,9 @@ public final class RecordBinding implements Binding {
       }
     }
     in.lastUnknownFields = unknown;
+    if (in.lacksField && !in.isInObjectItself() && in.reachesProgram()) {
+      unknown = unknown.readAt(new CarriedFields.Source(in.origin(), in.recordStart));
+    }
     return Objects.requireNonNull(carrier).component.wrap(unknown);
   }
 
@@ -290,6 +293,9 @@ public final class RecordBinding implements Binding {
     int start = out.size();
     int firstSet = out.sets.size();
     CarriedFields rest = unknownFieldsOf(value);
+    if (rest.source != null) {
+      out.heirs.add(new Encoding.Heir(start, rest.source));
+    }
     JsonNode unknown = rest.isEmpty() ? null : rest.fieldsFor(this);
     out.open(Cbor.MAP, fields.size() + (unknown == null ? 0 : unknown.size()) + (named ? 1 : 0));
     if (named) {

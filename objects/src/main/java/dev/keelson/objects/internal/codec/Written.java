@@ -139,12 +139,19 @@ public final class Written {
     byte[] spelled = spellings.applyTo(next);
     Map<Integer, Integer> readFrom = new HashMap<>();
     passedOn.forEach((start, source) -> readFrom.put(spellings.shifted(start), source));
+    Map<Integer, Integer> restFrom = new HashMap<>();
+    for (Encoding.Heir heir : notes.heirs) {
+      if (heir.source().origin() == origin) {
+        restFrom.put(spellings.shifted(heir.start()), heir.source().at());
+      }
+    }
     Map<Integer, List<Absence>> byRecord =
         stored != null && stored.hasNestedAbsences
             ? NestedAbsences.find(
                 new NestedAbsences.Item(record, spelled, objectStart()),
                 new NestedAbsences.Item(record, stored.bytes, stored.objectStart),
-                readFrom)
+                readFrom,
+                restFrom)
             : new HashMap<>();
     if (!absences.isEmpty()) {
       byRecord.put(objectStart(), absences);
