@@ -59,7 +59,7 @@ class Reading:
             value = distinct_copy(self._made[call])
         except TypeError:
             return factory()
-        if value is not self._made[call]:
+        if value is not distinct_copy(value):  # Otherwise the program may hold it too.
             FROM_FACTORIES.add(value, (self._id, describe(value)))
         return value
 

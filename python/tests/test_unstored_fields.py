@@ -127,6 +127,13 @@ class UnstoredFieldsTest(unittest.TestCase):
                 stored = self.stored_after(ref, lambda old, make=factory: replace(old, mark=make()))
                 self.assertIn("mark", stored)
 
+    def test_so_is_one_that_the_interpreter_shares_although_the_factory_made_its_own(self):
+        for factory, own in ("a".upper, "A"), (b"a".upper, b"A"):
+            with self.subTest(own):
+                ref = self.lacking(type(own), factory)
+                stored = self.stored_after(ref, lambda old, own=own: replace(old, mark=own))
+                self.assertEqual(stored.get("mark"), own)
+
     def test_a_factorys_value_is_stored_once_it_is_changed_in_place(self):
         ref = self.lacking(list[str], lambda: ["ann"])
         stored = self.stored_after(ref, lambda old: old.mark.append("bob") or old)

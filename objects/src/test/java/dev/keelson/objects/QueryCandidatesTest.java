@@ -7,8 +7,13 @@ import dev.keelson.client.ConflictException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.testkit.TestDatabase;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -179,7 +184,7 @@ class QueryCandidatesTest {
       assertThat(laptop.<Long>read(view -> count(view, Query.DEFAULT))).isZero();
       db.write(tx -> pipes.add(tx, tx.createApart(OUTSIDE)));
       assertThat(laptop.<Long>read(view -> pipes.all(view).count())).isEqualTo(2);
-      assertThat(count(laptop.offline(), Query.DEFAULT)).isZero();
+      assertThat(countOffline(laptop, Query.DEFAULT)).isZero();
     }
   }
 
@@ -191,7 +196,7 @@ class QueryCandidatesTest {
       for (int round = 1; round <= 3; round++) {
         addApart(150);
         laptop.write(tx -> tx.create(new Count(0))); // Its offline view is then at least this new.
-        assertThat(count(laptop.offline(), query)).isEqualTo(150L * round);
+        assertThat(countOffline(laptop, query)).isEqualTo(150L * round);
       }
     }
   }
@@ -206,7 +211,7 @@ class QueryCandidatesTest {
       storeCount(session, query);
       moveInside(member);
       laptop.write(tx -> tx.create(new Count(0)));
-      assertThat(count(laptop.offline(), query)).isOne();
+      assertThat(countOffline(laptop, query)).isOne();
     }
   }
 
@@ -220,7 +225,32 @@ class QueryCandidatesTest {
     addApart(100);
     try (Keelson laptop = withCacheFile()) {
       laptop.write(tx -> tx.create(new Count(0)));
-      assertThat(count(laptop.offline(), query)).isEqualTo(200);
+      assertThat(countOffline(laptop, query)).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoRandomChangesThatGrowAndShrinkItsTrees(Query query) {
+    Random random = new Random(1);
+    List<Ref<Pipe>> members = new ArrayList<>(addApart(100));
+    try (Keelson laptop = withCacheFile()) {
+      assertThat(laptop.<Long>read(view -> count(view, query))).isEqualTo(100);
+      for (int round = 0; round < 8; round++) {
+        members.addAll(addApart(random.nextInt(round < 4 ? 200 : 5)));
+        Collections.shuffle(members, random);
+        List<Ref<Pipe>> deleted = members.subList(0, members.size() * round / 10);
+        db.write(tx -> deleted.forEach(tx::forceDelete));
+        deleted.clear();
+        List<Pipe> values = List.of(OUTSIDE, rated(1), rated(250_000));
+        for (Ref<Pipe> member : members.subList(0, Math.min(10, members.size()))) {
+          Pipe value = values.get(random.nextInt(values.size()));
+          db.write(tx -> tx.forcePut(member, value));
+        }
+        laptop.write(tx -> tx.create(new Count(0)));
+        assertThat(countOffline(laptop, query))
+            .isEqualTo(db.<Long>read(view -> count(view, query)));
+      }
     }
   }
 
@@ -327,6 +357,21 @@ class QueryCandidatesTest {
           });
       add(OUTSIDE);
       assertThat(session.save()).isPositive();
+    }
+  }
+
+  /** A transaction waits only briefly for the cache to fetch what the view needs. */
+  private long countOffline(Keelson laptop, Query query) {
+    long giveUp = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (true) {
+      try {
+        return count(laptop.offline(), query);
+      } catch (UnavailableException e) {
+        if (System.nanoTime() - giveUp > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      }
     }
   }
 
