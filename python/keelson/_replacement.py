@@ -20,19 +20,26 @@ _Groups = dict[Hashable, tuple[list[Json], list[Json]]]
 """New and old values that have something in common."""
 
 
+class _Ignored(list[str]):
+    def append(self, loss: str) -> None: ...
+
+
 class Original(Reading):
     """A stored object, and what the program's class makes of it."""
 
-    def __init__(self, ref: Ref[Any], stored: Json, made: Made) -> None:
+    def __init__(self, ref: Ref[Any], stored: Json, made: Made, *, in_part: bool = False) -> None:
+        """Refuses an object that the class does not read whole, unless `in_part` allows that."""
         super().__init__(ref, stored["value"], made)
+        if in_part:
+            self.losses = _Ignored()
         objects = objects_of(ref.target)
         self._sources: dict[int, tuple[object, Json]] = {}
         value = objects.read_object(stored["type"], self._whole, self)
         self._seen = objects.encode_object(value)[1]
         self._trace_copies()
 
-    def note_record(self, record: object, stored: Json, *, lacks_field: bool) -> None:
-        super().note_record(record, stored, lacks_field=lacks_field)
+    def note_record(self, record: object, rest: object, stored: Json, *, lacks_field: bool) -> None:
+        super().note_record(record, rest, stored, lacks_field=lacks_field)
         self._sources[id(record)] = record, stored  # Holding the record keeps its id taken.
 
     def fit(self, successor: dict[str, Json]) -> None:
@@ -58,6 +65,17 @@ class Original(Reading):
                     record[key] = source[key]
         return self._seen
 
+    def as_constructed(self) -> Json:
+        """The same, but with the absent fields that a constructor supplies. It is only compared."""
+        for record in list(_records(self._seen)):
+            codec, source = record.codec, self._source(record)
+            for key in codec.keys:
+                if key not in source and (
+                    codec.default_may_vary(key) or codec.is_default(key, record[key])
+                ):
+                    del record[key]
+        return self._seen
+
     def _with_sources(self, successor: Fields) -> Iterator[tuple[Fields, list[Json]]]:
         """Each written record that may be a stored one, with the fields of all that it may be."""
         pairs = self._certain_pairs(successor)
@@ -71,14 +89,18 @@ class Original(Reading):
     def _certain_pairs(self, successor: Fields) -> list[tuple[Fields, Fields]]:
         """Written and stored records. An instance that is passed on overrules places and values."""
         by_source = {id(self._source(old)): old for old in _records(self._seen)}
-        known = [
-            (new, by_source[id(self._read_from(new))])
-            for new in _records(successor)
-            if new is not successor and id(self._read_from(new)) in by_source
-        ]
-        taken = {id(each) for pair in known for each in pair}
-        others = _counterparts(successor, self._seen)
-        return known + [pair for pair in others if taken.isdisjoint(map(id, pair))]
+        nested = [new for new in _records(successor) if new is not successor]
+
+        def known_by(instance: Callable[[Fields], object]) -> list[tuple[Fields, Fields]]:
+            found = ((new, by_source.get(id(self._read_from(instance(new))))) for new in nested)
+            return [(new, old) for new, old in found if old is not None]
+
+        pairs = known_by(lambda new: new.record)
+        pairs += _beside(pairs, _counterparts(successor, self._seen))
+        # A record that is left stands for the one whose UnknownFields only it passes on.
+        heirs = _beside(pairs, known_by(lambda new: new.rest))
+        claims = Counter(id(old) for _, old in heirs)
+        return pairs + [(new, old) for new, old in heirs if claims[id(old)] == 1]
 
     def _distinct_sources(self, records: list[Fields]) -> list[Json]:
         """Their stored fields, but only once for those that have the same blanks."""
@@ -88,9 +110,9 @@ class Original(Reading):
         }
         return list(by_blanks.values())
 
-    def _read_from(self, record: Fields) -> Json:
-        """Its stored fields, if this very instance was read from this stored value."""
-        note = WITH_DEFAULTS.find(record.record)
+    def _read_from(self, instance: object) -> Json:
+        """Its record's stored fields, if this very instance was read from this stored value."""
+        note = WITH_DEFAULTS.find(instance)
         return self._lacking[note[1]] if note and note[0] == self.origin else None
 
     def _keep_blanks(self, record: Fields, sources: list[Json], *, is_object: bool) -> None:
@@ -117,7 +139,7 @@ class Original(Reading):
             return False
         note = FROM_FACTORIES.find(codec.value_in(record.record, key))
         return note == (self._id, (codec, key, content(record[key]))) or (
-            self._read_from(record) is not None and is_immutable(record.record)
+            self._read_from(record.record) is not None and is_immutable(record.record)
         )
 
     def _source(self, seen: Fields) -> Json:
@@ -161,6 +183,14 @@ def left_unstored(written: Json) -> Made:
             calls[factory] += 1
             made[factory, calls[factory]] = distinct_copy(value.codec.value_in(value.record, key))
     return made
+
+
+def _beside(
+    pairs: list[tuple[Fields, Fields]], others: Iterable[tuple[Fields, Fields]]
+) -> list[tuple[Fields, Fields]]:
+    """Those of the other pairs that share no record with these."""
+    taken = {id(each) for pair in pairs for each in pair}
+    return [pair for pair in others if taken.isdisjoint(map(id, pair))]
 
 
 def _counterparts(
@@ -213,96 +243,94 @@ def _keep_pairs(new: list[Json], old: list[Json]) -> None:
 
 
 class _Placed(NamedTuple):
-    """A record, and the field of another that holds it, with its keys in any maps."""
+    """A record, with the fields, map keys and list indexes that lead to it.
 
-    place: Hashable
+    In a set or a map's key, nothing says which record a changed one replaces, so its place equals
+    no other.
+    """
+
+    place: tuple[Hashable, ...]
     record: Fields
-    route: Hashable
-    """All the fields and keys that lead to it from the object."""
-
-    def along_route(self) -> "_Placed":
-        return self._replace(place=self.route)
-
-    def content(self) -> Hashable:
-        return content(self.record)
-
-    def unknown(self) -> Hashable:
-        return content(self.record.unknown)
 
     def identity(self) -> Hashable:
         """A record is known by its unknown fields, or if it has none, by all its content."""
         return content(self.record.unknown or self.record)
 
-    def content_in_place(self) -> Hashable:
-        return self.place, self.content()
-
     def unknown_in_place(self) -> Hashable:
-        return self.place, self.unknown()
+        return self.place, content(self.record.unknown)
+
+
+_Identity = Callable[[_Placed], Hashable]
 
 
 def _check_unknown_fields(new: Json, old: Json) -> None:
-    """Refuses if a record goes with its unknown fields, and one of its class comes without them."""
+    """Refuses if a new or changed record lacks unknown fields, and may be a stored one, rebuilt.
+
+    It is not if each stored one with those fields is still there: unchanged in any place, or with
+    its unknown fields in its own.
+    """
     for after, before in _grouped(_by_class(new), _by_class(old)).values():
         keys = {key for each in before for key in each.record.unknown}
         if any(keys - each.record.unknown.keys() for each in after):
-            appeared = _appeared(before, after)
-            _check_none_omits(appeared, _unmatched(before, after, _Placed.unknown))
-            _check_places(before, after, appeared)
-            routed = ([each.along_route() for each in some] for some in (before, after, appeared))
-            _check_places(*routed)
+            own_content = _own_content([*before, *after])
+            if appeared := _appeared(before, after, own_content):
+                _check_none_omits(appeared, _gone(before, after, own_content))
 
 
-def _check_places(before: list[_Placed], after: list[_Placed], appeared: list[_Placed]) -> None:
-    left = _left_their_places(before, after)
-    for there, gone in _grouped(_by_place(appeared), _by_place(left)).values():
-        _check_none_omits(there, gone)
+def _own_content(records: list[_Placed]) -> _Identity:
+    """Leaves out the fields that hold records of the same class, which answer for themselves."""
+    codec = records[0].record.codec
+    steps = {step for each in records for step in each.place}
+    own = {key for each in records for key in each.record if (codec, key) not in steps}
+    return lambda each: content({key: part for key, part in each.record.items() if key in own})
 
 
-def _appeared(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
+def _appeared(before: list[_Placed], after: list[_Placed], own_content: _Identity) -> list[_Placed]:
     """The new records that stand for no old one. An ancestor stays itself when it loses a child."""
-    skipped = {key for each in before for key in _keys_to_unknown(each.record)}
     changed = _unmatched(before, after, _Placed.identity)
-    return _unmatched(
-        _unmatched(after, before, _Placed.identity),
-        [each for each in changed if _keys_to_unknown(each.record)],
-        lambda each: content(
-            {key: part for key, part in each.record.items() if key not in skipped}
-        ),
-    )
+    ancestors = [each for each in changed if _is_ancestor_of_unknown(each.record)]
+    return _unmatched(_unmatched(after, before, _Placed.identity), ancestors, own_content)
 
 
-def _keys_to_unknown(record: Fields) -> list[str]:
-    return [
-        key
-        for key in record.codec.keys
-        if any(each.unknown and each.codec is record.codec for each in _records(record[key]))
-    ]
+def _is_ancestor_of_unknown(record: Fields) -> bool:
+    inner = (each for each in _records(record) if each is not record)
+    return any(each.unknown and each.codec is record.codec for each in inner)
 
 
-def _left_their_places(before: list[_Placed], after: list[_Placed]) -> list[_Placed]:
-    """The old records that are not there unchanged, and whose place has no changed one instead."""
-    left = _unmatched(before, after, _Placed.content_in_place)
-    came = _unmatched(after, before, _Placed.content_in_place)
-    old = {each.content() for each in before}
-    changed = [each for each in came if each.content() not in old]
-    return _unmatched(_unmatched(left, came, _Placed.content), changed, _Placed.unknown_in_place)
+def _gone(before: list[_Placed], after: list[_Placed], own_content: _Identity) -> list[_Placed]:
+    """The old records with unknown fields that no new one stands for.
+
+    A changed record may happen to equal its old neighbour, and a moved one to take its neighbour's
+    place, so both ways of pairing are tried.
+    """
+
+    def content_in_place(each: _Placed) -> Hashable:
+        return each.place, own_content(each)
+
+    def unpaired(*identities: _Identity) -> list[_Placed]:
+        old, new = ([each for each in some if each.record.unknown] for some in (before, after))
+        for identity in identities:
+            old, new = _unmatched(old, new, identity), _unmatched(new, old, identity)
+        return old
+
+    if not unpaired(_Placed.unknown_in_place, own_content):
+        return []
+    return unpaired(content_in_place, own_content, _Placed.unknown_in_place)
 
 
 def _check_none_omits(appeared: list[_Placed], gone: list[_Placed]) -> None:
     keys = {key for each in gone for key in each.record.unknown}
-    for _, record, _ in appeared:
+    for _, record in appeared:
         if omitted := sorted(map(unescape, keys - record.unknown.keys())):
             raise WrongTypeError(
                 f"a stored {record.codec.name} has the fields {', '.join(omitted):.200},"
-                " which this value would omit. Pass on its UnknownFields, as `replace`"
-                " does. To exchange it for another, remove it in one put and add in the"
-                " next. To discard them, force the write"
+                " which this value may omit. Pass on its UnknownFields, as `replace` does. If you"
+                " do, or if you remove it, add or change the records that lack them in a put of"
+                " their own. To discard them, force the write"
             )
 
 
-def _unmatched(
-    records: list[_Placed], others: list[_Placed], identity: Callable[[_Placed], Hashable]
-) -> list[_Placed]:
+def _unmatched(records: list[_Placed], others: list[_Placed], identity: _Identity) -> list[_Placed]:
     left = Counter(map(identity, others))
     unmatched = []
     for record in records:
@@ -347,17 +375,15 @@ def _records(value: Json) -> Iterator[Fields]:
 
 
 def _by_class(value: Json) -> Iterator[tuple[Hashable, _Placed]]:
-    pending: list[tuple[Hashable, tuple[Hashable, ...], Json]] = [(None, (), value)]
+    pending: list[tuple[tuple[Hashable, ...], Json]] = [((), value)]
     while pending:
-        place, route, value = pending.pop()
+        place, value = pending.pop()
         if isinstance(value, Fields):
-            yield value.codec, _Placed(place, value, route)
-            place = None
-        pending += (((place, key), (*route, key), part) for key, part in _parts([value]))
-
-
-def _by_place(records: list[_Placed]) -> Iterator[tuple[Hashable, _Placed]]:
-    return ((each.place, each) for each in records)
+            yield value.codec, _Placed(place, value)
+        is_list = isinstance(value, list) or marked(value)[0] == "$array"
+        for index, (key, part) in enumerate(_entries(value)):
+            if isinstance(part, dict | list):
+                pending.append(((*place, index if is_list else key or object()), part))
 
 
 def _by_field(values: list[Json]) -> Iterator[tuple[Hashable, Json]]:
