@@ -12,6 +12,6 @@
 
 **Cost.** One droppable field in peer protocol 8. A node's credentials no longer work as an operator's in a related cluster.
 
-**Left.** A certificate from before 0.6.0 counts as before. Refusing those would shut out the older nodes of every upgraded cluster.
+Certificates from before 0.6.0 [came later](an-old-nodes-certificate-counted-in-a-restore.md).
 
 **Tests.** In `PromotionTest`: `theKeyOfANodeWhoseNumberTheRestoreShares...`, `onlyTheDatabasesOwnNodeIsAnswered...` and `aClientRefusesANodeThatShows...`.

@@ -16,7 +16,7 @@
 |---|---|
 | A forwarder that hung up counted as another answer, so the calls slowed, and a restarted original committed for seconds | It now counts as nobody |
 | After the manual's fail-back, workstations refused the original's nodes | The manual has their step |
-| An original commits until the call arrives, as while the JVM remembers for 10 s that its name did not resolve | Open |
-| Two restores that were each declared gone for the other refuse each other's calls | Open, not attempted. Neither knows which came later, and a wrong guess stops production |
+| An original commits until the call arrives, as while the JVM remembers for 10 s that its name did not resolve | [Fixed as far as it can be](the-successors-call-came-late.md) |
+| Two restores that were each declared gone for the other refuse each other's calls | [Fixed later](two-restores-refused-each-others-calls.md) |
 
-**Tests.** `ReturningOriginalTest`, which expects the two open ones to fail, and `OriginalReturnsWithinReach`.
+**Tests.** `ReturningOriginalTest` and `OriginalReturnsWithinReach`.

@@ -17,5 +17,10 @@
 A restore's notice now also lists its nodes' addresses. If those are most of the client's own, the client erases its file, whichever database that is of. A client that was not revoked would discard the same cache there, by the same rule (`IdentityCheck`).
 Keeping a database's originals in the cache file would not have helped, since the files in question are from 0.5.0.
 
-It costs one droppable field in client protocol 8. A client that knows the nodes only by aliases still keeps the cache of an unnamed sibling.
+It costs one droppable field in client protocol 8.
 `PromotionTest.aRestoreErasesARevokedCacheOfASiblingThatNoFolderNames` shows the fix.
+
+## Aliases
+
+That fix left a known issue: a client that knew the nodes only by aliases matched none of the listed addresses. It had copied half of `IdentityCheck`'s rule, which also counts the addresses at which a database has answered.
+The client now counts those at which one restore has told it that it is revoked, and both decisions share one method. It costs nothing. `PromotionTest.aRestoreThatIsReachedByAnAliasErasesThatCacheToo` shows it.

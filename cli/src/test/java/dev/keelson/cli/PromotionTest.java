@@ -9,8 +9,10 @@ import dev.keelson.cli.backup.BackupWriter;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.backup.Section;
+import dev.keelson.cli.console.Waiting;
 import dev.keelson.client.AccessDeniedException;
 import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
@@ -555,9 +557,6 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rehearsal never asks its original",
-      withExceptions = AssertionError.class)
   void aNameThatIsRevokedWhileARehearsalIsDownLosesThatToo() throws IOException {
     Cluster old = cluster(1);
     Path ann = issue(old, "ann", "ann");
@@ -570,12 +569,71 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
+  void aNameThatIsRevokedWithoutTheFolderLosesItsSessionInARehearsal() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster target = rehearsalOf(old, backup(old));
+    Database db = connect(target.options().withRehearsal(true).withCredentials(ann));
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("ann");
+    }
+    assertThat(Waiting.until(Clusters.PATIENCE, () -> isDenied(db))).isTrue();
+  }
+
+  @Test
+  void aRehearsalTakesRevocationsFromItsOriginalsSuccessorButNotFromAStranger() throws IOException {
+    Cluster old = cluster(3);
+    Path ann = issue(old, "ann", "ann");
+    Path bob = issue(old, "bob", "bob");
+    Path file = backup(old);
+    Cluster standby = rehearsalOf(old, file);
+    standby.stop();
+    old.stop();
+    Cluster live = successor(old, old.addresses().subList(0, 1));
+    keelson("restore", "--promote", GONE, file, live.at()).succeeds();
+    Cluster stranger =
+        start(old.addresses().subList(1, 2), "--authority-from=" + old.folder().path(), "--empty");
+    try (Admin ofLive = Admin.connect(live.options());
+        Admin ofStranger = Admin.connect(stranger.options())) {
+      ofStranger.revoke("bob");
+      ofLive.revoke("ann");
+    }
+    restart(standby);
+    ClientOptions rehearsal = standby.options().withRehearsal(true);
+    assertThatThrownBy(() -> connect(rehearsal.withCredentials(ann)))
+        .isInstanceOf(AccessDeniedException.class);
+    assertThat(isDenied(connect(rehearsal.withCredentials(bob)))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Nobody can tell it", withExceptions = AssertionError.class)
+  void aRehearsalThatReachesNoOriginalRefusesTheNameToo() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster target = rehearsalOf(old, backup(old));
+    target.stop();
+    keelson("credentials", "revoke", "ann", old.at()).succeeds();
+    old.stop();
+    restart(target);
+    assertThatThrownBy(() -> connect(target.options().withRehearsal(true).withCredentials(ann)))
+        .isInstanceOf(AccessDeniedException.class);
+  }
+
+  private static boolean isDenied(Database db) {
+    try {
+      var _ = db.history().newest();
+      return false;
+    } catch (AccessDeniedException e) {
+      return true;
+    }
+  }
+
+  @Test
   void aRestoreErasesARevokedCacheOfASiblingThatNoFolderNames() throws IOException {
     assertCacheOfUnknownSiblingIsErased("127.0.0.1");
   }
 
   @Test
-  @ExpectedToFail(value = "A cache file names no originals", withExceptions = AssertionError.class)
   void aRestoreThatIsReachedByAnAliasErasesThatCacheToo() throws IOException {
     assertCacheOfUnknownSiblingIsErased("localhost");
   }
@@ -599,11 +657,43 @@ class PromotionTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "It names no database", withExceptions = AssertionError.class)
   void anEarlierReleasesKeyOfANodeWhoseNumberTheRestoreSharesOpensNothing() throws IOException {
     Cluster old = cluster(1);
     Path key = old.folder().authority().issueNode(2, 0, "localhost").writeTo(scratch.resolve("2"));
     assertDenied(restored(old, backup(old)), key);
+  }
+
+  @Test
+  void aClusterWithItsOwnAuthorityStillTakesANodesKeyThatNamesNoDatabase() throws IOException {
+    Cluster live = cluster(1);
+    Path key = live.folder().authority().issueNode(2, 0, "localhost").writeTo(scratch.resolve("2"));
+    connect(live.options().withCredentials(key)).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aRestoreIsRetiredAtTheCallOfASuccessorWhoseKeysNameNoDatabase() throws IOException {
+    assertThat(isRetiredByUnnamedKey(9)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A successor's key may look the same",
+      withExceptions = AssertionError.class)
+  void aRestoreIsNotRetiredWithAnEarlierReleasesKeyOfItsOriginal() throws IOException {
+    assertThat(isRetiredByUnnamedKey(2)).isFalse();
+  }
+
+  private boolean isRetiredByUnnamedKey(int node) throws IOException {
+    Cluster old = cluster(1);
+    Path key =
+        old.folder().authority().issueNode(node, 0, "localhost").writeTo(scratch.resolve("key"));
+    Cluster live = restored(old, backup(old));
+    try (AdminClient admin = AdminClient.connect(live.options().withCredentials(key))) {
+      admin.retire(live.addresses().getFirst(), live.folder().database(), 7, Long.MAX_VALUE, 0);
+      return true;
+    } catch (AccessDeniedException e) {
+      return false;
+    }
   }
 
   @Test

@@ -66,7 +66,6 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What references, running clients and revocations become across a restore. */
 @Timeout(180)
@@ -713,7 +712,6 @@ class RestoreTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "It never gets its own revocation", withExceptions = AssertionError.class)
   void aNodeThatWasRevokedWhileDownShowsNoStatusToARevokedName() throws IOException {
     Cluster live = cluster(3);
     try (Admin admin = Admin.connect(live.options());

@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.PromotedRestore;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.Reply;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.node.Node;
 import dev.keelson.server.node.NodeConfig;
+import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,8 +26,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -93,7 +101,6 @@ class ReturningOriginalTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void ofTwoRestoresThatWereEachDeclaredGoneForTheOtherOneIsRetired() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);
@@ -108,23 +115,104 @@ class ReturningOriginalTest extends RestoreFixture {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRestoreThatIsPromotedAfterItWasGivenUpRetiresTheOneThatGaveItUp(int nodes)
+      throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster later = rehearsal(old, file);
+    interruptPromotion(later);
+    later.stop();
+    Cluster earlier = successor(old, addresses(nodes));
+    keelson("restore", "--promote", GONE, ABANDON, file, earlier.at()).succeeds();
+    earlier.stop();
+    restart(later);
+    keelson("promote", GONE, ABANDON, later.at()).succeeds();
+
+    int first = earlier.folder().nodes().getFirst();
+    Path key = Objects.requireNonNull(earlier.folder().config(first).credentials());
+    try (AdminClient replaced = AdminClient.connect(later.options().withCredentials(key))) {
+      String node = later.addresses().getFirst();
+      long successor = earlier.folder().database();
+      assertThatThrownBy(
+              () -> replaced.retire(node, identityOf(later), successor, Long.MAX_VALUE, 0))
+          .isInstanceOf(AccessDeniedException.class);
+    }
+    earlier.folder().nodes().forEach(node -> assertIsRetiredOnReturn(earlier, node));
+    connect(later.options()).write(tx -> tx.create(VALUE));
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void anOriginalTakesNoCommitWhileTheCallIsOnItsWay() throws Exception {
+  void aLiveRestoreThatGaveUpAnotherDoesNotHideItsLaterPromotion() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster later = rehearsal(old, file);
+    interruptPromotion(later);
+    later.stop();
+    Cluster earlier = restored(old, file);
+    earlier.stop();
+    restart(later);
+    keelson("promote", GONE, ABANDON, later.at()).succeeds();
+    later.stop();
+    restart(earlier);
+    keelson("promote", GONE, rehearsal(old, file).at())
+        .failsWith("database %016x".formatted(later.folder().database()));
+  }
+
+  @Test
+  void aRehearsalIsNotPromotedPastItsOwnPromotedRestore() throws IOException {
+    Cluster old = cluster(1);
+    Cluster parent = rehearsal(old, backup(old));
+    old.stop();
+    Path file = scratch.resolve("second.backup");
+    keelson("backup", "--rehearsal", file, parent.at()).succeeds();
+    restored(parent, file).stop();
+    restart(parent);
+    keelson("promote", GONE, ABANDON, parent.at()).failsWith("restored from this rehearsal");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It cannot tell this from having no successor",
+      withExceptions = AssertionError.class)
+  void anOriginalTakesNoCommitWhileAllCallsAreOnTheirWay() throws Exception {
     Cluster old = cluster(1);
     restored(old, backup(old));
-    String address = old.addresses().getFirst();
-    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    String forClients = addresses(1).getFirst();
+    old.folder().readdress(1, forClients, old.addresses().getFirst());
+    try (ServerSocket _ = listenInPlaceOf(old)) {
+      assertTakesNoCommitOnReturn(new Cluster(old.folder(), List.of(forClients), old.nodes()));
+    }
+  }
+
+  @Test
+  void anOriginalTakesNoCommitWhileAnEarlierCallHangs() throws Exception {
+    Cluster old = cluster(1);
+    restored(old, backup(old));
     Socket call;
-    try (var link = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket link = listenInPlaceOf(old)) {
       call = link.accept();
     }
     try (call) {
       Thread.startVirtualThread(() -> delay(call));
-      restart(old);
-      assertThatThrownBy(() -> connect(old.options()).write(tx -> tx.create(VALUE)))
-          .isInstanceOf(KeelsonException.class);
+      assertTakesNoCommitOnReturn(old);
     }
+  }
+
+  private static ServerSocket listenInPlaceOf(Cluster cluster) throws IOException {
+    int port = Addresses.parse(cluster.addresses().getFirst()).getPort();
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+
+  private void assertTakesNoCommitOnReturn(Cluster old) {
+    old.nodes().add(Node.start(old.folder().config(1), old.folder().configFile(1), _ -> {}));
+    ClientOptions options = old.options().withTimeout(Duration.ofSeconds(5));
+    assertThatThrownBy(() -> connect(options).write(tx -> tx.create(VALUE)))
+        .isInstanceOf(KeelsonException.class);
+    assertThat(isRetired(old)).isTrue();
   }
 
   /** Stands for a slow link, over which a TLS record trickles until the socket is closed. */
@@ -146,15 +234,28 @@ class ReturningOriginalTest extends RestoreFixture {
     return rehearsal;
   }
 
+  /** What a run notes of a restore whose promotion was interrupted. */
   private static PromotionNotes declaringGone(Cluster cluster) {
     List<Long> database = List.of(identityOf(cluster));
-    return new PromotionNotes(0, database, database, cluster.addresses());
+    return new PromotionNotes(0, List.of(), database, database, cluster.addresses());
   }
 
   private static void note(Cluster rehearsal, PromotionNotes notes) {
     try (AdminClient admin = AdminClient.connect(rehearsal.options()).ofEitherKind()) {
       String source = admin.describe().source();
       admin.amendSource(source, Original.withPromotionNotes(source, notes));
+    }
+  }
+
+  /** Leaves what a run does that is killed just after it has noted its promotion in the folders. */
+  private static void interruptPromotion(Cluster rehearsal) throws IOException {
+    try (AdminClient admin = AdminClient.connect(rehearsal.options()).ofEitherKind()) {
+      Reply.Described own = admin.describe();
+      rehearsal
+          .folder()
+          .notePromotion(
+              new PromotedRestore(
+                  own.identity(), Original.databasesIn(own.source()), own.nextPages(), false));
     }
   }
 

@@ -43,7 +43,8 @@ import javax.net.ssl.TrustManagerFactory;
  * A folder with {@code ca.pem}, {@code cert.pem} and {@code key.pem} (PKCS#8), for a node or a
  * workstation. Only the cluster's own authority is trusted. Host names play no part: a
  * certificate's subject, {@code CN=name, OU=role}, says who holds it. A node's also has {@code
- * O=database}, in hexadecimal, unless a release before 0.6.0 issued it.
+ * O=database}, in hexadecimal, unless a release before 0.6.0 issued it. It has {@code L=exclusive}
+ * if all nodes of that database have such a certificate.
  */
 public final class Credentials {
   /** The one protocol that either side enables. */
@@ -57,6 +58,12 @@ public final class Credentials {
 
   /** A renewal keeps this many low bits of the serial number of an authority's certificate. */
   public static final int AUTHORITY_ID_BITS = 127;
+
+  /** See {@link #isExclusive}. */
+  public static final String EXCLUSIVE = "exclusive";
+
+  /** Stands for another database that a node's certificate does not name. */
+  public static final long UNNAMED_DATABASE = -1;
 
   private static final String AUTHORITY = "authority ";
 
@@ -261,16 +268,25 @@ public final class Credentials {
    * Whether the other end is a node whose certificate names another database than this. Clusters
    * that share an authority may have given out the same node numbers.
    *
-   * @return that database, or 0
+   * @param isExclusive whether a certificate that names none is another database's too
+   * @return that database, {@link #UNNAMED_DATABASE}, or 0
    */
-  public static long otherDatabaseOf(SSLSession session, long database)
+  public static long otherDatabaseOf(SSLSession session, long database, boolean isExclusive)
       throws SSLPeerUnverifiedException {
+    if (database == 0 || !peerOf(session).isNode()) {
+      return 0;
+    }
     String named = only(partsOf((X509Certificate) session.getPeerCertificates()[0]), "O");
-    long theirs =
-        peerOf(session).isNode() && named.matches("\\p{XDigit}{16}")
-            ? HexFormat.fromHexDigitsToLong(named)
-            : 0;
-    return database == 0 || theirs == database ? 0 : theirs;
+    if (!named.matches("\\p{XDigit}{16}")) {
+      return isExclusive ? UNNAMED_DATABASE : 0;
+    }
+    long theirs = HexFormat.fromHexDigitsToLong(named);
+    return theirs == database ? 0 : theirs;
+  }
+
+  /** Whether a node's certificate says that those of all its peers name their database. */
+  public static boolean isExclusive(X509Certificate certificate) {
+    return only(partsOf(certificate), "L").equals(EXCLUSIVE);
   }
 
   private static List<Rdn> partsOf(X509Certificate certificate) {

@@ -559,6 +559,15 @@ public sealed interface Request {
     @Tag(50)
     record RevokedNodes() implements Local {}
 
+    /**
+     * Answered {@link Reply.RevokedNames}. A caller that is itself revoked is told only that.
+     *
+     * @param databases it is refused unless the node's is one of these, or has replaced one
+     */
+    @Tag(172)
+    @Since(FormatVersion.V0_6)
+    record RevokedNames(List<Long> databases) implements Local {}
+
     /** Declares this node's disk to be its newest, so that it votes without catching up. */
     @Tag(31)
     record Vouch() implements Local {}

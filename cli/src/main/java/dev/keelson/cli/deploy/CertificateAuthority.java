@@ -299,10 +299,18 @@ public final class CertificateAuthority {
    * @param database the only one in which it counts, or 0 if that is not known
    */
   public Issued issueNode(int node, long database, String host) throws IOException {
+    return issueNode(node, database, host, false);
+  }
+
+  /** See {@link Credentials#isExclusive}. */
+  Issued issueNode(int node, long database, String host, boolean isExclusive) throws IOException {
     KeyPair keys = newKeys();
     X500NameBuilder subject = subject(nodeName(node), "node");
     if (database != 0) {
       subject.addRDN(BCStyle.O, HexFormat.of().toHexDigits(database));
+      if (isExclusive) {
+        subject.addRDN(BCStyle.L, Credentials.EXCLUSIVE);
+      }
     }
     X509v3CertificateBuilder draft =
         draftLeaf(

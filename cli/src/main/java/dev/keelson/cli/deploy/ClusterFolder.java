@@ -68,6 +68,7 @@ public record ClusterFolder(Path path) {
    */
   public void secureLike(ClusterFolder earlier, int firstNode) throws IOException {
     earlier.authority().writeTo(authorityFolder());
+    PrivateFiles.newFile(exclusiveFile()).close();
     noteRevoked(earlier.revoked());
     PrivateFiles.append(kinFile(), earlier.kinsAddresses());
     PrivateFiles.append(
@@ -130,7 +131,7 @@ public record ClusterFolder(Path path) {
     return sharedLines(ClusterFolder::kinFile);
   }
 
-  /** Notes, here and in the forerunners, a restore that is about to be promoted. */
+  /** Notes, here and in the forerunners, a restore that is about to be promoted, or has been. */
   public void notePromotion(PromotedRestore restore) throws IOException {
     for (ClusterFolder one : withForerunners()) {
       if (one.isWritable() && !lines(one.promotedFile()).contains(restore.toLine())) {
@@ -293,7 +294,7 @@ public record ClusterFolder(Path path) {
       Path credentials = Path.of("credentials");
       String host = Addresses.parse(config.advertise()).getHostString();
       authority()
-          .issueNode(config.node(), config.database(), host)
+          .issueNode(config.node(), config.database(), host, Files.exists(exclusiveFile()))
           .writeTo(folder.resolve(credentials));
       config = config.withCredentials(credentials);
     }
@@ -447,6 +448,13 @@ public record ClusterFolder(Path path) {
 
   private Path databaseFile() {
     return authorityFolder().resolve("database");
+  }
+
+  /**
+   * It exists if the authority came from another cluster, and all nodes here name their database.
+   */
+  private Path exclusiveFile() {
+    return authorityFolder().resolve("exclusive");
   }
 
   private Path sitesFile() {

@@ -11,12 +11,15 @@ import java.util.stream.Stream;
  *
  * @param originals the databases that it came from
  * @param nextPages by shard, the first page that it had not handed out
+ * @param finished whether its promotion is known to have succeeded. If not, it may still be a
+ *     rehearsal, and be promoted later
  */
-public record PromotedRestore(long database, List<Long> originals, List<Long> nextPages) {
+public record PromotedRestore(
+    long database, List<Long> originals, List<Long> nextPages, boolean finished) {
   /** It ends in a full stop, so that a torn one is passed over. */
   private static final Pattern LINE =
       Pattern.compile(
-          "database (\\p{XDigit}{16}) from ([\\p{XDigit},]*) pages ([\\p{XDigit},]*)\\.");
+          "database (\\p{XDigit}{16}) from ([\\p{XDigit},]*) pages ([\\p{XDigit},]*)( finished)?\\.");
 
   private static final Pattern NUMBER = Pattern.compile("\\p{XDigit}{1,16}");
 
@@ -28,11 +31,13 @@ public record PromotedRestore(long database, List<Long> originals, List<Long> ne
                 new PromotedRestore(
                     HexFormat.fromHexDigitsToLong(found.group(1)),
                     split(found.group(2)),
-                    split(found.group(3))));
+                    split(found.group(3)),
+                    found.group(4) != null));
   }
 
   String toLine() {
-    return "database %016x from %s pages %s.".formatted(database, join(originals), join(nextPages));
+    return "database %016x from %s pages %s%s."
+        .formatted(database, join(originals), join(nextPages), finished ? " finished" : "");
   }
 
   private static List<Long> split(String numbers) {

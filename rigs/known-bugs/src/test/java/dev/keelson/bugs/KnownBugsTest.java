@@ -61,6 +61,7 @@ class KnownBugsTest {
       strings = {
         "ClosedSnapshotIsPinnedAgain",
         "IndexOutgrowsItsShare",
+        "OriginalReturnsWithItsName",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
         "SnapshotOnOneDisk"

@@ -3,12 +3,16 @@ package dev.keelson.server.core;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
+import dev.keelson.server.host.RevocationSources;
+import dev.keelson.server.host.RevocationSources.Source;
 import dev.keelson.server.ledger.Feed;
 import dev.keelson.server.ledger.Ledger;
+import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.replication.Raft;
 import dev.keelson.server.support.CoreContext;
 import dev.keelson.server.wire.Batch;
 import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -38,6 +42,7 @@ final class LocalAdmin {
   private final Set<Long> suspendedBy = new HashSet<>();
 
   private boolean retired;
+  private boolean toldRevoked;
 
   LocalAdmin(CoreContext context, Raft raft, Feed feed, AddressBook addresses) {
     this.context = context;
@@ -64,9 +69,10 @@ final class LocalAdmin {
    * and may never learn that the entry which revokes it counts.
    */
   Reply unlessRevoked(Supplier<Reply> answer) {
-    var revocation = new Command.Revoke(Credentials.Subject.ofNode(context.node()).name());
+    var revocation = new Command.Revoke(ownName());
     boolean isRevoked =
         feed.ledger().isRevoked(context.node())
+            || isRevokedByPeers()
             || (raft.leader() == 0
                 && raft.unapplied()
                     .map(Batch.CODEC::decode)
@@ -75,6 +81,36 @@ final class LocalAdmin {
     return isRevoked
         ? new Reply.Refused(Reply.Reason.UNAVAILABLE, "Node " + context.node() + " is revoked")
         : answer.get();
+  }
+
+  void onRevokedByPeers() {
+    toldRevoked = true;
+  }
+
+  /** A node that has a leader is not revoked, whatever a peer has said. */
+  private boolean isRevokedByPeers() {
+    return toldRevoked && raft.leader() == 0;
+  }
+
+  private String ownName() {
+    return Credentials.Subject.ofNode(context.node()).name();
+  }
+
+  RevocationSources revocationSources() {
+    boolean hasLeader = raft.leader() != 0;
+    Ledger ledger = hasLeader ? feed.ledger() : ledgerOfWholeLog();
+    List<String> peers =
+        ledger.topology().nodes().stream()
+            .filter(node -> node.id() != context.node())
+            .map(Topology.Node::address)
+            .toList();
+    return new RevocationSources(
+        hasLeader ? Source.NONE : new Source(List.of(ledger.identity()), peers),
+        ledger.isRehearsal()
+            ? new Source(
+                RestoreSource.replacedIn(ledger.source()),
+                RestoreSource.addressesIn(ledger.source()))
+            : Source.NONE);
   }
 
   Reply describe() {
@@ -94,7 +130,10 @@ final class LocalAdmin {
         new Reply.OwnLog.Details(
             whole.describeEpochs(),
             List.copyOf(whole.history().baselines()),
-            List.copyOf(whole.revoked()),
+            Stream.concat(
+                    whole.revoked().stream(), Stream.of(ownName()).filter(_ -> isRevokedByPeers()))
+                .distinct()
+                .toList(),
             whole.nextPages()));
   }
 

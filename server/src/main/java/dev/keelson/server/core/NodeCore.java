@@ -12,6 +12,7 @@ import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.PeerReceiver;
 import dev.keelson.server.host.Predecessors;
 import dev.keelson.server.host.Recovered;
+import dev.keelson.server.host.RevocationSources;
 import dev.keelson.server.host.Tuning;
 import dev.keelson.server.ledger.Decision;
 import dev.keelson.server.ledger.Feed;
@@ -380,6 +381,21 @@ public final class NodeCore implements NodeLogic {
         RestoreSource.declaredGoneIn(ledger.source()),
         RestoreSource.addressesIn(ledger.source()),
         ledger.topology().nodes().stream().map(Topology.Node::address).toList());
+  }
+
+  @Override
+  public RevocationSources revocationSources() {
+    return localAdmin.revocationSources();
+  }
+
+  @Override
+  public void onRevokedByPeers() {
+    localAdmin.onRevokedByPeers();
+  }
+
+  @Override
+  public void onRevokedByOriginal(List<String> names) {
+    gateways.publish(new ToGateway.RevokedByOriginal(names));
   }
 
   @Override

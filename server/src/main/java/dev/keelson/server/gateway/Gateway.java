@@ -160,6 +160,7 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         evacuation.spreadOver(advice.evacuationMicros());
       }
       case ToGateway.InTransit news -> context.setTransit(news.node(), news.transit());
+      case ToGateway.RevokedByOriginal news -> revocations.onRevokedByOriginal(news.names());
       case ToGateway.Heard(int node) -> commits.onHeard(node);
       case ToGateway.LinkDown(int node) -> {
         reader.onLinkDown(node);
@@ -323,7 +324,12 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
 
   private void dispatch(Session session, long call, Request request) {
     if (revocations.shutsOut(session)) {
-      revocations.turnAway(session, call);
+      if (request instanceof Admin.RevokedNames asked) {
+        sessions.answer(session, call, revocations.namesFor(session, asked));
+        sessions.close(session);
+      } else {
+        revocations.turnAway(session, call);
+      }
       return;
     } else if (revocations.barsAsForeign(session, request)) {
       sessions.refuse(
@@ -389,6 +395,8 @@ public final class Gateway implements GatewayLogic, PeerReceiver, LedgerView.Lis
         core.ask(ToCore.AskSessions::new, reply -> sessions.answer(session, call, reply));
       }
       case Admin.RevokedNodes _ -> sessions.answer(session, call, revocations.nodes());
+      case Admin.RevokedNames asked ->
+          sessions.answer(session, call, revocations.namesFor(session, asked));
       case Admin.Sites _ -> sessions.answer(session, call, new Reply.Sites(feed.ledger().sites()));
       case Admin.Vouch _ ->
           core.ask(

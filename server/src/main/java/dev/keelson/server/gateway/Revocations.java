@@ -1,6 +1,7 @@
 package dev.keelson.server.gateway;
 
 import dev.keelson.protocol.Answer;
+import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.gateway.session.Session;
@@ -8,7 +9,10 @@ import dev.keelson.server.gateway.session.Sessions;
 import dev.keelson.server.ledger.Ledger;
 import dev.keelson.server.ledger.LedgerView;
 import dev.keelson.server.ledger.RestoreSource;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Ends the sessions of revoked names, and tells the others which nodes not to trust. */
@@ -20,6 +24,9 @@ final class Revocations {
   private int seen;
 
   private List<String> nodes = List.of();
+
+  /** The names that a rehearsal's original has revoked. They count only until the promotion. */
+  private final Set<String> byOriginal = new HashSet<>();
 
   Revocations(LedgerView feed, Sessions sessions) {
     this.feed = feed;
@@ -36,22 +43,51 @@ final class Revocations {
   }
 
   boolean shutsOut(Session session) {
-    return feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name);
+    return (feed.ledger().hasRevocations() && feed.ledger().isRevoked(session.name))
+        || (feed.ledger().isRehearsal() && byOriginal.contains(session.name));
+  }
+
+  /** Nodes' names are left out, since the rehearsal's own nodes may have the same. */
+  void onRevokedByOriginal(List<String> names) {
+    if (byOriginal.addAll(names.stream().filter(name -> !isNode(name)).toList())) {
+      endSessions();
+    }
+  }
+
+  private static boolean isNode(String name) {
+    return name.matches("node-\\d{1,10}");
+  }
+
+  Reply namesFor(Session session, Request.Admin.RevokedNames request) {
+    Ledger ledger = feed.ledger();
+    if (!request.databases().contains(ledger.identity())
+        && (ledger.isRehearsal()
+            || Collections.disjoint(
+                request.databases(), RestoreSource.replacedIn(ledger.source())))) {
+      return new Reply.Refused(Reply.Reason.INVALID, "This node belongs to another database");
+    }
+    return new Reply.RevokedNames(
+        shutsOut(session) ? List.of(session.name) : List.copyOf(ledger.revoked()));
   }
 
   /**
    * Another database's node may only retire this one in favour of its own, as a promoted restore
-   * does, and ask what that needs. It may not even do so if this database has replaced its own.
+   * does, and ask what that or a rehearsal needs. It may not even do so if this database has
+   * replaced its own.
    */
   boolean barsAsForeign(Session session, Request request) {
     long other = session.link.principal().otherDatabase();
     if (other == 0) {
       return false;
     }
-    boolean isOfSuccessor =
-        request instanceof Request.Admin.DescribeOwn
-            || (request instanceof Request.Admin.Retire retire && retire.successor() == other);
-    return !isOfSuccessor || RestoreSource.databasesIn(feed.ledger().source()).contains(other);
+    boolean isOfRestore =
+        switch (request) {
+          case Request.Admin.DescribeOwn _, Request.Admin.RevokedNames _ -> true;
+          case Request.Admin.Retire retire ->
+              retire.successor() == other || other == Credentials.UNNAMED_DATABASE;
+          default -> false;
+        };
+    return !isOfRestore || RestoreSource.replacedIn(feed.ledger().source()).contains(other);
   }
 
   /** Answers a call of a session that is shut out, and closes it. */
@@ -68,8 +104,7 @@ final class Revocations {
     }
     seen = feed.ledger().revoked().size();
     endSessions();
-    List<String> names =
-        feed.ledger().revoked().stream().filter(name -> name.matches("node-\\d{1,10}")).toList();
+    List<String> names = feed.ledger().revoked().stream().filter(Revocations::isNode).toList();
     if (!names.equals(nodes)) {
       nodes = names;
       sessions.all().stream().filter(session -> session.open).toList().forEach(this::inform);
@@ -78,7 +113,7 @@ final class Revocations {
 
   /** Also ends those that have connected since, and have not finished a call. */
   void endSessions() {
-    if (seen > 0) {
+    if (seen > 0 || !byOriginal.isEmpty()) {
       for (Session session : List.copyOf(sessions.all())) {
         if (shutsOut(session)) {
           tellToErase(session);

@@ -80,6 +80,9 @@ public sealed interface ToGateway {
    */
   record Advice(Set<Integer> avoided, long evacuationMicros) implements ToGateway {}
 
+  /** A database that this rehearsal came from has revoked these names. */
+  record RevokedByOriginal(List<String> names) implements ToGateway {}
+
   /** News of the bulk lanes to and from that node. */
   record InTransit(int node, Transit transit) implements ToGateway {}
 

@@ -59,6 +59,16 @@ public interface NodeLogic extends Agent, PeerReceiver {
     return Predecessors.NONE;
   }
 
+  default RevocationSources revocationSources() {
+    return RevocationSources.NONE;
+  }
+
+  /** Another node of its database says that this one is revoked. */
+  default void onRevokedByPeers() {}
+
+  /** A database that this rehearsal came from says that these names are revoked. */
+  default void onRevokedByOriginal(List<String> names) {}
+
   /** If this node is the only voter, its address by the newest entry of its log. */
   default Optional<String> addressIfAlone() {
     return Optional.empty();

@@ -13,15 +13,24 @@ public final class RestoreSource {
   public static final String EARLIER = "; that was restored from ";
 
   private static final Pattern DATABASE = Pattern.compile("database (\\p{XDigit}{16})");
+  private static final Pattern REPLACED = Pattern.compile("(?<!unfinished )" + DATABASE.pattern());
   private static final Pattern GONE = Pattern.compile(" \\[gone (\\p{XDigit}{16})]");
   private static final Pattern ADDRESSES =
       Pattern.compile("(?<=, which ran at )[^;]+|(?<= \\[unreached )\\S+(?=])");
 
   private RestoreSource() {}
 
-  /** The databases that the restored one came from, or has replaced. */
+  /** The databases that the restored one came from, or has or may have replaced. */
   public static List<Long> databasesIn(String source) {
     return identities(DATABASE, source);
+  }
+
+  /**
+   * Those of them that certainly came before it. This leaves out a restore whose promotion was
+   * unfinished, so no two promoted restores of one original list each other here.
+   */
+  public static List<Long> replacedIn(String source) {
+    return identities(REPLACED, source);
   }
 
   /** Those that the operator declared gone at this database's own promotion. */

@@ -102,6 +102,7 @@ public final class Node implements AutoCloseable {
 
   /** Speeds up a later {@link #start}, the more the earlier it is called. Returns at once. */
   public static void preload() {
+    PredecessorWatch.shortenLookupCaching();
     Preloading.start();
   }
 

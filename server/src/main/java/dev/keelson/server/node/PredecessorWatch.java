@@ -11,9 +11,14 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +36,12 @@ final class PredecessorWatch {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PAUSE = TIME_TO_BE_CALLED.dividedBy(8);
 
+  /**
+   * How many calls to one address may be under way. No call waits for the one before, which hangs
+   * for seconds if the machine was off when it began.
+   */
+  private static final int MOST_CALLS = 32;
+
   // An address where something else has answered so often in a row is called only seldom.
   private static final int MOST_OTHER_ANSWERS = 100;
   private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
@@ -45,6 +56,16 @@ final class PredecessorWatch {
 
   PredecessorWatch(Network.Settings port) {
     this.port = port;
+  }
+
+  /**
+   * The JVM remembers a name's address for 30 s, and for 10 s that it had none. A node whose name
+   * comes back with it would commit meanwhile. Call this before the process looks up any name.
+   */
+  static void shortenLookupCaching() {
+    String seconds = Long.toString(TIME_TO_BE_CALLED.toSeconds() / 2);
+    Security.setProperty("networkaddress.cache.ttl", seconds);
+    Security.setProperty("networkaddress.cache.negative.ttl", seconds);
   }
 
   void update(Predecessors predecessors) {
@@ -66,13 +87,24 @@ final class PredecessorWatch {
   }
 
   private void keepCalling(String address) {
+    Deque<Future<Boolean>> calls = new ArrayDeque<>();
     try {
       for (long otherAnswers = 0; ; ) {
-        otherAnswers = call(address, current) ? otherAnswers + 1 : 0;
+        if (calls.size() == MOST_CALLS) {
+          calls.removeFirst().cancel(true);
+        }
+        FutureTask<Boolean> call = new FutureTask<>(() -> call(address, current));
+        calls.addLast(call);
+        Thread.startVirtualThread(call);
         Thread.sleep(otherAnswers < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
+        for (Future<Boolean> ended : calls.stream().filter(Future::isDone).toList()) {
+          calls.remove(ended);
+          boolean isOther = ended.state() == Future.State.SUCCESS && ended.resultNow();
+          otherAnswers = isOther ? otherAnswers + 1 : 0;
+        }
       }
-    } catch (InterruptedException e) {
-      // The node has stopped.
+    } catch (InterruptedException stopped) {
+      calls.forEach(call -> call.cancel(true));
     }
   }
 

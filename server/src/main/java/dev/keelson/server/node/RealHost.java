@@ -60,6 +60,7 @@ final class RealHost implements Host, Closeable {
   private final Scheduler scheduler;
   private final AgentRunner core;
   private final Consumer<Throwable> halt;
+  private final Network.Settings port;
   private final boolean usesTls;
   private final String advertised;
   private final long configuredDatabase;
@@ -91,6 +92,7 @@ final class RealHost implements Host, Closeable {
     this.scheduler = scheduler;
     core = scheduler.runner(Agent.CORE);
     this.halt = halt;
+    this.port = port;
     usesTls = port.tls() != null;
     advertised = port.advertise();
     configuredDatabase = folder.database();
@@ -134,6 +136,7 @@ final class RealHost implements Host, Closeable {
     }
     refuseIfElsewhere(logic.addressIfAlone().orElse(advertised));
     warnIfMoved(addressIn(status));
+    RevocationWatch.start(port, core, logic);
     network.listen(this::serveWeb);
     portOpenedMicros = nowMicros();
     certificates.ifPresent(CertificateWatch::start);

@@ -8,7 +8,8 @@ import dev.keelson.protocol.Since;
  *
  * @param isSite whether it has a site node's certificate, which counts only while the database
  *     lists that site
- * @param otherDatabase the database that its certificate names, if it is a node of another; else 0
+ * @param otherDatabase the database that its certificate names, if it is a node of another; -1 if
+ *     it is one and names none; else 0
  */
 public record Principal(
     String name,

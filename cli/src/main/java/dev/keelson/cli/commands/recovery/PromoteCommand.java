@@ -144,6 +144,8 @@ public final class PromoteCommand extends Subcommand {
           target.identity(),
           target.rehearsal() ? "now" : "was promoted earlier and",
           Original.inWords(target.source()));
+      var _ = admin.database().history().newest(); // The gateway then knows of the promotion.
+      Siblings.note(admin.describe(), folder.issuersOf(cluster.credentials()));
       RestoredNames.share(cluster, folder, 0, List.of());
     }
   }

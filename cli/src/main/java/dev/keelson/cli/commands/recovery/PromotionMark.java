@@ -7,7 +7,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Shows in a rehearsal's ledger that one run of {@code promote} is at work on it. A run places its
@@ -58,12 +57,14 @@ final class PromotionMark implements AutoCloseable {
   }
 
   /** Call it before the first node is retired. */
-  void noteReplaced(Collection<Long> databases, Stream<Long> gone, List<String> unreached) {
+  void noteReplaced(
+      Collection<Long> databases, List<Long> unfinished, List<Long> gone, List<String> unreached) {
     write(
         notes()
             .replacing(
                 databases,
-                gone.distinct().limit(MAX_UNREACHED).toList(),
+                unfinished,
+                gone.stream().limit(MAX_UNREACHED).toList(),
                 unreached.stream().limit(MAX_UNREACHED).toList()));
   }
 

@@ -103,8 +103,9 @@ final class Retirement {
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
         mark.noteReplaced(
-            Stream.concat(running, siblings.databases()).toList(),
-            Stream.concat(rivals.databasesOfMissing(), siblings.unreached().stream()),
+            Stream.concat(running, siblings.finished()).toList(),
+            siblings.unfinished(),
+            gone(rivals, siblings),
             rivals.unreachedBeyondBackup());
         retireAll(rivals, patient);
       } finally {
@@ -120,6 +121,13 @@ final class Retirement {
           .forEach(database -> out.printf("Gone, by your word: database %016x.%n", database));
       report(rivals);
     }
+  }
+
+  /** The databases that the operator must declare gone, and that the promoted one then calls. */
+  private static List<Long> gone(Rivals rivals, Siblings siblings) {
+    return Stream.concat(rivals.databasesOfMissing(), siblings.unreached().stream())
+        .distinct()
+        .toList();
   }
 
   private void check(Rivals rivals, Siblings siblings) {
@@ -183,6 +191,13 @@ final class Retirement {
                   silent.isEmpty()
                       ? ""
                       : " Nothing answered at " + String.join(", ", silent) + "."));
+    }
+    for (long child : siblings.restoredFrom(successor.identity())) {
+      if (gone(rivals, siblings).contains(child)) {
+        objections.add(
+            "Database %016x was restored from this rehearsal and promoted, so its nodes would not retire at this one's call. Run the command where it reaches them all, or restore into a new cluster."
+                .formatted(child));
+      }
     }
     if (!objections.isEmpty()) {
       throw new CommandException(REFUSED + String.join(" ", objections));

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
+import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -262,7 +263,8 @@ final class Rivals {
                 new PromotedRestore(
                     node.log().identity(),
                     Original.databasesIn(node.log().source()),
-                    detailsOf(node).map(Reply.OwnLog.Details::nextPages).orElse(List.of())))
+                    detailsOf(node).map(Reply.OwnLog.Details::nextPages).orElse(List.of()),
+                    !node.log().rehearsal()))
         .toList();
   }
 
@@ -313,15 +315,21 @@ final class Rivals {
 
   /**
    * Whether a node of this database was reached, or one of a live database that has replaced it.
+   *
+   * @param finished whether it is known to have been promoted. If the live one saw that promotion
+   *     unfinished, this database may be the later of the two
    */
-  boolean accountsFor(long database) {
+  boolean accountsFor(long database, boolean finished) {
     return rivals.stream()
         .map(Reached::log)
         .anyMatch(
             log ->
                 log.identity() == database
                     || (!log.rehearsal()
-                        && log.source().contains("database %016x".formatted(database))));
+                        && (finished
+                                ? RestoreSource.replacedIn(log.source())
+                                : RestoreSource.databasesIn(log.source()))
+                            .contains(database)));
   }
 
   /** The nodes that were not reached, in words. */

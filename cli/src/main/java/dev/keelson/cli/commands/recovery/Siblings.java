@@ -32,13 +32,38 @@ final class Siblings {
   }
 
   /** The identities of the latest. */
-  Stream<Long> databases() {
+  private Stream<Long> databases() {
     return all.reversed().stream().map(PromotedRestore::database).distinct().limit(MAX_NAMED);
+  }
+
+  /** Those whose promotion is known to have succeeded. */
+  Stream<Long> finished() {
+    return databases().filter(this::isFinished);
+  }
+
+  /** Those that may still be rehearsals, since their promotion may have been interrupted. */
+  List<Long> unfinished() {
+    return databases().filter(database -> !isFinished(database)).toList();
+  }
+
+  private boolean isFinished(long database) {
+    return all.stream().anyMatch(one -> one.database() == database && one.finished());
+  }
+
+  /** Those that were restored from a backup of this database, and so shut out its nodes. */
+  List<Long> restoredFrom(long database) {
+    return all.stream()
+        .filter(one -> one.originals().contains(database))
+        .map(PromotedRestore::database)
+        .distinct()
+        .toList();
   }
 
   /** Those that only a folder tells of. Any may be in use, with commits of its own. */
   List<Long> unreached() {
-    return databases().filter(database -> !rivals.accountsFor(database)).toList();
+    return databases()
+        .filter(database -> !rivals.accountsFor(database, isFinished(database)))
+        .toList();
   }
 
   /** Moves the rehearsal's new ids past theirs, and notes it in the folders as the next of them. */
@@ -49,10 +74,18 @@ final class Siblings {
       rehearsal.provision(shard, Math.min(clear, Ids.pageOf(1, 0) - 1));
     }
     var _ = rehearsal.database().history().newest(); // The gateway then knows the new pages.
-    Reply.Described own = rehearsal.describe();
+    note(rehearsal.describe(), folders);
+  }
+
+  /** Notes a restore's promotion in the folders, as finished unless it is still a rehearsal. */
+  static void note(Reply.Described restore, List<ClusterFolder> folders) throws IOException {
     for (ClusterFolder folder : folders) {
       folder.notePromotion(
-          new PromotedRestore(own.identity(), Original.databasesIn(own.source()), own.nextPages()));
+          new PromotedRestore(
+              restore.identity(),
+              Original.databasesIn(restore.source()),
+              restore.nextPages(),
+              !restore.rehearsal()));
     }
   }
 

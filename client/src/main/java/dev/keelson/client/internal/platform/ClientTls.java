@@ -197,7 +197,8 @@ final class ClientTls {
       switch (answer.reply()) {
         case Reply.RevokedNodes list when rehearsal || !list.rehearsal() -> onList(known, list);
         case Reply.Welcome welcome -> {
-          if (Credentials.otherDatabaseOf(Objects.requireNonNull(tls), welcome.identity()) != 0) {
+          if (Credentials.otherDatabaseOf(Objects.requireNonNull(tls), welcome.identity(), false)
+              != 0) {
             throw new IOException("the certificate of " + node + " is for another database");
           }
           known.learned = welcome.gateways();

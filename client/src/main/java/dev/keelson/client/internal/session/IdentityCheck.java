@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.session;
 
+import dev.keelson.protocol.Reply;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,9 @@ final class IdentityCheck {
   /** Since the last session, the addresses that have answered or failed. */
   private final Set<String> tried = new HashSet<>();
 
+  /** By address, the restored database that has said there that the client is revoked. */
+  private final Map<String, Long> revokedBy = new HashMap<>();
+
   /** The last address that offered a first session to a client with no cache file. */
   private @Nullable String offering;
 
@@ -63,11 +67,21 @@ final class IdentityCheck {
         : objectionToMoving(identity, commitNumber);
   }
 
-  /**
-   * Whether these are most of the client's addresses, so that it would start with their database.
-   */
-  boolean hasMostGiven(List<String> listed) {
-    return isMajority(listed, given);
+  void onRevoked(String address, Reply.Revoked notice) {
+    if (!notice.restoredAt().isEmpty() && !notice.databases().isEmpty()) {
+      revokedBy.put(address, notice.databases().getFirst());
+    }
+  }
+
+  /** Whether the notice is from a restore that the client would start with, were it not revoked. */
+  boolean wouldStartWith(Reply.Revoked notice) {
+    return !notice.databases().isEmpty()
+        && hasMostGiven(notice.restoredAt(), addressesOf(notice.databases().getFirst(), revokedBy));
+  }
+
+  /** Whether a database lists most of the client's addresses, or has answered at most of them. */
+  private boolean hasMostGiven(List<String> listed, List<String> answeredAt) {
+    return isMajority(listed, given) || isMajority(answeredAt, given);
   }
 
   /** Whether to ask each node for its identity, which one without a quorum can still tell. */
@@ -104,7 +118,7 @@ final class IdentityCheck {
   }
 
   private @Nullable String objectionAtStart(long own, long identity, List<String> listed) {
-    if (hasMostGiven(listed) || isMajority(answeredBy(identity), given)) {
+    if (hasMostGiven(listed, addressesOf(identity, answers))) {
       return null;
     }
     return own == 0 && isUnrivalled()
@@ -121,13 +135,13 @@ final class IdentityCheck {
     if (commitNumber == 0) {
       return "it holds another database, which is empty. Restore a backup, or connect anew";
     }
-    return tried.containsAll(members) && isMajority(answeredBy(identity), members)
+    return tried.containsAll(members) && isMajority(addressesOf(identity, answers), members)
         ? null
         : "it holds another database, which has not replaced a majority of this one's nodes."
             + " To use it, connect anew";
   }
 
-  private List<String> answeredBy(long identity) {
+  private static List<String> addressesOf(long identity, Map<String, Long> answers) {
     return answers.keySet().stream()
         .filter(address -> answers.getOrDefault(address, 0L) == identity)
         .toList();

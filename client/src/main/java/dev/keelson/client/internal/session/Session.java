@@ -210,7 +210,7 @@ public final class Session {
 
   /** Whether the notice is from the cache's database, or from one that has taken its place. */
   public boolean concernsCache(Reply.Revoked notice) {
-    return notice.concerns(cache().identity()) || identityCheck.hasMostGiven(notice.restoredAt());
+    return notice.concerns(cache().identity()) || identityCheck.wouldStartWith(notice);
   }
 
   public long identityOf(Cache history) {
@@ -797,6 +797,8 @@ public final class Session {
     }
     if (reply instanceof Reply.Stamp stamp) {
       leases.onStamp(stamp, now);
+    } else if (reply instanceof Reply.Revoked notice) {
+      identityCheck.onRevoked(from.address, notice);
     } else if (reply instanceof Reply.Sites listed && usesSites) {
       sites.onListed(listed.sites());
     } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {

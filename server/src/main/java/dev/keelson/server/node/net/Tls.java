@@ -133,7 +133,12 @@ public final class Tls {
   /** See {@link Credentials#otherDatabaseOf}. */
   static long otherDatabaseOf(Channel channel, long database) throws SSLPeerUnverifiedException {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls == null ? 0 : Credentials.otherDatabaseOf(tls.engine().getSession(), database);
+    return tls == null
+        ? 0
+        : Credentials.otherDatabaseOf(
+            tls.engine().getSession(),
+            database,
+            Credentials.isExclusive(channel.attr(OWN_CERTIFICATE).get()));
   }
 
   static boolean isNode(Credentials.Subject subject, int node) {

@@ -1,0 +1,93 @@
+package dev.keelson.server.node;
+
+import dev.keelson.protocol.Credentials;
+import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.Request;
+import dev.keelson.server.host.NodeLogic;
+import dev.keelson.server.host.RevocationSources;
+import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.net.Addresses;
+import dev.keelson.server.node.net.Network;
+import dev.keelson.server.node.net.StatusCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Asks the node's {@link RevocationSources}, and tells its core what they say. */
+final class RevocationWatch {
+  /** The time between two rounds, and how long a round waits. */
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  private final Network.Settings port;
+  private final AgentRunner core;
+  private final NodeLogic logic;
+
+  private RevocationWatch(Network.Settings port, AgentRunner core, NodeLogic logic) {
+    this.port = port;
+    this.core = core;
+    this.logic = logic;
+  }
+
+  /**
+   * Waits for the first round, so that a node knows of what it missed before it opens its port.
+   * Call it before the core runs. Without TLS a name proves nothing, and nobody is asked.
+   */
+  static void start(Network.Settings port, AgentRunner core, NodeLogic logic) {
+    if (port.tls() != null) {
+      var watch = new RevocationWatch(port, core, logic);
+      watch.round().completeOnTimeout(null, PERIOD.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+  }
+
+  /** It completes once each source has answered, or has failed at all its addresses. */
+  private CompletableFuture<Void> round() {
+    core.schedule(
+        () -> {
+          var _ = round();
+        },
+        PERIOD.toNanos());
+    RevocationSources sources = logic.revocationSources();
+    String own = Credentials.Subject.ofNode(port.node()).name();
+    return CompletableFuture.allOf(
+        ask(
+            sources.peers(),
+            names -> {
+              if (names.contains(own)) {
+                logic.onRevokedByPeers();
+              }
+            }),
+        ask(sources.originals(), logic::onRevokedByOriginal));
+  }
+
+  private CompletableFuture<Void> ask(
+      RevocationSources.Source source, Consumer<List<String>> then) {
+    var request = new Request.Admin.RevokedNames(source.databases());
+    var done = new CompletableFuture<Void>();
+    CompletableFuture<?>[] calls =
+        source.addresses().stream()
+            .filter(Addresses::isValid)
+            .distinct()
+            .map(
+                address ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          try {
+                            List<String> names =
+                                StatusCall.ask(
+                                        port, address, request, Reply.RevokedNames.class, PERIOD)
+                                    .names();
+                            core.submit(() -> then.accept(names));
+                            done.complete(null);
+                          } catch (IOException nobodyKnows) {
+                            // The next round asks again.
+                          }
+                        },
+                        Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> done.complete(null));
+    return done;
+  }
+}
