@@ -1,13 +1,10 @@
 package dev.keelson.cli;
 
 import static dev.keelson.cli.Run.keelson;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.cli.transfer.Importer;
 import dev.keelson.cli.transfer.Reporter;
@@ -17,8 +14,16 @@ import dev.keelson.client.EditingSession;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Snapshot;
 import dev.keelson.client.UnavailableException;
+import dev.keelson.client.View;
+import dev.keelson.client.internal.Client;
+import dev.keelson.client.internal.editing.log.PortableEdits;
+import dev.keelson.client.internal.txn.Tx;
+import dev.keelson.client.internal.view.Roots;
+import dev.keelson.client.internal.work.Alternatives;
+import dev.keelson.client.internal.work.ExportedAlternatives;
+import dev.keelson.client.internal.work.Step;
+import dev.keelson.client.internal.work.StoredAlternative;
 import dev.keelson.objects.BoxIndex;
-import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.KeyIndex;
@@ -29,11 +34,14 @@ import dev.keelson.objects.RefSet;
 import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 import dev.keelson.protocol.Limits;
+import dev.keelson.protocol.ObjectSet;
+import dev.keelson.protocol.Write;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +59,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What becomes of design alternatives in a restore and in an import. */
 class AlternativesTransferTest extends RestoreFixture {
   record Pipe(int bore) {}
+
+  record Shelf(RefSet<Pipe> pipes) {}
 
   record Group(Set<Ref<Pipe>> members) {}
 
@@ -112,7 +122,7 @@ class AlternativesTransferTest extends RestoreFixture {
   @Test
   void oneThatWasNotCarriedOverCanOnlyBeDropped() throws IOException {
     Cluster original = cluster(1);
-    makeUnportable(connect(original.options()).alternative("trial"));
+    makeUnportable(connect(original.options()), "trial");
     Path export = scratch.resolve("export.jsonl");
     keelson("export", export, original.at()).succeeds();
     Cluster other = cluster(1);
@@ -128,13 +138,78 @@ class AlternativesTransferTest extends RestoreFixture {
   }
 
   @Test
+  void anEarlierReleasesChangeOfARootIsCarriedOverWhileTheHistoryHasWhatItReplaced()
+      throws IOException {
+    Database db = connect(cluster(1).options());
+    List<Step.Edit> stored = List.of(replacementOfAWholeBucket(db));
+    db.write(tx -> tx.setRoot("deck", tx.create(VALUE)));
+    try (Snapshot snapshot = db.snapshot()) {
+      Optional<PortableEdits> carried =
+          PortableEdits.of(snapshot, db.history(), stored, 0, value -> value);
+      assertThat(carried).isPresent();
+      Step.Edit edit = carried.orElseThrow().edits().getFirst();
+      assertThat(edit.writes()).isEmpty();
+      assertThat(edit.indexes()).anyMatch(use -> use.changed().ids().length == 1);
+    }
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = KeelsonException.class)
-  void oneWithCborThatKeelsonCannotWriteIsCarriedOverToo() throws IOException {
+  void soIsOneWithoutThatHistory() throws IOException {
     Cluster original = cluster(1);
-    makeUnportable(connect(original.options()).alternative("trial"));
+    makeUnportable(connect(original.options()), "trial");
 
     assertThat(connect(transferred(original).options()).viewAlternative("trial").edits())
         .hasSize(1);
+  }
+
+  /** Each has two references, as R, and CBOR that Keelson cannot write. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a3 6161 R 6162 f0 6163 R", // A simple value.
+        "bf 6161 9f R c1 1a00000027 R ff ff", // A tag, and lengths that are left open.
+        "a3 6161 R 07 43d82701 6163 81 R", // A number as a key, and bytes like a reference.
+        "a3 6161 R 6161 fb3ff0d82701000000 6163 R" // A repeated key, and a number like one.
+      })
+  void oneWithCborThatKeelsonCannotWriteIsCarriedOverToo(String fields) throws IOException {
+    Cluster original = cluster(1);
+    Database db = connect(original.options());
+    db.write(tx -> tx.setRoot("old", tx.create(VALUE)));
+    db.alternative("trial")
+        .write(
+            "scan",
+            tx -> {
+              tx.setRoot("new", tx.create(VALUE));
+              tx.setRoot("scan", tx.create(foreign(fields, tx)));
+            });
+
+    Database imported = connect(transferred(original).options());
+    assertThat(imported.viewAlternative("trial").edits()).hasSize(1);
+    imported.alternative("trial").save();
+    try (Snapshot view = imported.snapshot()) {
+      byte[] scan = requireNonNull(view.get(view.root("scan").orElseThrow()));
+      assertThat(withLongIds(scan, view))
+          .isEqualTo(HexFormat.of().formatHex(foreign(fields, view)));
+    }
+  }
+
+  private static byte[] foreign(String fields, View view) {
+    String hex = "d94b45 83 01 645363616e " + fields;
+    for (String root : List.of("old", "new")) {
+      hex = hex.replaceFirst("R", "d8271b%016x".formatted(view.root(root).orElseThrow()));
+    }
+    return HexFormat.of().parseHex(hex.replace(" ", ""));
+  }
+
+  /** In hexadecimal, with the two references in the width that {@link #foreign} gives them. */
+  private static String withLongIds(byte[] value, View view) {
+    String hex = HexFormat.of().formatHex(value);
+    for (String root : List.of("old", "new")) {
+      long id = view.root(root).orElseThrow();
+      hex = hex.replace("d8271a%08x".formatted(id), "d8271b%016x".formatted(id));
+    }
+    return hex;
   }
 
   @Test
@@ -157,7 +232,7 @@ class AlternativesTransferTest extends RestoreFixture {
   void exportAndImportNameThoseThatTheyCannotCarryOver() throws IOException {
     Cluster cluster = cluster(1);
     Database db = connect(cluster.options());
-    makeUnportable(db.alternative("trial"));
+    makeUnportable(db, "trial");
     EditingSession merged = db.alternative("merged");
     merged.write("create", tx -> tx.create(VALUE));
     merged.save();
@@ -444,8 +519,76 @@ class AlternativesTransferTest extends RestoreFixture {
     trial.save();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "addition", "removal", "addition before the export"})
+  void aReadOfPartOfASetThatEarlierEditsChangedClashesJustWithAColleagues(String change)
+      throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    Ref<Pipe> spare = db.update(tx -> tx.create(new Pipe(-1)));
+    RefSet<Pipe> pipes = createPipes(db, 600);
+    List<Ref<Pipe>> members = db.read(view -> pipes.stream(view).toList());
+    try (ObjectEditingSession trial = db.alternative("trial")) {
+      trial.write("scrap", tx -> List.of(0, 300).forEach(i -> pipes.remove(tx, members.get(i))));
+      trial.write("add", tx -> pipes.add(tx, tx.create(new Pipe(700))));
+      trial.write("read", tx -> tx.create(new Pipe((int) pipes.stream(tx).limit(500).count())));
+    }
+    if (change.equals("addition before the export")) {
+      assertThat(spare.id()).isLessThan(members.get(400).id());
+      db.write(tx -> pipes.add(tx, spare));
+    }
+
+    Keelson imported = Keelson.of(connect(transferred(original).options()));
+    RefSet<Pipe> copy = imported.read(view -> shelfIn(view).pipes());
+    imported.write(
+        tx -> {
+          if (change.equals("addition")) {
+            copy.add(tx, tx.create(new Pipe(800)));
+          } else if (change.equals("removal")) {
+            copy.remove(
+                tx,
+                copy.stream(tx).filter(one -> tx.get(one).bore() == 450).findFirst().orElseThrow());
+          }
+        });
+    ObjectEditingSession trial = imported.alternative("trial");
+    if (change.equals("nothing")) {
+      trial.save();
+      assertThat(imported.<Long>read(view -> copy.stream(view).count())).isEqualTo(599);
+    } else {
+      assertThat(trial.raw().clashes())
+          .extracting(EditingSession.Clash::type)
+          .isNotEmpty()
+          .doesNotContain(EditingSession.Clash.UNVERIFIED);
+    }
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void anImportedQueryOfPartOfAVeryLargeSetIsStillCheckedByItsResult() throws IOException {
+    Cluster original = cluster(1);
+    Keelson db = Keelson.of(connect(original.options()));
+    RefSet<Pipe> pipes = createPipes(db, 11_000);
+    db.alternative("trial")
+        .write("widen", tx -> tx.put(pipes.stream(tx).findFirst().orElseThrow(), new Pipe(900)));
+
+    assertThat(connect(transferred(original).options()).alternative("trial").clashes()).isEmpty();
+  }
+
+  private static RefSet<Pipe> createPipes(Keelson db, int count) {
+    return db.update(
+        tx -> {
+          RefSet<Pipe> pipes = tx.createSet(Pipe.class);
+          IntStream.range(0, count).forEach(bore -> pipes.add(tx, tx.create(new Pipe(bore))));
+          tx.raw().setRoot("shelf", tx.create(new Shelf(pipes)).id());
+          return pipes;
+        });
+  }
+
+  private static Shelf shelfIn(ObjectView view) {
+    return view.get(Ref.of(Shelf.class, view.raw().root("shelf").orElseThrow()));
+  }
+
+  @Test
   void anImportedQueryOfPartOfASetIsStillCheckedByItsResult() throws IOException {
     Cluster original = cluster(1);
     Keelson db = Keelson.of(connect(original.options()));
@@ -547,17 +690,53 @@ class AlternativesTransferTest extends RestoreFixture {
     return view.get(Ref.of(Deck.class, view.raw().root("deck").orElseThrow()));
   }
 
-  /** Keelson cannot write the simple value 16, so it cannot change a reference beside it. */
-  private static void makeUnportable(EditingSession alternative) {
-    alternative.write(
-        "scan",
+  /** Stores an edit of 0.5.0 that was made in another database, whose history is not at hand. */
+  private static void makeUnportable(Database db, String alternative) {
+    byte[] steps = ExportedAlternatives.encode(List.of(replacementOfAWholeBucket(db)));
+    db.write(
         tx -> {
-          ObjectNode fields = JsonNodeFactory.instance.objectNode();
-          fields.set("of", Document.reference(tx.create(VALUE)));
-          byte[] value = new Document("Scan", fields.putNull("unit")).encode();
-          value[new String(value, ISO_8859_1).lastIndexOf(0xF6)] = (byte) 0xF0;
-          tx.create(value);
+          tx.removeRoot("deck");
+          Alternatives all = ((Client) db).alternativesIn((Tx) tx);
+          long[] chunks =
+              StoredAlternative.chunksOf(steps)
+                  .mapToLong(chunk -> all.createAlone((Tx) tx, chunk))
+                  .toArray();
+          all.addImported((Tx) tx, alternative, "ann", 1, chunks);
         });
+  }
+
+  /** As 0.5.0 stored an edit that removed the root "deck", with no copy of what it replaced. */
+  private static Step.Edit replacementOfAWholeBucket(Database db) {
+    long version = db.write(tx -> tx.setRoot("deck", tx.create(VALUE)));
+    long[] bucket = {Roots.bucketOf("deck")};
+    long[] versions = {version};
+    long[] none = {};
+    List<Write> writes = List.of(new Write(bucket[0], Write.Kind.DELETE, new byte[0]));
+    ObjectSet empty = ObjectSet.EMPTY;
+    var evidence = new Step.Evidence(0, 0, List.of(), none);
+    return new Step.Edit(
+        1,
+        "scrap",
+        "",
+        Step.Origin.MADE,
+        version,
+        version,
+        writes,
+        versions,
+        none,
+        empty,
+        bucket,
+        versions,
+        empty,
+        empty,
+        none,
+        List.of(),
+        none,
+        none,
+        none,
+        List.of(),
+        Step.Growth.NONE,
+        evidence);
   }
 
   private Cluster transferred(Cluster from) throws IOException {

@@ -205,6 +205,18 @@ class PromotionGapsTest extends RestoreFixture {
   }
 
   @Test
+  void onlyAnAdminTakesAPartOfABackup() throws IOException {
+    Cluster live = cluster(1);
+    connect(live.options()).write(tx -> tx.create(VALUE));
+    Path file = scratch.resolve("part");
+    List<String> part = List.of("--part=1/2", "--at=" + Backup.begin(live.options()));
+    keelson("backup", file, part, live.at().getFirst(), "--credentials", issue(live, "ann", "ann"))
+        .failsWith("needs ADMIN");
+    assertThat(file).doesNotExist();
+    keelson("backup", file, part, live.at()).succeeds();
+  }
+
+  @Test
   void aKilledPromotionsMarkStopsAnotherRestoresUntilItsOwnIsRunAgain() throws IOException {
     Cluster old = cluster(1);
     Path file = backup(old);

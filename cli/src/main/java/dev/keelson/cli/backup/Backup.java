@@ -99,6 +99,7 @@ public final class Backup {
       Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
+      var _ = admin.pins(); // Parts are for an admin, as this call is.
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       long since = sinceOf(earlier);
       if (since > commit) {

@@ -1,6 +1,7 @@
 package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.editing.log.PortableEdits;
 import dev.keelson.client.internal.work.ExportedAlternatives;
 import dev.keelson.protocol.Ids;
@@ -19,18 +20,27 @@ final class CarriedAlternatives {
   private int laterParts;
 
   /** Writes them one at a time, and then their directory. */
-  void write(Snapshot snapshot, long directoryId, SelectedObjects.Visitor file) throws IOException {
+  void write(Client client, Snapshot snapshot, long directoryId, SelectedObjects.Visitor file)
+      throws IOException {
     byte[] directory = snapshot.get(directoryId);
     if (directory == null) {
       return;
     }
     Set<String> carried = new HashSet<>();
+    Set<Long> own = Set.of(client.session.callInOrder(() -> client.session.cache().identity()));
     for (ExportedAlternatives.Found found : ExportedAlternatives.in(snapshot, directory)) {
       long unusedId = found.pieces().stream().findFirst().orElse(0L);
       PortableEdits edits =
           found
               .edits(snapshot)
-              .flatMap(stored -> PortableEdits.of(snapshot, stored, unusedId, CanonicalValues::of))
+              .flatMap(
+                  stored ->
+                      PortableEdits.of(
+                          snapshot,
+                          stored.databases().equals(own) ? client.history() : null,
+                          stored.all(),
+                          unusedId,
+                          CanonicalValues::of))
               .orElse(null);
       if (edits != null) {
         new AlternativeLine(found.name(), found.writer(), edits, edits.ids())

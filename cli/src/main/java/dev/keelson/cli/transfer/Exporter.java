@@ -2,6 +2,7 @@ package dev.keelson.cli.transfer;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.Snapshot;
+import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.cache.ReservedRoots;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,6 +31,7 @@ public final class Exporter {
       long commitNumber,
       List<String> omissions) {}
 
+  private final Database database;
   private final Snapshot snapshot;
   private final Scratch scratch;
   private final Reporter reporter;
@@ -41,6 +43,7 @@ public final class Exporter {
   private Exporter(
       Database database, Snapshot snapshot, Selection selection, Scratch scratch, Reporter reporter)
       throws IOException {
+    this.database = database;
     this.snapshot = snapshot;
     this.scratch = scratch;
     this.reporter = reporter;
@@ -99,7 +102,7 @@ public final class Exporter {
           };
       Long directory = roots.get(ReservedRoots.ALTERNATIVES);
       if (selected.isAll() && directory != null) {
-        alternatives.write(snapshot, directory, file);
+        alternatives.write((Client) database, snapshot, directory, file);
         roots.putAll(alternatives.roots());
       }
       selected.forEach(

@@ -43,8 +43,9 @@ import picocli.CommandLine.TypeConversionException;
         An incremental backup may build on any earlier backup of the same database, however
         old, except one from `salvage` or from 0.1.0.
 
-        A backup may have 2 to 1,000 parts. Each holds every N-th shard and all the roots. A
-        part can be started, or taken again, while its commit is pinned or in the history.
+        A backup may have 2 to 1,000 parts, which need an admin's credentials. Each holds every
+        N-th shard and all the roots. A part can be started, or taken again, while its commit is
+        pinned or in the history.
 
         A baseline that is named or dropped between the starts of two parts is restored only if
         every part has its commit. Otherwise `verify` and `restore` name it. A part taken again

@@ -8,7 +8,6 @@ import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.Reply;
-import dev.keelson.server.ledger.RestoreSource;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -320,16 +320,15 @@ final class Rivals {
    *     unfinished, this database may be the later of the two
    */
   boolean accountsFor(long database, boolean finished) {
+    Pattern name =
+        Pattern.compile(
+            (finished ? "(?<!unfinished )" : "") + "database %016x".formatted(database));
     return rivals.stream()
         .map(Reached::log)
         .anyMatch(
             log ->
                 log.identity() == database
-                    || (!log.rehearsal()
-                        && (finished
-                                ? RestoreSource.replacedIn(log.source())
-                                : RestoreSource.databasesIn(log.source()))
-                            .contains(database)));
+                    || (!log.rehearsal() && name.matcher(log.source()).find()));
   }
 
   /** The nodes that were not reached, in words. */

@@ -33,4 +33,7 @@ public interface TableForms extends StoredForms {
 
   /** A value with the id in each reference replaced. */
   byte[] relink(byte[] value, LongUnaryOperator ids);
+
+  /** The same, also for a value with CBOR that Keelson cannot write. Its other bytes stay. */
+  byte[] relinkAny(byte[] value, LongUnaryOperator ids);
 }

@@ -22,7 +22,7 @@ public final class ExportedAlternatives {
   /** One alternative, and the objects that hold it. */
   public record Found(String name, String writer, long head, List<Long> pieces) {
     /** Empty if it is damaged, or of a later format. */
-    public Optional<List<Step.Edit>> edits(View view) {
+    public Optional<Edits> edits(View view) {
       Output steps = new Output();
       for (byte[] piece : view.getMany(pieces.stream().mapToLong(id -> id).toArray())) {
         if (piece == null || piece.length < WorkFormat.BYTES) {
@@ -31,12 +31,19 @@ public final class ExportedAlternatives {
         steps.append(piece, WorkFormat.BYTES, piece.length - WorkFormat.BYTES);
       }
       try {
-        return Optional.of(decode(name, steps.toArray()));
+        return Optional.of(decodeWithDatabases(name, steps.toArray()));
       } catch (KeelsonException unreadable) {
         return Optional.empty();
       }
     }
   }
+
+  /**
+   * An alternative's edits.
+   *
+   * @param databases the identities of those whose version numbers they have
+   */
+  public record Edits(List<Step.Edit> all, Set<Long> databases) {}
 
   private ExportedAlternatives() {}
 
@@ -83,9 +90,20 @@ public final class ExportedAlternatives {
   }
 
   public static List<Step.Edit> decode(String name, byte[] steps) {
+    return decodeWithDatabases(name, steps).all();
+  }
+
+  private static Edits decodeWithDatabases(String name, byte[] steps) {
     Map<Long, Step.Edit> edits = new LinkedHashMap<>();
-    Alternatives.decode(name, steps, step -> step.applyTo(edits, edit -> edit));
-    return List.copyOf(edits.values());
+    Map<Long, Long> databases = new LinkedHashMap<>();
+    Alternatives.decode(
+        name,
+        steps,
+        step -> {
+          step.applyTo(edits, edit -> edit);
+          step.applyTo(databases, edit -> step.basis().getFirst().identity());
+        });
+    return new Edits(List.copyOf(edits.values()), Set.copyOf(databases.values()));
   }
 
   /** The names that these bytes list, or none if they are no directory. */

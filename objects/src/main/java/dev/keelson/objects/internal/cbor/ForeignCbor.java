@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,28 @@ public final class ForeignCbor {
       in.at += (int) argument;
     }
     return null;
+  }
+
+  /** A well-formed document with the id in each reference replaced, and all other bytes kept. */
+  public static byte[] relink(byte[] bytes, LongUnaryOperator ids) {
+    CborInput in = new CborInput(bytes, 0);
+    CborOutput out = new CborOutput(bytes.length);
+    boolean isTarget = false;
+    while (in.at < bytes.length) {
+      int start = in.at;
+      int major = in.peek() & Cbor.MAJOR;
+      long argument = in.take(major | Cbor.INDEFINITE) ? 0 : in.argument();
+      if (major == Cbor.BYTES || major == Cbor.TEXT) {
+        in.at += (int) argument;
+      }
+      if (isTarget && major == Cbor.UNSIGNED) {
+        out.head(major, ids.applyAsLong(argument));
+      } else {
+        out.put(bytes, start, in.at);
+      }
+      isTarget = major == Cbor.TAG && (isTarget || argument == Cbor.REFERENCE_TAG);
+    }
+    return out.toArray();
   }
 
   private static Loss foreign(String field, String what) {

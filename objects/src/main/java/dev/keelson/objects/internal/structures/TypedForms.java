@@ -128,4 +128,11 @@ public final class TypedForms implements TableForms {
     }
     return Document.decode(value).encode(ids);
   }
+
+  @Override
+  public byte[] relinkAny(byte[] value, LongUnaryOperator ids) {
+    return references(value).length > 0 && ForeignCbor.firstLoss(value) != null
+        ? ForeignCbor.relink(value, ids)
+        : relink(value, ids);
+  }
 }

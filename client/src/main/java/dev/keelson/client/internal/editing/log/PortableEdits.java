@@ -2,6 +2,7 @@ package dev.keelson.client.internal.editing.log;
 
 import static dev.keelson.client.internal.editing.log.EditRevision.STALE;
 
+import dev.keelson.client.History;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.IndexNodes;
@@ -35,18 +36,25 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
   private static final long REBUILT = 4;
 
   /**
-   * Empty if an edit writes what an import could not translate: a committed table's own objects, a
-   * whole bucket of roots, or references in CBOR that Keelson cannot write.
+   * Empty if an edit writes what an import could not translate: a committed table's own objects, or
+   * a whole bucket of roots.
    *
+   * @param history that in which the edits were made, or null if a restore has come between
    * @param unusedId one that the export has no object for
    * @param canonical gives the same bytes for a value before and after its import
    */
   public static Optional<PortableEdits> of(
-      View snapshot, List<Step.Edit> stored, long unusedId, UnaryOperator<byte[]> canonical) {
+      View snapshot,
+      @Nullable History history,
+      List<Step.Edit> stored,
+      long unusedId,
+      UnaryOperator<byte[]> canonical) {
     WholeBuckets buckets = new WholeBuckets();
     List<RecordedEdit> loaded = new ArrayList<>();
-    stored.forEach(
-        edit -> loaded.add(withDigests(StoredEdits.load(buckets.convert(edit, null)), snapshot)));
+    for (Step.Edit edit : stored) {
+      RecordedEdit converted = StoredEdits.load(buckets.convert(edit, history));
+      loaded.add(history == null ? converted : withDigests(converted, snapshot));
+    }
     Set<Long> ids = new TreeSet<>();
     Renumbering trial =
         Renumbering.ofAll(
@@ -63,11 +71,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
       dropWhatIsNotExported(edit, snapshot, trial);
       edit.reads.replaceAll((id, read) -> exported(read, snapshot.get(id), trial, canonical));
       edits.add(StoredEdits.store(edit.toEdit()));
-      try {
-        trial.apply(new EditRevision(edit.toEdit()));
-      } catch (KeelsonException foreignCbor) {
-        return Optional.empty();
-      }
+      trial.apply(new EditRevision(edit.toEdit()));
     }
     return Optional.of(new PortableEdits(edits, List.copyOf(ids)));
   }
@@ -101,7 +105,9 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
     return renumbered;
   }
 
-  /** Release 0.5.0 stored none, but the database that holds an edit still has its versions. */
+  /**
+   * Release 0.5.0 stored none, but the database in which an edit was made still has its versions.
+   */
   private static RecordedEdit withDigests(RecordedEdit stored, View snapshot) {
     if (stored.evidence.digests().length > 0) {
       return stored;
@@ -126,6 +132,7 @@ public record PortableEdits(List<Step.Edit> edits, List<Long> ids) {
       edit.markUnverified();
     }
     PortableQueries.export(edit, snapshot, trial::idOf);
+    PortableQueries.widenToWholeSets(edit, snapshot);
     edit.reads
         .keySet()
         .removeIf(

@@ -24,12 +24,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Carries an edit's queries of tables through an export. The export checks their results, and keeps
- * only their {@link PortableRanges} and a digest of each, under each table's id. The import runs
- * them again and compares, so that any later change clashes.
+ * Carries an edit's queries of tables and sets through an export. The export checks their results,
+ * and keeps only their {@link PortableRanges} and a digest of each, under each table's id. The
+ * import runs them again and compares, so that any later change clashes.
  */
 final class PortableQueries {
-  /** How many more entries of a stripe a query may come to rest on, if it stopped among ties. */
+  /** How many more entries of a stripe or set a query may come to rest on. */
   private static final int MOST_ADDED_ENTRIES = 10_000;
 
   private PortableQueries() {}
@@ -71,7 +71,11 @@ final class PortableQueries {
                 var unused = PortableRanges.renumbered(range, ids);
                 add(edit, new IndexId(table, IndexId.TABLE), new EntryRead(range, Node.EMPTY), use);
                 stands = read.isSameAs(scan(snapshot, stripe, read.range()));
-                if (hasMore(snapshot, stripe, range, read.found().size() + MOST_ADDED_ENTRIES)) {
+                if (hasMore(
+                    snapshot,
+                    stripe,
+                    List.of(PortableRanges.keysOf(range)),
+                    read.found().size() + MOST_ADDED_ENTRIES)) {
                   tooWide.add(range);
                 }
               }
@@ -96,6 +100,24 @@ final class PortableQueries {
           if (table.type().equals(IndexId.TABLE)) {
             for (KeyRange range : rangesOf(use)) {
               use.looked().put(digest(snapshot, table.root(), range, heard), EntryRead.UNKNOWN);
+            }
+          }
+        });
+  }
+
+  /**
+   * A set is ordered by id, so no part of it outlasts an import. An edit that has read a part comes
+   * to rest on the rest too, as the snapshot has it, unless that is too large.
+   */
+  static void widenToWholeSets(EditRevision edit, View snapshot) {
+    edit.indexes.forEach(
+        (set, use) -> {
+          if (set.type().equals(IndexId.SET) && !use.scanned().isEmpty()) {
+            List<KeyRange> unread = Renumbering.gapsIn(use.scanned());
+            if (snapshot.get(set.root()) == null) { // An edit has created it.
+              unread.forEach(range -> use.scanned().add(new EntryRead(range, Node.EMPTY)));
+            } else if (!unread.isEmpty() && !hasMore(snapshot, set, unread, MOST_ADDED_ENTRIES)) {
+              unread.forEach(range -> use.scanned().add(scan(snapshot, set, range)));
             }
           }
         });
@@ -126,9 +148,15 @@ final class PortableQueries {
     return TableKey.EMPTY.and(sum);
   }
 
-  private static boolean hasMore(View view, IndexId stripe, KeyRange portable, long entries) {
-    Entries.Scan scan = new Tree(view, stripe).scan(PortableRanges.keysOf(portable), true);
-    return LongStream.rangeClosed(0, entries).allMatch(unused -> scan.next() != null);
+  private static boolean hasMore(View view, IndexId index, List<KeyRange> ranges, long entries) {
+    long left = entries;
+    for (KeyRange range : ranges) {
+      Entries.Scan scan = new Tree(view, index).scan(range, true);
+      while (left >= 0 && scan.next() != null) {
+        left--;
+      }
+    }
+    return left < 0;
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.keelson.client.internal.table.TableForms;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Write;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -132,7 +133,7 @@ public final class Renumbering {
     if (!isSet || !reordersSets) {
       scanned.forEach(
           read -> use.scanned().add(entryRead(read.range(), entriesOf(List.of(read), keyOf))));
-    } else if (coverAllKeys(scanned)) {
+    } else if (gapsIn(scanned).isEmpty()) {
       use.scanned().add(entryRead(KeyRange.ALL, entriesOf(scanned, keyOf)));
     } else if (!scanned.isEmpty()) {
       entriesOf(scanned, keyOf).forEach(use.looked()::putIfAbsent);
@@ -159,22 +160,30 @@ public final class Renumbering {
     return new EntryRead(range, found.build());
   }
 
-  private static boolean coverAllKeys(List<EntryRead> scanned) {
+  /** The ranges of keys that none of these reads covers. */
+  static List<KeyRange> gapsIn(List<EntryRead> scanned) {
+    List<KeyRange> gaps = new ArrayList<>();
     Cut reached = Cut.FIRST;
     for (KeyRange range :
         scanned.stream()
             .map(EntryRead::range)
+            .filter(range -> !range.isEmpty())
             .sorted(Comparator.comparing(KeyRange::from))
             .toList()) {
-      if (range.from().compareTo(reached) <= 0 && range.to().compareTo(reached) > 0) {
-        reached = range.to();
-      }
+      gaps.add(new KeyRange(reached, range.from()));
+      reached = range.to().compareTo(reached) > 0 ? range.to() : reached;
     }
-    return reached.equals(Cut.LAST);
+    gaps.add(new KeyRange(reached, Cut.LAST));
+    gaps.removeIf(KeyRange::isEmpty);
+    return gaps;
   }
 
   private Write relinked(Write write) {
-    return new Write(idOf(write.id()), write.kind(), relinked(write.value()));
+    byte[] value = write.value();
+    return new Write(
+        idOf(write.id()),
+        write.kind(),
+        isTyped(value) ? TableForms.installed().relinkAny(value, this::idOf) : value);
   }
 
   /** Numbers that are no object's id stay, such as those for no entry or a bucket of roots. */
