@@ -12,6 +12,6 @@
 
 **Cost.** Export format 4, which is not released, gains `parts`. An import writes the edits twice, and holds one alternative in memory several times over.
 
-**Left.** One that changes a table's definition, or has references in CBOR that Keelson cannot write, is still named and left out.
+**Left.** [Some](an-export-left-out-foreign-cbor-and-parts-of-sets.md) were still named and left out.
 
-**Tests.** In `AlternativesTransferTest`: `thoseTooLargeFor...`, `oneWithMoreIds...` and `anImportThatStopsAmongTheEdits...`. The tests of what is left out now use such CBOR.
+**Tests.** In `AlternativesTransferTest`: `thoseTooLargeFor...`, `oneWithMoreIds...` and `anImportThatStopsAmongTheEdits...`.

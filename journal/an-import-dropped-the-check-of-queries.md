@@ -11,6 +11,6 @@ Translating the entries instead would have had to sort them into other stripes.
 
 **Cost.** A query that stopped among equal keys now rests on all of them. A result that had changed before the export clashes as `Unverified`, and not by its entries, but is checked again after that.
 
-**Left.** A query is still dropped, with that clash, if widening adds over 10,000 entries, or it read part of a set. A set's record has gaps where unsaved changes hid entries, so a new scan cannot stand for it.
+**Left.** A query is still dropped, with that clash, if widening adds over 10,000 entries. Parts of sets [came later](an-export-left-out-foreign-cbor-and-parts-of-sets.md).
 
 **Tests.** In `AlternativesTransferTest`: `anImportedQueryIsStillCheckedByItsResult` and `importedQueriesClashJustWith...`.

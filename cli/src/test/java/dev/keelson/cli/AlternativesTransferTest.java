@@ -168,6 +168,7 @@ class AlternativesTransferTest extends RestoreFixture {
   @ValueSource(
       strings = {
         "a3 6161 R 6162 f0 6163 R", // A simple value.
+        "a3 6161 R 6162 f0 6163 R 5c d82701", // Bytes after the end.
         "bf 6161 9f R c1 1a00000027 R ff ff", // A tag, and lengths that are left open.
         "a3 6161 R 07 43d82701 6163 81 R", // A number as a key, and bytes like a reference.
         "a3 6161 R 6161 fb3ff0d82701000000 6163 R" // A repeated key, and a number like one.

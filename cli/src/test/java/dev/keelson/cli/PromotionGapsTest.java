@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
+import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.AccessDeniedException;
@@ -28,6 +29,7 @@ import java.io.StringWriter;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -202,6 +204,36 @@ class PromotionGapsTest extends RestoreFixture {
     try (Admin admin = Admin.connect(live.options())) {
       assertThat(admin.pins()).extracting(Admin.Pins::oldest).contains(commit);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "salvage", "running original", "nobody"})
+  void oldClientsStayShutOutOfARestore(String knownTo) throws IOException {
+    Cluster old = cluster(1);
+    connect(old.options()).write(tx -> tx.create(VALUE));
+    Path file = backup(old);
+    if (!knownTo.equals("nobody")) {
+      keelson("upgrade", "oldest-client", "0.6", old.at()).succeeds();
+    }
+    if (knownTo.equals("backup")) {
+      Files.delete(file);
+      backup(old);
+    } else if (knownTo.equals("salvage")) {
+      Files.delete(file);
+      connect(old.options()).write(tx -> tx.create(VALUE));
+      old.stop();
+      keelson("salvage", "--out", file, old.folder().config(1).data()).succeeds();
+    }
+    if (!knownTo.equals("running original")) {
+      old.stop();
+    }
+    Cluster target = rehearsalOf(old, file);
+    keelson("promote", GONE, target.at()).succeeds();
+    try (AdminClient admin = AdminClient.connect(target.options())) {
+      assertThat(admin.oldestClient()).hasToString(knownTo.equals("nobody") ? "0.0.0" : "0.6.0");
+    }
+    int format = ByteBuffer.wrap(Files.readAllBytes(file)).getInt(Section.MAGIC.length());
+    assertThat(format).isEqualTo(List.of("backup", "salvage").contains(knownTo) ? 5 : 4);
   }
 
   @Test

@@ -64,6 +64,38 @@ class ReturningOriginalTest extends RestoreFixture {
     connect(second.options()).write(tx -> tx.create(VALUE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCallsGoOnOnceThePromotedDatabaseIsItselfReplaced(boolean byItsOwnBackup)
+      throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster first = restored(old, file);
+    if (byItsOwnBackup) {
+      Files.delete(file);
+      file = backup(first);
+    }
+    Cluster second = rehearsal(first, file);
+    keelson("promote", byItsOwnBackup ? List.of() : List.of(GONE, ABANDON), second.at()).succeeds();
+    assertIsRetiredOnReturn(old, 1);
+    connect(second.options()).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aRestoreDoesNotTakeOverTheWordThatItIsItselfGone() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    Cluster later = rehearsal(old, file);
+    interruptPromotion(later);
+    restored(old, file);
+    keelson("promote", GONE, ABANDON, later.at()).succeeds();
+    try (AdminClient admin = AdminClient.connect(later.options())) {
+      assertThat(Original.promotionNotesIn(admin.describe().source()).gone())
+          .containsExactly(old.folder().database());
+    }
+  }
+
   @Test
   void anotherDatabaseAtAnOldAddressIsLeftAlone() throws IOException {
     Cluster old = cluster(3);

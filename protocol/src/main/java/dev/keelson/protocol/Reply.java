@@ -198,7 +198,8 @@ public sealed interface Reply {
         List<Described.Epoch> epochs,
         List<Baselines.Entry> baselines,
         List<String> revoked,
-        List<Long> nextPages) {}
+        List<Long> nextPages,
+        ReleaseNumber oldestClient) {}
   }
 
   /**

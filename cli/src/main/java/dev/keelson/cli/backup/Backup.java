@@ -208,7 +208,8 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
+            Section.Clients.from(admin.oldestClient()));
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

@@ -81,7 +81,8 @@ public final class BackupReader implements AutoCloseable {
               Section.Origin.UNKNOWN,
               Section.Members.UNKNOWN,
               Section.Part.WHOLE,
-              Section.Past.UNKNOWN);
+              Section.Past.UNKNOWN,
+              Section.Clients.ANY);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
         && frames.next() instanceof Section.Origin origin
         && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
@@ -90,8 +91,10 @@ public final class BackupReader implements AutoCloseable {
             instanceof Section.Part part
         && part.isValid()
         && (format <= Section.FORMAT_3 ? Section.Past.UNKNOWN : frames.next())
-            instanceof Section.Past past) {
-      preamble = new Preamble(first, names, origin, members, part, past);
+            instanceof Section.Past past
+        && (format <= Section.FORMAT_4 ? Section.Clients.ANY : frames.next())
+            instanceof Section.Clients clients) {
+      preamble = new Preamble(first, names, origin, members, part, past, clients);
     } else {
       throw damaged("its header is incomplete");
     }

@@ -12,7 +12,8 @@ public record Preamble(
     Section.Origin origin,
     Section.Members members,
     Section.Part part,
-    Section.Past past) {
+    Section.Past past,
+    Section.Clients clients) {
   boolean lists(long serial) {
     return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
   }

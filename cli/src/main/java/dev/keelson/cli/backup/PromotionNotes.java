@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  *     Their caches are erased too. But one may yet be promoted in place of this one, so its nodes
  *     are not shut out
  * @param gone those of which this run has named nodes as out of reach, and the operator has
- *     declared them gone. Its nodes retire these, and no others
+ *     declared them gone, now or for a live database that it replaces. Its nodes retire these, and
+ *     no others
  * @param unreached the addresses that did not answer, which its nodes go on calling
  */
 public record PromotionNotes(

@@ -114,6 +114,7 @@ public final class Restore {
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         begin(admin, Original.sourceOf(contents().preamble(), sameAuthority));
         revocations.forEach(admin::revoke);
+        admin.raiseOldestClient(contents().preamble().clients().oldest());
         if (database.read(view -> !RestoreMark.isIn(view))) {
           provision(admin);
         }

@@ -96,7 +96,8 @@ public final class SalvageWriter {
             "",
             salvage.source()),
         Section.Part.WHOLE,
-        new Section.Past(salvage.epochs(), baselines));
+        new Section.Past(salvage.epochs(), baselines),
+        Section.Clients.from(salvage.oldestClient()));
   }
 
   private Map<String, Long> currentRoots() {

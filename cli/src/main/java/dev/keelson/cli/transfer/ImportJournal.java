@@ -143,13 +143,14 @@ public final class ImportJournal {
     return "To clean up, run `keelson discard-import " + root + "`.";
   }
 
-  boolean isLoading(String input) {
+  /** Whether it has not set its roots, and has an input that passes. */
+  boolean isLoading(Predicate<String> input) {
     return database.read(
         view -> {
           Entry head = head(view);
           return head != null
               && head.isIn(State.LOADING)
-              && head.fields.path("input").asText().equals(input)
+              && input.test(head.fields.path("input").asText())
               && !isComplete(head);
         });
   }

@@ -12,6 +12,7 @@ import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.Client;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.protocol.ReleaseNumber;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -117,8 +118,9 @@ public final class Importer {
   }
 
   private ImportJournal store(Graph graph, Layout layout) {
-    String input = graph.fingerprint() + "/" + layout.fingerprint();
-    ImportJournal earlier = findUnfinished(input, layout);
+    // Another release may make other bytes of the same text, even in the same layout.
+    String input = graph.fingerprint() + "/" + layout.fingerprint() + "/" + ReleaseNumber.CURRENT;
+    ImportJournal earlier = findUnfinished(graph, input, layout);
     ImportJournal journal = earlier == null ? ImportJournal.fresh(database) : earlier;
     PageRuns pages =
         earlier == null
@@ -182,10 +184,13 @@ public final class Importer {
   }
 
   /** One that was killed before it had listed its pages has stored nothing, and is removed. */
-  private @Nullable ImportJournal findUnfinished(String input, Layout layout) {
+  private @Nullable ImportJournal findUnfinished(Graph graph, String input, Layout layout) {
     ImportJournal found = null;
     for (ImportJournal other : ImportJournal.all(database)) {
-      if (found != null || !other.isLoading(input)) {
+      if (other.isLoading(its -> its.startsWith(graph.fingerprint() + "/") && !its.equals(input))) {
+        notes.accept("Another release began to import this file. Deleting that, to start again.");
+        other.remove(reporter);
+      } else if (found != null || !other.isLoading(input::equals)) {
         notes.accept(
             "Another import is unfinished. Unless it is still running, run it again, or run `keelson discard-import %s`."
                 .formatted(other.root()));

@@ -28,7 +28,8 @@ class PreambleTest {
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
         Section.Part.WHOLE,
-        Section.Past.UNKNOWN);
+        Section.Past.UNKNOWN,
+        Section.Clients.ANY);
   }
 
   private static Described withEpochs(Epoch... epochs) {

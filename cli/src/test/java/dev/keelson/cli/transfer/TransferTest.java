@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.View;
+import dev.keelson.client.internal.cache.ReservedRoots;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
@@ -35,8 +36,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -390,6 +393,28 @@ class TransferTest {
 
     load(ring(20_000));
     assertThat(stored(db)).hasSize(20_000);
+  }
+
+  @Test
+  void anImportThatAnotherReleaseBeganIsDeletedAndStartedAgain() throws IOException {
+    loadAndDieHalfWay();
+    String journal = journalIn(db).root();
+    db.raw()
+        .write(
+            tx -> {
+              ReservedRoots.allowIn(tx);
+              long id = tx.root(journal).orElseThrow();
+              Document head = Document.decode(Objects.requireNonNull(tx.get(id)));
+              String[] input = head.fields().path("input").asText().split("/", -1);
+              head.fields().put("input", input[0] + "/" + input[1]); // As 0.5.0 wrote it.
+              tx.put(id, head.encode());
+            });
+    Set<Long> begun = stored(db).keySet();
+
+    load(ring(20_000));
+    assertThat(stored(db)).hasSize(20_000);
+    assertThat(stored(db).keySet().stream().filter(begun::contains).count()).isZero();
+    assertThat(ImportJournal.all(db.raw())).isEmpty();
   }
 
   @Test

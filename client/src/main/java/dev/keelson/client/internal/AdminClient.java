@@ -375,6 +375,20 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
   }
 
+  /** The oldest release whose clients may connect. */
+  public ReleaseNumber oldestClient() {
+    String oldest =
+        call(new Request.Admin.Status(), Reply.Status.class).status().releases().oldestClient();
+    return oldest.isEmpty() ? ReleaseNumber.NONE : ReleaseNumber.parse(oldest);
+  }
+
+  /** Shuts out the clients before this release, and lets in none that were shut out. */
+  public void raiseOldestClient(ReleaseNumber oldest) {
+    if (oldestClient().isBefore(oldest)) {
+      setOldestClient(oldest.toString());
+    }
+  }
+
   /** Whether the cluster's version has {@link #amendSource}. */
   public boolean canAmendSource() {
     NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();

@@ -134,7 +134,8 @@ final class LocalAdmin {
                     whole.revoked().stream(), Stream.of(ownName()).filter(_ -> isRevokedByPeers()))
                 .distinct()
                 .toList(),
-            whole.nextPages()));
+            whole.nextPages(),
+            whole.releases().oldestClient()));
   }
 
   Reply suspend(String admin, Request.Admin.Suspend request) {

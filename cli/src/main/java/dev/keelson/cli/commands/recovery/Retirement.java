@@ -100,13 +100,16 @@ final class Retirement {
           checkWord(rivals);
         } while (suspendAny(rivals, patient));
         shutOut(rivals, folder);
+        rehearsal.raiseOldestClient(rivals.oldestClient());
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
         mark.noteReplaced(
             Stream.concat(running, siblings.finished()).toList(),
             siblings.unfinished(),
-            gone(rivals, siblings),
-            rivals.unreachedBeyondBackup());
+            Stream.concat(gone(rivals, siblings).stream(), rivals.declaredGoneEarlier())
+                .distinct()
+                .toList(),
+            rivals.toCall());
         retireAll(rivals, patient);
       } finally {
         if (!toResume.isEmpty() && mark.isOvertaken()) {

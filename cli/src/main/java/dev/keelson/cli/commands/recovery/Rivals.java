@@ -1,12 +1,14 @@
 package dev.keelson.cli.commands.recovery;
 
 import dev.keelson.cli.backup.Original;
+import dev.keelson.cli.backup.PromotionNotes;
 import dev.keelson.cli.deploy.PromotedRestore;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
@@ -128,12 +130,38 @@ final class Rivals {
 
   /** The names that they have revoked. What a rehearsal revokes is only a trial. */
   List<String> revoked() {
-    return rivals.stream()
-        .filter(node -> !node.log().rehearsal())
+    return live()
         .flatMap(node -> detailsOf(node).stream())
         .flatMap(details -> details.revoked().stream())
         .distinct()
         .toList();
+  }
+
+  /** The latest release before which one of them shuts clients out. */
+  ReleaseNumber oldestClient() {
+    return live()
+        .flatMap(node -> detailsOf(node).stream())
+        .map(Reply.OwnLog.Details::oldestClient)
+        .max(ReleaseNumber::compareTo)
+        .orElse(ReleaseNumber.NONE);
+  }
+
+  /**
+   * The notes of their own promotions. Whom their nodes call, the rehearsal's must go on calling.
+   */
+  private Stream<PromotionNotes> notesOfLive() {
+    return live().map(node -> Original.promotionNotesIn(node.log().source()));
+  }
+
+  /** The other databases that were declared gone when they were promoted. */
+  Stream<Long> declaredGoneEarlier() {
+    return notesOfLive()
+        .flatMap(notes -> notes.gone().stream())
+        .filter(database -> database != successor);
+  }
+
+  private Stream<Reached> live() {
+    return rivals.stream().filter(node -> !node.log().rehearsal());
   }
 
   /** The numbers of their nodes, reached or not. */
@@ -166,7 +194,11 @@ final class Rivals {
       Reply.Described ledger = session.describe();
       return Optional.of(
           new Reply.OwnLog.Details(
-              ledger.epochs(), baselines, ledger.revoked(), ledger.nextPages()));
+              ledger.epochs(),
+              baselines,
+              ledger.revoked(),
+              ledger.nextPages(),
+              session.oldestClient()));
     } catch (KeelsonException noQuorum) {
       return Optional.empty();
     }
@@ -210,6 +242,15 @@ final class Rivals {
         .filter(Unreached.class::isInstance)
         .map(Finding::address)
         .filter(address -> originals.stream().noneMatch(one -> one.addresses().contains(address)))
+        .toList();
+  }
+
+  /** Where the rehearsal is to call once it is promoted, besides the addresses in its backup. */
+  List<String> toCall() {
+    return Stream.concat(
+            unreachedBeyondBackup().stream(),
+            notesOfLive().flatMap(notes -> notes.unreached().stream()))
+        .distinct()
         .toList();
   }
 

@@ -145,22 +145,36 @@ public final class ForeignCbor {
   public static byte[] relink(byte[] bytes, LongUnaryOperator ids) {
     CborInput in = new CborInput(bytes, 0);
     CborOutput out = new CborOutput(bytes.length);
-    boolean isTarget = false;
-    while (in.at < bytes.length) {
-      int start = in.at;
-      int major = in.peek() & Cbor.MAJOR;
-      long argument = in.take(major | Cbor.INDEFINITE) ? 0 : in.argument();
-      if (major == Cbor.BYTES || major == Cbor.TEXT) {
-        in.at += (int) argument;
-      }
-      if (isTarget && major == Cbor.UNSIGNED) {
-        out.head(major, ids.applyAsLong(argument));
-      } else {
-        out.put(bytes, start, in.at);
-      }
-      isTarget = major == Cbor.TAG && (isTarget || argument == Cbor.REFERENCE_TAG);
-    }
+    relinkItem(in, out, ids);
+    out.put(bytes, in.at, bytes.length);
     return out.toArray();
+  }
+
+  private static void relinkItem(CborInput in, CborOutput out, LongUnaryOperator ids) {
+    int start = in.at;
+    boolean isReference = false;
+    while (in.is(Cbor.TAG)) {
+      isReference |= in.argument() == Cbor.REFERENCE_TAG;
+    }
+    out.put(in.bytes, start, in.at);
+    start = in.at;
+    int major = in.peek() & Cbor.MAJOR;
+    boolean untilBreak = in.take(major | Cbor.INDEFINITE);
+    long argument = untilBreak ? 0 : in.argument();
+    if (isReference && major == Cbor.UNSIGNED && ids.applyAsLong(argument) != argument) {
+      out.head(major, ids.applyAsLong(argument));
+      return;
+    } else if (major == Cbor.BYTES || major == Cbor.TEXT) {
+      in.at += (int) argument;
+    }
+    out.put(in.bytes, start, in.at);
+    long items = major == Cbor.MAP ? 2 * argument : major == Cbor.ARRAY ? argument : 0;
+    while (untilBreak ? !in.take(Cbor.BREAK) : items-- > 0) {
+      relinkItem(in, out, ids);
+    }
+    if (untilBreak) {
+      out.put(Cbor.BREAK);
+    }
   }
 
   private static Loss foreign(String field, String what) {
