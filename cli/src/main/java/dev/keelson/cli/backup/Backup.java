@@ -99,6 +99,7 @@ public final class Backup {
       Consumer<String> notes)
       throws IOException {
     try (AdminClient admin = AdminClient.connect(cluster).inOneDatabase()) {
+      var _ = admin.pins(); // Parts are for an admin, as this call is.
       Preamble earlier = base == null ? null : preambleOf(base, admin.describe());
       long since = sinceOf(earlier);
       if (since > commit) {
@@ -207,7 +208,8 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
+            Section.Clients.from(admin.oldestClient()));
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

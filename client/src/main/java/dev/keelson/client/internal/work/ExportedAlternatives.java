@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Alternatives as an export reads them, and as an import stores them. */
@@ -21,16 +22,22 @@ public final class ExportedAlternatives {
   /** One alternative, and the objects that hold it. */
   public record Found(String name, String writer, long head, List<Long> pieces) {
     /** Empty if it is damaged, or of a later format. */
-    public Optional<List<Step.Edit>> edits(View view) {
-      Map<Long, Step.Edit> edits = new LinkedHashMap<>();
+    public Optional<Edits> edits(View view) {
+      long[] chunks = pieces.stream().mapToLong(id -> id).toArray();
       try {
-        readerInto(name, edits).read(view, pieces.stream().mapToLong(id -> id).toArray());
-        return Optional.of(List.copyOf(edits.values()));
+        return Optional.of(read(name, reader -> reader.read(view, chunks)));
       } catch (StepReader.UnreadableException unreadable) {
         return Optional.empty();
       }
     }
   }
+
+  /**
+   * An alternative's edits.
+   *
+   * @param databases the identities of those whose version numbers they have
+   */
+  public record Edits(List<Step.Edit> all, Set<Long> databases) {}
 
   private ExportedAlternatives() {}
 
@@ -72,18 +79,25 @@ public final class ExportedAlternatives {
     return out.toArray();
   }
 
-  private static StepReader readerInto(String name, Map<Long, Step.Edit> edits) {
-    return new StepReader(name, step -> step.applyTo(edits, edit -> edit));
-  }
-
   public static byte[] encode(List<Step.Edit> edits) {
     return Step.CODEC.encode(Step.of(edits));
   }
 
   public static List<Step.Edit> decode(String name, byte[] steps) {
+    return read(name, reader -> reader.read(steps)).all();
+  }
+
+  private static Edits read(String name, Consumer<StepReader> source) {
     Map<Long, Step.Edit> edits = new LinkedHashMap<>();
-    readerInto(name, edits).read(steps);
-    return List.copyOf(edits.values());
+    Map<Long, Long> databases = new LinkedHashMap<>();
+    source.accept(
+        new StepReader(
+            name,
+            step -> {
+              step.applyTo(edits, edit -> edit);
+              step.applyTo(databases, edit -> step.basis().getFirst().identity());
+            }));
+    return new Edits(List.copyOf(edits.values()), Set.copyOf(databases.values()));
   }
 
   /** The names that these bytes list, or none if they are no directory. */

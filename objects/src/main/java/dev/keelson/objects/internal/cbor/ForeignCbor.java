@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,42 @@ public final class ForeignCbor {
       in.at += (int) argument;
     }
     return null;
+  }
+
+  /** A well-formed document with the id in each reference replaced, and all other bytes kept. */
+  public static byte[] relink(byte[] bytes, LongUnaryOperator ids) {
+    CborInput in = new CborInput(bytes, 0);
+    CborOutput out = new CborOutput(bytes.length);
+    relinkItem(in, out, ids);
+    out.put(bytes, in.at, bytes.length);
+    return out.toArray();
+  }
+
+  private static void relinkItem(CborInput in, CborOutput out, LongUnaryOperator ids) {
+    int start = in.at;
+    boolean isReference = false;
+    while (in.is(Cbor.TAG)) {
+      isReference |= in.argument() == Cbor.REFERENCE_TAG;
+    }
+    out.put(in.bytes, start, in.at);
+    start = in.at;
+    int major = in.peek() & Cbor.MAJOR;
+    boolean untilBreak = in.take(major | Cbor.INDEFINITE);
+    long argument = untilBreak ? 0 : in.argument();
+    if (isReference && major == Cbor.UNSIGNED && ids.applyAsLong(argument) != argument) {
+      out.head(major, ids.applyAsLong(argument));
+      return;
+    } else if (major == Cbor.BYTES || major == Cbor.TEXT) {
+      in.at += (int) argument;
+    }
+    out.put(in.bytes, start, in.at);
+    long items = major == Cbor.MAP ? 2 * argument : major == Cbor.ARRAY ? argument : 0;
+    while (untilBreak ? !in.take(Cbor.BREAK) : items-- > 0) {
+      relinkItem(in, out, ids);
+    }
+    if (untilBreak) {
+      out.put(Cbor.BREAK);
+    }
   }
 
   private static Loss foreign(String field, String what) {
