@@ -16,14 +16,28 @@ A close that leaves the commit in the cache file deletes the note. The cache fil
 
 **Since then** the note is only a fallback for [a save at each commit](a-crash-left-nothing-readable-offline.md).
 
-**Still open: a disk that takes no write at all.** It is then the same after a crash whether the client committed or not, so the next run cannot tell. One of three things must go. These were reasoned about, and none was built.
-
-| option | what goes |
-|---|---|
-| Mark the file as untrusted while it is open | Offline reading after every plain crash, which is promised |
-| Mark it before each commit is sent, or report a commit as in doubt until the disk has it | Committing while the cache's disk hangs, which [was a bug](a-hung-cache-disk-froze-its-client.md) and has a test. A commit that goes on without its mark gains nothing |
-| As now | The own commit, if the disk took nothing from then until the program ended, and works again for an offline run |
-
-A second note on another disk would make it rarer, and not impossible.
-
 **Test.** `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit` failed before the fix.
+
+## Still open: a disk that takes no write at all
+
+**No client can have all three of these.**
+
+1. An offline view never shows what an own commit has replaced.
+2. After a crash or a power cut on a sound disk, what was saved is readable offline.
+3. A client can commit while its cache's disk takes no write.
+
+Take two runs that are the same up to a moment t, at which the file has object X and all calls have returned. In run A the power fails at t. In run B the disk stops taking writes at t, the client commits a new X, which 3 allows, and then the power fails.
+Both leave the same bytes. The next run is offline, so those bytes and its clock are all that it has, and it can start at the same time in both. By 2 it shows the old X after A. So it shows it after B, against 1.
+The argument assumes that the client has no other storage. A second note on another disk only makes B need both disks, and a laptop has one.
+
+**Tried: giving up 3.** [The change](note-before-each-commit.diff) syncs a note of a commit's objects before sending it, and throws `UnavailableException` with nothing sent if the disk does not take that.
+It does close the gap: with the disk as it was when the commit left the client, the next run refused X. It is a sketch, in which a periodic save during the commit could still overtake the note.
+But a session in memory can then never be saved once the cache's disk has died. Its edits exist only in that connection, so they are lost for the sake of a cache. `editsInMemoryCanBeSavedThoughTheDiskTakesNoWrite` failed with it.
+That takes only the dead disk, where the bug also needs the disk to return for an offline run. And the bug loses nothing: the view is one consistent older state, and a save validates what its edits read. So the change was not kept.
+
+| not built | why |
+|---|---|
+| Giving up 2, by marking the file as untrusted while it is open | Every flat battery would leave a laptop with nothing to read |
+| Sending the commit, and throwing `InDoubtException` until the disk has it | The commit is made, the client's next read shows it, and the offline view hides it all the same |
+
+**Test.** `CrashAfterCommitTest.aCrashWhileTheDiskTakesNoWriteHidesNoCommit` is run B, and is expected to fail.

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.client.Database;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ModelDatabase;
@@ -93,6 +94,17 @@ class CrashAfterCommitTest extends LaptopTest {
 
     assertThat(Duration.ofNanos(cluster.nanoTime() - start)).isLessThan(Duration.ofSeconds(10));
     assertThat(value(laptop.offline(), X)).isEqualTo(50);
+  }
+
+  @Test
+  void editsInMemoryCanBeSavedThoughTheDiskTakesNoWrite() {
+    EditingSession session = returningLaptop().edit();
+    session.write("edit", tx -> tx.put(X, bytes(7)));
+    cluster.threadsToHang.set(Integer.MAX_VALUE);
+
+    long commit = session.save();
+
+    assertThat(cluster.model.at(X, commit).bytes()).isEqualTo(bytes(7));
   }
 
   @Test
