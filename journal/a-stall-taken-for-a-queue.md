@@ -24,9 +24,28 @@ After the workstation's network had stalled once, a frozen gateway held a client
 
 The same run of the code before this fix did not finish, so some tolerance of overload may have been lost. The collapse had cost 279 calls.
 
+## Several slow answers in a row
+
+These still counted as a queue, which each prompt answer only halved. So a gateway that froze after a few stalls, or after it alone had been slow, held its client for up to 15 s.
+
+Now one round trip of under 375 ms ends the queue. And a queue delays the search for another gateway only once such a search has come to nothing, so each slow spell has one search after 1.5 s of silence.
+
+| what was tried | seeds on which `updatesOfSeparateObjectsDoNotTimeOut` failed | calls that timed out |
+|---|---|---|
+| Before | 3 of 20 | Up to 19 |
+| Only another node's slow answer shows a queue | 20 of 20 | 184 to 270 |
+| Search after every silence of 1.5 s, and move only to a prompt node | 20 of 20 | 65 to 155 |
+| The same without ever moving | 6 of 6 | 56 to 155 |
+| One short dial for each such silence | 6 of 6 | 70 to 149 |
+| One short dial in 10 s | 7 of 12 | Up to 76 |
+| One short dial in 30 s | 4 of 12 | Up to 19 |
+| One search for each slow spell (chosen) | 2 of 20 | Up to 5 |
+
+The guess was that needless moves do the harm. It is the dials themselves: these nodes have no time for three more events with each call.
+
 ## Still open
 
-- A gateway that freezes just after several slow answers in a row still holds a client for up to 15 s.
-- `updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2, 8 and 9.
+- A gateway that freezes while all nodes are slow, before any round trip has been quick again, holds a client for three times their delay, or 15 s at most. Only asking another node tells it from a queue, and the table shows what that costs.
+- `updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2 and 8.
 
-**Test:** `AfterANetworkStallTest`. Its case of a gateway that is cut off passed before the fix too.
+**Tests:** `AfterANetworkStallTest` and `PatienceTest`. The case of a gateway that is cut off passed before the fix too. `aGatewayThatFreezesJustAfterAllNodesWereSlowIsLeft` is expected to fail.

@@ -19,7 +19,7 @@ Safety is as before: a commit's locks are checked in the ledger.
 
 - A holder sends two heartbeats a second, and not one. A stamp is up to 1.75 s old, plus its way from the leader and back, before the next replaces it. So that way may take about 5 s, where a steady delay used not to count at all.
 - A client that has had no heartbeat answered for 2.5 s asks its gateway for a stamp before it asks for a lock.
-- The second connection must open within 4 s, which takes four round trips. Behind a long upload, a link with round trips of about a second loses its locks, which 0.4.0 kept (`UploadOnACloggedLinkLosesLock`). The bounds in round trips are computed.
+- The second connection had to open within 4 s, which [cost live clients their locks](a-clogged-link-ended-locks.md). The bounds in round trips are computed.
 
 **An independent model review** found that a live client lost its lock to one upload after another, each of about 3.5 s, where a new connection takes 1.25 s as it does with round trips of 250 ms.
 Heartbeats behind an upload all repeat the stamp from before it, so the session alone leaves a stamp two uploads old. And each commit's answer closed the second connection just before it had renewed.

@@ -42,7 +42,7 @@ Three real nodes shared one core with ten spinning processes. 600 clients update
 
 ## Costs
 
-- A gateway that falls silent just after [several slow answers](a-stall-taken-for-a-queue.md) is left only after three times their delay, or 15 s at most. Each prompt answer halves that. A closed connection is left at once, as before.
+- A gateway that falls silent while [all nodes are slow](a-stall-taken-for-a-queue.md) is left only after three times their delay, or 15 s at most. A closed connection is left at once, as before.
 - An idle client notices a dead network after 4.5 s of silence, and no longer after 0.75 s.
 - A renewal may wait 80 ms at its gateway. A lock's lease runs from its stamp, and is no longer.
 - A reservation whose request or grant is lost between nodes may wait 5 s for its resend.

@@ -60,10 +60,12 @@ class KnownBugsTest {
   @ValueSource(
       strings = {
         "ClosedSnapshotIsPinnedAgain",
+        "DownloadOnACloggedLinkLosesLock",
         "IndexOutgrowsItsShare",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
-        "SnapshotOnOneDisk"
+        "SnapshotOnOneDisk",
+        "UploadOnACloggedLinkLosesLock"
       })
   @Execution(ExecutionMode.CONCURRENT)
   void staysFixed(String name, @TempDir Path folder) throws Exception {

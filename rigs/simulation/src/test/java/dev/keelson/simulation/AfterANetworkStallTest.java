@@ -67,9 +67,6 @@ final class AfterANetworkStallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Slow answers in a row are taken for a queue",
-      withExceptions = {AssertionError.class, KeelsonException.class})
   void aGatewayThatFreezesAfterSeveralSlowAnswersIsLeft() {
     for (int millis : new int[] {600, 1000, 2000, 4000, 4000}) {
       stall(millis);
@@ -77,6 +74,26 @@ final class AfterANetworkStallTest {
     incrementAndFindGateway().program().freeze();
 
     assertThat(microsFor(() -> laptop.increment(counter))).isLessThan(3 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Where all nodes are slow, a frozen one looks like one with a queue",
+      withExceptions = {AssertionError.class, KeelsonException.class})
+  void aGatewayThatFreezesJustAfterAllNodesWereSlowIsLeft() {
+    for (int millis : new int[] {150, 260, 260, 400, 400, 550, 550, 1200, 2500, 2500}) {
+      scene.cluster.machines().forEach(node -> delayAnswers(node, millis));
+      laptop.increment(counter);
+    }
+    Machine gateway = incrementAndFindGateway();
+    scene.cluster.machines().forEach(node -> delayAnswers(node, 0));
+    gateway.program().freeze();
+
+    assertThat(microsFor(() -> laptop.increment(counter))).isLessThan(3 * SECONDS);
+  }
+
+  private void delayAnswers(Machine node, int millis) {
+    scene.cluster.network().delay(node.id(), laptop.workstation.site(), millis * MILLIS);
   }
 
   private void stall(int millis) {

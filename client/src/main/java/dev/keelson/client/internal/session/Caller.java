@@ -33,6 +33,9 @@ public final class Caller {
 
   private static final long LONGEST_COMMIT_SHARE_NANOS = 1_000_000_000;
 
+  /** A smaller call passes within a lock's lease even at 8 kB/s. */
+  private static final long LONG_UPLOAD_BYTES = 32 << 10;
+
   private final Session session;
   private final Deadline deadline;
   private final long startNanos;
@@ -65,6 +68,13 @@ public final class Caller {
   /** Returns any reply but a refusal that passes with time. */
   public Reply call(@Nullable Cache cache, Request request) {
     return finish(session.submit(cache, request, null));
+  }
+
+  /** Precedes a call of this size, which may hold up the heartbeats that renew locks. */
+  public void prepareUpload(long bytes) {
+    if (bytes > LONG_UPLOAD_BYTES) {
+      session.renewLocksApart(deadlineNanos() - remainingNanos() / 2);
+    }
   }
 
   /** Gets a ticket for one {@link Request.Ticketed} change. */

@@ -6,6 +6,7 @@ import dev.keelson.protocol.Request;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** What heartbeats keep alive, and how often that needs one. The public methods need no lock. */
@@ -20,15 +21,15 @@ public final class Leases {
   /** A lock may be asked for with a stamp this old. An idle client always has one. */
   private static final long RECENT_NANOS = (IDLE_TICKS + LOCKING_TICKS) * Liveness.TICK_NANOS;
 
-  private record Received(Reply.Stamp stamp, long nanos) {}
+  private record Received(Reply.Stamp stamp, long nanos, boolean isMovedOn) {}
 
   private final Set<Long> reservations = new ConcurrentSkipListSet<>();
 
   /** The incarnation that holds locks, or 0. */
   private volatile long lockingClient;
 
-  /** The answer to the session's last heartbeat. */
-  private volatile Received last = new Received(Reply.Stamp.NONE, 0);
+  /** The latest time at which the client is known to have been alive, and when that was. */
+  private volatile Received last = new Received(Reply.Stamp.NONE, 0, false);
 
   /** The pins that the servers were last told of, and under what name. See the heartbeat. */
   private long[] announced = new long[0];
@@ -78,8 +79,31 @@ public final class Leases {
     return new Request.Heartbeat(lockingClient, stamp(), heldReservations());
   }
 
-  void onStamp(Reply.Stamp stamp, long nowNanos) {
-    last = new Received(stamp, nowNanos);
+  /** A stamp that has waited behind a large message may be older than one that was moved on. */
+  void onStamp(Reply.Stamp stamp, long askedNanos, long nowNanos) {
+    if (!last.isMovedOn
+        || askedNanos - last.nanos >= 0
+        || stamp.sequencer() != last.stamp.sequencer()
+        || stamp.logMillis() >= last.stamp.logMillis()) {
+      last = new Received(stamp, nowNanos, false);
+    }
+  }
+
+  /**
+   * Bytes of a large message have come, behind which new stamps wait. A client that has lived for
+   * some time since a stamp was alive that much after it, so it moves the stamp on by itself. One
+   * that hears nothing does not.
+   */
+  void onProgress(long nowNanos) {
+    Reply.Stamp known = last.stamp;
+    if (!known.equals(Reply.Stamp.NONE)) {
+      long millis = TimeUnit.NANOSECONDS.toMillis(nowNanos - last.nanos);
+      last =
+          new Received(
+              new Reply.Stamp(known.sequencer(), known.logMillis() + millis),
+              last.nanos + TimeUnit.MILLISECONDS.toNanos(millis),
+              true);
+    }
   }
 
   /** Any call keeps the session itself alive. */

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where answers queue, every limit is a multiple of their delay. Fixed limits would make clients
  * ping, probe and reconnect just when the nodes have no time for it. It takes two slow answers in a
- * row to show a queue, since an outage ends in one too. After a single one, a silent gateway is
- * still left for another that answers promptly.
+ * row to show a queue, since an outage ends in one too, and one quick round trip to end it. The
+ * queue may be this gateway's alone, so it delays the search for another only once such a search
+ * has come to nothing.
  *
  * <p>It counts ticks, not time, so a pause of the client's own is not held against the gateway.
  * Each gateway that it gives up doubles its patience until answers have come promptly for a while,
@@ -46,6 +47,9 @@ public final class Liveness {
   /** An answer that takes this long has queued. Few networks' round trips are as long. */
   static final int SLOW_TICKS = 4;
 
+  /** A call that is answered within this time shows that there is no queue. */
+  private static final long QUICK_NANOS = 3 * TICK_NANOS;
+
   private static final int MAX_QUEUE_TICKS = 40;
 
   /** A call passes a node's queue up to this often before it is answered. */
@@ -58,6 +62,9 @@ public final class Liveness {
   private int queueTicks;
 
   private boolean lastAnswerWasSlow;
+
+  /** Whether a search has found no prompter gateway, since this queue began. */
+  private boolean areOthersSlow;
 
   private boolean heard;
   private boolean heardInLastTick;
@@ -112,8 +119,22 @@ public final class Liveness {
     }
   }
 
-  /** Some node has answered after this long, and the answer before was slow. */
+  /** Another node has answered after this long, and its answer before was slow. */
   void onAnsweredAfter(int ticks) {
+    areOthersSlow |= ticks >= SLOW_TICKS;
+    noteQueue(ticks);
+  }
+
+  /** The gateway has answered a call this long after it was sent. */
+  void onRoundTrip(long nanos) {
+    if (nanos < QUICK_NANOS) {
+      queueTicks = 0;
+      lastAnswerWasSlow = false;
+      areOthersSlow = false;
+    }
+  }
+
+  private void noteQueue(int ticks) {
     onSilenceEnded(ticks);
     if (ticks >= SLOW_TICKS) {
       queueTicks = Math.clamp(ticks, queueTicks, MAX_QUEUE_TICKS);
@@ -146,10 +167,11 @@ public final class Liveness {
   }
 
   private void noteDelay() {
+    areOthersSlow = (areOthersSlow && queueTicks > 0) || isSuspect();
     slowTicks /= 2;
     queueTicks /= 2;
     if (lastAnswerWasSlow) {
-      onAnsweredAfter(silentTicks);
+      noteQueue(silentTicks);
     } else {
       onSilenceEnded(silentTicks);
     }
@@ -239,7 +261,8 @@ public final class Liveness {
         factor() > 1
             ? SILENT_TICKS * factor()
             : Math.min(LEAST_SILENT_TICKS + Math.max(0, longestSilence - 1) * 2, SILENT_TICKS);
-    return Math.max(usual, PASSES * (connecting ? slowTicks : assumedQueueTicks()));
+    int queue = areOthersSlow ? assumedQueueTicks() : Math.min(slowTicks, SLOW_TICKS);
+    return Math.max(usual, PASSES * (connecting ? slowTicks : queue));
   }
 
   /** A single slow answer counts as the shortest queue, however long it took. */

@@ -7,9 +7,8 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews the client's locks while its session cannot. A session tries one gateway at a time, and
@@ -17,6 +16,9 @@ import java.util.Map;
  * behind a large call or answer. This tries the gateways side by side, on links of its own. Each
  * carries heartbeats at once, which may get through although no session opens in time. The first
  * that proves to reach the sequencer is kept for as long as it goes on proving that.
+ *
+ * <p>A large upload can make a link too slow for a handshake within the lease. So it waits until
+ * such a link has been {@linkplain #openAhead opened}.
  *
  * <p>The client's lock guards it.
  */
@@ -29,6 +31,9 @@ final class LockKeepAlive {
   /** After this a new connection is quicker than TCP's next try. */
   private static final int PATIENCE_TICKS = 32;
 
+  /** While the session hears its gateway, an attempt may only be slow, and is kept this long. */
+  private static final int SLOW_LINK_TICKS = 160;
+
   private static final int PROBE_TICKS = 12;
 
   /** A heartbeat that is unanswered for this long may be behind a large call or answer. */
@@ -40,10 +45,13 @@ final class LockKeepAlive {
   private final Session session;
   private final Hello.Client hello;
   private final KnownGateways gateways;
-  private final Map<String, Attempt> attempts = new LinkedHashMap<>();
+  private final List<Attempt> attempts = new ArrayList<>();
 
   /** The nodes in the order in which they will be tried. */
   private final List<String> untried = new ArrayList<>();
+
+  /** The uploads that wait for an attempt's first answer. There are none without an attempt. */
+  private final List<Platform.Signal> uploads = new ArrayList<>();
 
   private int ticksSinceRenewal;
 
@@ -66,11 +74,32 @@ final class LockKeepAlive {
     }
   }
 
+  /**
+   * Opens a link to the session's gateway, unless there is one. Returns a signal for its first
+   * answer or its end, or null if a link is already renewing.
+   */
+  Platform.@Nullable Signal openAhead(String address) {
+    waryTicks = WARY_TICKS;
+    if (attempts.stream().anyMatch(attempt -> attempt.isAnswered)) {
+      return null;
+    } else if (attempts.isEmpty()) {
+      attempts.add(new Attempt(address));
+    }
+    Platform.Signal signal = session.platform.newSignal();
+    uploads.add(signal);
+    return signal;
+  }
+
+  private void releaseUploads() {
+    uploads.forEach(Platform.Signal::raise);
+    uploads.clear();
+  }
+
   void rest() {
     ticksSinceRenewal = 0;
     untried.clear();
     if (!attempts.isEmpty()) {
-      List.copyOf(attempts.values()).forEach(Attempt::close);
+      List.copyOf(attempts).forEach(Attempt::close);
     }
   }
 
@@ -81,11 +110,11 @@ final class LockKeepAlive {
       return;
     }
     boolean isHeldUp = session.heartbeatWaitNanos() >= HELD_UP_NANOS;
-    waryTicks = isHeldUp ? WARY_TICKS : Math.max(0, waryTicks - 1);
+    waryTicks = isHeldUp || !uploads.isEmpty() ? WARY_TICKS : Math.max(0, waryTicks - 1);
     if (isHeldUp && attempts.isEmpty()) {
       ticksSinceRenewal = Math.max(ticksSinceRenewal, DOUBT_TICKS - 1);
     }
-    for (Attempt attempt : List.copyOf(attempts.values())) {
+    for (Attempt attempt : List.copyOf(attempts)) {
       attempt.tick();
     }
     if (++ticksSinceRenewal >= DOUBT_TICKS && ticksSinceRenewal % TICKS_BETWEEN_ATTEMPTS == 0) {
@@ -96,11 +125,12 @@ final class LockKeepAlive {
   private void tryAnother() {
     if (untried.isEmpty()) {
       untried.addAll(gateways.all());
-      untried.removeAll(attempts.keySet());
+      attempts.stream()
+          .filter(attempt -> attempt.ticks <= PATIENCE_TICKS)
+          .forEach(attempt -> untried.remove(attempt.address));
     }
     if (!untried.isEmpty()) {
-      String address = untried.removeFirst();
-      attempts.put(address, new Attempt(address));
+      attempts.add(new Attempt(untried.removeFirst()));
     }
   }
 
@@ -127,7 +157,7 @@ final class LockKeepAlive {
     }
 
     void tick() {
-      if (++ticks > PATIENCE_TICKS) {
+      if (++ticks > (session.hearsGateway() ? SLOW_LINK_TICKS : PATIENCE_TICKS)) {
         close();
       } else if (isAnswered && ticks % Leases.LOCKING_TICKS == 0) {
         renew();
@@ -148,7 +178,7 @@ final class LockKeepAlive {
     }
 
     private void take(Answer answer) {
-      if (attempts.get(address) != this) {
+      if (!attempts.contains(this)) {
         return;
       }
       Reply reply = answer.reply();
@@ -157,6 +187,7 @@ final class LockKeepAlive {
         if (!isAnswered) {
           isAnswered = true;
           renew();
+          releaseUploads();
         }
       } else if (answer.id() == openCall
           && !(reply instanceof Reply.Welcome welcome && welcome.trusted())) {
@@ -164,9 +195,9 @@ final class LockKeepAlive {
       } else if (Liveness.showsQuorum(reply)) {
         isOpen = true;
         ticks = 0;
-        attempts.remove(address);
+        attempts.remove(this);
         rest();
-        attempts.put(address, this);
+        attempts.add(this);
         renew();
       }
     }
@@ -183,8 +214,11 @@ final class LockKeepAlive {
 
     void close() {
       link.close();
-      if (attempts.remove(address, this)) {
+      if (attempts.remove(this)) {
         session.counters.retire(link);
+      }
+      if (attempts.isEmpty()) {
+        releaseUploads();
       }
     }
   }

@@ -464,6 +464,18 @@ public final class Session {
         .orElse(0);
   }
 
+  /** Waits until locks are renewed on a link of their own, but not past this time. */
+  void renewLocksApart(long deadlineNanos) {
+    Supplier<Platform.@Nullable Signal> open =
+        () ->
+            leases.renewsLocks() && connection instanceof Connection current && current.open
+                ? lockKeepAlive.openAhead(current.address)
+                : null;
+    if (this.<Platform.@Nullable Signal>callInOrder(open) instanceof Platform.Signal opened) {
+      opened.await(deadlineNanos);
+    }
+  }
+
   public void flush() {
     Connection current = connection;
     if (current != null) {
@@ -596,6 +608,7 @@ public final class Session {
           quietSinceNanos = platform.nanoTime();
           liveness.onProgress();
           window.onProgress(quietSinceNanos);
+          leases.onProgress(quietSinceNanos);
         }
       }
     }
@@ -793,10 +806,11 @@ public final class Session {
     }
     if (exchange != null && isGateways) {
       roundTrips.onAnswer(exchange.sentNanos, now, exchange.request instanceof Request.Heartbeat);
+      liveness.onRoundTrip(now - exchange.sentNanos);
       window.onDistance(roundTrips.shortestNanos());
     }
     if (reply instanceof Reply.Stamp stamp) {
-      leases.onStamp(stamp, now);
+      leases.onStamp(stamp, exchange == null ? now : exchange.sentNanos, now);
     } else if (reply instanceof Reply.Sites listed && usesSites) {
       sites.onListed(listed.sites());
     } else if (from.open && isGateways && Liveness.showsQuorum(reply)) {

@@ -8,6 +8,7 @@ import dev.keelson.client.internal.cache.Cache;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.session.Session;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.ObjectSet;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -130,6 +131,7 @@ public final class Checkouts implements Session.Participant {
       }
       Reply reply = null;
       try {
+        caller.prepareUpload(Limits.commitBytes(objects, List.of()));
         reply =
             caller.call(
                 cache,

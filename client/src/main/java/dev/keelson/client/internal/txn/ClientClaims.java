@@ -49,8 +49,14 @@ public final class ClientClaims {
       throw new LimitExceededException(
           "A claim lasts at most " + Limits.CLAIM_DAYS + " days. Take it again to renew it.");
     }
+    Caller caller = new Caller(session, timeoutNanos);
+    caller.prepareUpload(Limits.commitBytes(objects, List.of()));
     Reply reply =
-        change(cache, () -> true, id -> new ClaimCall.Take(id, name, life.toMillis(), objects));
+        change(
+            cache,
+            caller,
+            () -> true,
+            id -> new ClaimCall.Take(id, name, life.toMillis(), objects));
     return claimsIn(reply).getFirst();
   }
 
@@ -66,7 +72,12 @@ public final class ClientClaims {
    */
   public void releaseIf(Cache cache, String name, BooleanSupplier condition) {
     Caller.expect(
-        change(cache, condition, id -> new ClaimCall.Release(id, name)), Reply.Done.class);
+        change(
+            cache,
+            new Caller(session, timeoutNanos),
+            condition,
+            id -> new ClaimCall.Release(id, name)),
+        Reply.Done.class);
   }
 
   public List<Claim> list(boolean ownOnly) {
@@ -93,8 +104,10 @@ public final class ClientClaims {
 
   /** Making a change twice does no harm, so one whose answer was lost goes again under a new id. */
   private Reply change(
-      Cache cache, BooleanSupplier isWanted, Function<TxId, ClaimCall.Change> change) {
-    Caller caller = new Caller(session, timeoutNanos);
+      Cache cache,
+      Caller caller,
+      BooleanSupplier isWanted,
+      Function<TxId, ClaimCall.Change> change) {
     TxId sent = null;
     try {
       while (true) {

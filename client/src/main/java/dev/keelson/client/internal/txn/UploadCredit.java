@@ -23,9 +23,11 @@ final class UploadCredit implements AutoCloseable {
   }
 
   void await(Caller caller) {
+    caller.prepareUpload(bytes);
     if (Limits.isBulk(bytes)) {
       ticket = session.platform.randomLong() | 1;
       caller.call(null, new Request.Credit(ticket, bytes));
+      caller.prepareUpload(bytes); // Its link closes again if the credit takes seconds.
     }
   }
 

@@ -104,6 +104,42 @@ class LockKeepAliveTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 15})
+  void behindAnUploadThatWaitedForASecondConnection(int connectingSeconds) {
+    connectingNanos = connectingSeconds * SECOND;
+    new Caller(session, 60 * SECOND).prepareUpload(1 << 20);
+    run(connectingNanos + TICK_NANOS);
+    connectingNanos = 60 * SECOND;
+    uploadEndNanos = platform.nanoTime() + 30 * SECOND;
+    run(40 * SECOND);
+
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+    assertThat(platform.links).filteredOn(link -> !link.closed().get()).hasSize(1);
+  }
+
+  @Test
+  void aStampMovesOnWhileBytesArriveAndNotInSilence() {
+    Leases leases = new Leases();
+    leases.onStamp(new Reply.Stamp(1, 1000), 0, 0);
+    leases.onProgress(9 * SECOND);
+    leases.onStamp(new Reply.Stamp(1, 1500), SECOND / 2, 20 * SECOND);
+    assertThat(leases.stamp()).isEqualTo(new Reply.Stamp(1, 10_000));
+
+    // The log's clock has stood still meanwhile.
+    leases.onStamp(new Reply.Stamp(1, 2000), 20 * SECOND, 21 * SECOND);
+    assertThat(leases.stamp()).isEqualTo(new Reply.Stamp(1, 2000));
+  }
+
+  @Test
+  void aSmallUploadOrOneWithoutALockTakesNoSecondConnection() {
+    new Caller(session, SECOND).prepareUpload(10_000);
+    session.leases.renewLocksOf(0);
+    new Caller(session, SECOND).prepareUpload(1 << 20);
+
+    assertThat(platform.links).hasSize(1);
+  }
+
   @Test
   void aSoundGatewayOrNoLockTakesNoSecondConnection() {
     run(30 * SECOND);

@@ -64,6 +64,39 @@ class PatienceTest {
     assertThat(silentTicks()).isLessThanOrEqualTo(6);
   }
 
+  @Test
+  void aQueueAtThisGatewayAloneDelaysNoSearchForAnother() {
+    welcome("a:1", "b:1");
+
+    assertThat(ticksUntilSuspectAfterAnswersIn(5, 10, 10)).isLessThan(12);
+  }
+
+  @Test
+  void aSearchThatCameToNothingDelaysTheNextUntilARoundTripIsQuick() {
+    welcome("a:1", "b:1");
+    assertThat(ticksUntilSuspectAfterAnswersIn(5, 20)).isGreaterThan(40);
+
+    liveness.onReply(Reply.Stamp.NONE);
+    liveness.onRoundTrip(Liveness.TICK_NANOS);
+
+    assertThat(ticksUntilSuspectAfterAnswersIn()).isLessThan(12);
+  }
+
+  /** Ends with a silence that is still under way. */
+  private int ticksUntilSuspectAfterAnswersIn(int... delays) {
+    for (int delay : delays) {
+      for (int tick = 0; tick < delay; tick++) {
+        var _ = liveness.tick(tick == 0 ? 0 : Liveness.TICK_NANOS, false);
+      }
+      liveness.onReply(Reply.Stamp.NONE);
+    }
+    int ticks = 0;
+    for (; !liveness.isSuspect(); ticks++) {
+      var _ = liveness.tick(Liveness.TICK_NANOS, false);
+    }
+    return ticks;
+  }
+
   private void welcome(String... gateways) {
     liveness.onConnecting();
     liveness.onReply(new Reply.Welcome(1, true, List.of(gateways)));

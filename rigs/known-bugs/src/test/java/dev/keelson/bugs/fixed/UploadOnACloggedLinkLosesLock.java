@@ -1,4 +1,4 @@
-package dev.keelson.bugs.cases;
+package dev.keelson.bugs.fixed;
 
 import dev.keelson.bugs.Cable;
 import dev.keelson.bugs.Cluster;

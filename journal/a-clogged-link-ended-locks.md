@@ -1,0 +1,24 @@
+# A long transfer on a clogged link ended a live client's locks
+
+**Found by** a model, as a cost of [leases that run from a stamp](leases-run-from-a-stamp.md). 0.4.0 kept these locks. The download was found by looking for the same mistake.
+
+**How it showed.** A holder uploads for 9 s, and a new connection takes 5 s to open meanwhile. Its lock expired and the commit was refused. A download of 12 s ended a lock too.
+
+**Cause.** Heartbeats wait behind an upload, and new stamps behind a download. The second connection that stands in was opened only once the link was clogged, and was given up after 4 s.
+
+**Fix.**
+
+- A holder opens the second connection before it sends a commit, lock or claim of over 32 KiB, and waits for its first answer, for half of the remaining timeout at most.
+- While the session hears its gateway, that connection gets 20 s to open or to answer. Another is still tried after 4 s.
+- Nobody knows beforehand that an answer is large. But heartbeats still go up during a download, so while bytes arrive the client adds the time that has passed to its last stamp.
+  It was alive at that moment, so a delayed heartbeat still lengthens nothing, and a client that hears nothing adds nothing. The leader never counts a stamp as later than its own clock, and the next stamp that did not wait replaces the sum.
+
+| not built | why |
+|---|---|
+| Counting arriving bytes as a heartbeat, as 0.4.0 did | A dead client's bytes go on arriving from a buffer |
+| A second connection for every holder | It doubles the connections of 3,000 workstations, and a lock that is followed at once by an upload must still wait for it |
+
+**Cost.** A holder's first large call in 4 s waits for a handshake, which is about four round trips.
+If the log's clock stands still during a download, the client's stamp is ahead of it until that download ends, and its heartbeats count from their arrival.
+
+**Tests.** `UploadOnACloggedLinkLosesLock` and `DownloadOnACloggedLinkLosesLock` on real processes, and `LockKeepAliveTest`.
