@@ -12,9 +12,7 @@ Each gets 100 ms even if the timeout is over. Nobody waits behind a write that h
 **Cost.** Commits in the first 6 s of a stall wait. In 0.5.0 none did.
 
 **The other calls.** A model review found that `connect`, `close` and a read of a page that is still to be loaded waited without a bound, as in 0.5.0.
-`DiskWatchdog` now runs their disk work on another thread. They throw `UnavailableException` once no record has been read or written for the timeout, or for 3 s if that is longer.
-A bound on the whole call was turned down, since a healthy disk may need longer to save gigabytes. A file that opens too late is released, and a late `close` still saves.
-It costs a thread for each read that loads pages ahead of the background. `close` can wait twice, for loading and for saving. `HungDiskTest` holds back those threads.
+`DiskWatchdog` now runs their disk work on another thread, which costs a thread for each read that loads pages ahead of the background. They [give up at their timeout](close-outlasted-its-timeout.md).
 
 **Test.** The tester's program, which stalls real system calls, failed before and passes now.
 `CrashAfterCommitTest.commitsStopWaitingForADiskThatHangs` holds back the disk's threads. It guards the new bound, and cannot show the old fault, which used no thread.

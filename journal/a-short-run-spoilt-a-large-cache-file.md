@@ -6,7 +6,7 @@
 
 **Cause.** A file over 32 MiB is loaded and checked in the background, and `close` waited for neither. Its pages stayed verified only up to the run before.
 
-**Fix.** If the cache is not whole at the present, an online `close` loads the rest and waits for its check. It gives up after 3 s without progress, or at the timeout.
+**Fix.** If the cache is not whole at the present, an online `close` loads the rest and waits for its check. It gives up after 3 s without progress, or when only the time for its last save is left.
 
 **Cost.** A short run now pays at its end for loading the whole file, unless nobody has committed since the last.
 

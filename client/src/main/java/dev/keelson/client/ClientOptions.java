@@ -112,8 +112,9 @@ public record ClientOptions(
    *       grows, and the client logs why.
    *   <li>If the disk hangs, commits and edits wait for it during the first 6 s at most, and then
    *       go on without it. {@code connect}, {@code close} and reads of pages that are still to be
-   *       loaded throw {@link UnavailableException} once it has done nothing for the timeout, or
-   *       for 3 s if that is longer.
+   *       loaded throw {@link UnavailableException} if it has not finished within the timeout, or 3
+   *       s if that is longer. The work goes on in the background. After a crash {@code connect}
+   *       goes through the whole file, so a large one on a slow disk may need a longer timeout.
    *   <li>If a save fails, the client logs it, counts it in {@link ClientStats#failedCacheSaves}
    *       and tries again at the next save.
    *   <li>If the save in {@code close} fails, that throws after doing everything else. It erases a

@@ -70,6 +70,12 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
   /** How long a client with a cache file waits at its start: for a node, then for its pages. */
   private static final long START_PATIENCE_NANOS = 3_000_000_000L;
 
+  /** A timeout that is meant for the network must leave room for a healthy disk's work. */
+  private static final long LEAST_DISK_TIMEOUT_NANOS = 3_000_000_000L;
+
+  /** What {@link #close} keeps of its time for the last save, unless that is over half of it. */
+  private static final long LAST_SAVE_NANOS = 5_000_000_000L;
+
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
 
   public final Session session;
@@ -112,7 +118,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
     session.addParticipant(refiller);
     // A later run could take a rehearsal's objects for the live database's, and read them offline.
     Path path = options.rehearsal() ? null : options.cacheFile();
-    cacheFile = path == null ? null : CacheFile.open(path, session, timeoutNanos);
+    cacheFile = path == null ? null : CacheFile.open(path, session, diskTimeoutNanos());
   }
 
   /** Connects over real sockets. */
@@ -122,31 +128,40 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   /** Connects through any platform. It blocks, so a simulation calls it from a client's thread. */
   public static Database connect(ClientOptions options, Platform platform) {
+    long startNanos = platform.nanoTime();
     Client client = new Client(options, platform);
+    Deadline deadline = new Deadline(platform, client.diskTimeoutNanos());
+    deadline.shorten(platform.nanoTime() - startNanos);
     try {
-      client.start();
+      client.start(deadline);
       return client;
     } catch (RuntimeException e) {
-      try (client) {
-        throw e;
+      try {
+        client.close(deadline);
+      } catch (RuntimeException alsoFailed) {
+        e.addSuppressed(alsoFailed);
       }
+      throw e;
     }
   }
 
+  private long diskTimeoutNanos() {
+    return Math.max(timeoutNanos, LEAST_DISK_TIMEOUT_NANOS);
+  }
+
   /** With pages from a cache file a client can start offline. Its session keeps trying. */
-  private void start() {
+  private void start(Deadline deadline) {
     if (cacheFile == null || !cacheFile.hadPages()) {
-      inOneHistory(cache -> fetcher.readIndex(cache, fetcher.newDeadline()));
+      inOneHistory(cache -> fetcher.readIndex(cache, deadline.atMost(timeoutNanos)));
       return;
     }
     long patienceNanos = Math.min(timeoutNanos, START_PATIENCE_NANOS);
     try {
-      inOneHistory(
-          cache -> fetcher.readIndex(cache, new Deadline(session.platform, patienceNanos)));
+      inOneHistory(cache -> fetcher.readIndex(cache, deadline.atMost(patienceNanos)));
       if (cacheFile.wasLoadedAtOnce()) {
-        long deadlineNanos = session.platform.nanoTime() + patienceNanos;
-        revalidator.await(patienceNanos);
-        refiller.awaitPresent(deadlineNanos);
+        Deadline check = deadline.atMost(patienceNanos);
+        revalidator.await(check.remainingNanos());
+        refiller.awaitPresent(check.endNanos());
       }
     } catch (UnavailableException | OverloadedException e) {
       LOG.log(Level.DEBUG, "Starting offline, from the cache file", e);
@@ -339,23 +354,26 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   @Override
   public void close() {
+    close(new Deadline(session.platform, diskTimeoutNanos()));
+  }
+
+  /** The last save gets a second even if the other steps have used up the time. */
+  private void close(Deadline deadline) {
     keptSessions.close();
     watches.close();
     long patienceNanos = Math.min(timeoutNanos, CLOSE_PATIENCE_NANOS);
     locks.close(patienceNanos);
-    try {
-      catchUpLargeFile();
-    } catch (UnavailableException e) {
-      LOG.log(Level.DEBUG, "Closing before the cache file is loaded", e);
-    }
-    refiller.awaitPresent(session.platform.nanoTime() + patienceNanos);
+    long leftNanos = deadline.remainingNanos();
+    Deadline beforeSave = deadline.atMost(leftNanos - Math.min(leftNanos / 2, LAST_SAVE_NANOS));
+    catchUpLargeFile(beforeSave);
+    refiller.awaitPresent(beforeSave.atMost(patienceNanos).endNanos());
     session.releasePins(patienceNanos);
     session.close();
     Runnable clear = () -> session.runInOrder(() -> session.cache().clear());
     if (cacheFile == null) {
       clear.run();
     } else {
-      cacheFile.close(clear);
+      cacheFile.close(Math.max(deadline.remainingNanos(), CLOSE_PATIENCE_NANOS), clear);
     }
   }
 
@@ -363,11 +381,13 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
    * Does for a large cache file what {@link #start} did not wait for. Pages that stayed unchecked
    * could not be read offline together with what this run has read or written.
    */
-  private void catchUpLargeFile() {
-    if (cacheFile != null && mayBeUnchecked(cacheFile)) {
-      cacheFile.finishLoading();
-      revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, fetcher.newDeadline());
+  private boolean catchUpLargeFile(Deadline deadline) {
+    if (cacheFile == null || !mayBeUnchecked(cacheFile)) {
+      return false;
     }
+    cacheFile.awaitLoaded(deadline);
+    revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, deadline);
+    return true;
   }
 
   private boolean mayBeUnchecked(CacheFile file) {
@@ -385,10 +405,8 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
       return;
     }
     if (!hasWorkedOnline && session.isOpen()) {
-      if (mayBeUnchecked(cacheFile)) {
-        Deadline half = deadline.atMost(deadline.remainingNanos() / 2);
-        cacheFile.awaitLoaded(half);
-        revalidator.awaitWhileProgressing(START_PATIENCE_NANOS, half);
+      Deadline half = deadline.atMost(deadline.remainingNanos() / 2);
+      if (catchUpLargeFile(half)) {
         refiller.awaitPicture(half);
       }
       hasWorkedOnline = true;

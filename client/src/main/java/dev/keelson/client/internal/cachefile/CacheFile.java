@@ -47,7 +47,6 @@ public final class CacheFile implements Session.Participant {
   private static final long AT_ONCE_BYTES = 32 << 20;
 
   private static final long SAVE_PATIENCE_NANOS = 1_000_000_000;
-  private static final long LOAD_PATIENCE_NANOS = 10_000_000_000L;
   private static final long NOTE_PATIENCE_NANOS = 5_000_000_000L;
 
   /** A commit that is confirmed at its deadline still gives each of those writes this long. */
@@ -68,6 +67,7 @@ public final class CacheFile implements Session.Participant {
   private final DiskTask noteWriter;
   private final DiskTask loader;
   private final DiskWatchdog watchdog;
+  private final long timeoutNanos;
 
   /** Guards the note. It is taken inside the file's lock, and the client's lock inside it. */
   private final ClientLock noteLock = new ClientLock();
@@ -98,42 +98,40 @@ public final class CacheFile implements Session.Participant {
   private volatile boolean revoked;
   private boolean closed;
 
-  private CacheFile(FileClaim claim, Session session, DiskWatchdog watchdog) throws IOException {
-    this.watchdog = watchdog;
+  private CacheFile(FileClaim claim, Session session, long timeoutNanos) throws IOException {
     this.path = claim.path;
+    this.watchdog = new DiskWatchdog(session.platform, THREAD, path);
+    this.timeoutNanos = timeoutNanos;
     this.session = session;
     this.claim = claim;
     this.saving = session.cache();
-    this.log = new PageLog(path, saving.budget, watchdog::onProgress);
+    this.log = new PageLog(path, saving.budget);
     this.savedEarliestView = log.earliestView();
     this.ownCommit = new OwnCommitNote(path);
     this.ownWorkSaver =
         new DiskTask(session.platform, THREAD, SAVE_PATIENCE_NANOS, this::saveOwnWork);
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
-    this.loader = new DiskTask(session.platform, THREAD, LOAD_PATIENCE_NANOS, this::loadRest);
+    this.loader = new DiskTask(session.platform, THREAD, timeoutNanos, this::loadRest);
   }
 
-  /** Fills the cache of a session that has not started, and goes on saving it. */
+  /**
+   * Fills the cache of a session that has not started, and goes on saving it. A file that opens too
+   * late is saved and closed, so that the next try need not recover it from a crash again.
+   */
   public static CacheFile open(Path given, Session session, long timeoutNanos) {
-    DiskWatchdog watchdog = new DiskWatchdog(session.platform, THREAD, given, timeoutNanos);
-    return watchdog.call(() -> claimAndLoad(given, session, watchdog), CacheFile::release);
+    return new DiskWatchdog(session.platform, THREAD, given)
+        .call(
+            timeoutNanos,
+            () -> claimAndLoad(given, session, timeoutNanos),
+            CacheFile::closeUnattended);
   }
 
-  /** Lets go of a file that was opened too late for its client. */
-  private void release() {
-    try (claim) {
-      abandon();
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot close the cache file " + path, e);
-    }
-  }
-
-  private static CacheFile claimAndLoad(Path given, Session session, DiskWatchdog watchdog) {
+  private static CacheFile claimAndLoad(Path given, Session session, long timeoutNanos) {
     try {
       FileClaim claim = FileClaim.take(given);
       try {
-        return load(claim, session, watchdog);
+        return load(claim, session, timeoutNanos);
       } catch (IOException | RuntimeException | Error e) {
         claim.close();
         throw e;
@@ -161,23 +159,16 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  /** Hurries what is still to be loaded in the background, and waits unless the disk hangs. */
+  /** Hurries what is still to be loaded in the background, and waits until the deadline. */
   public void awaitLoaded(Deadline deadline) {
     if (session.cache().unloaded.isLoading()) {
       loader.runAndAwait(deadline.remainingNanos());
     }
   }
 
-  /** Loads now what is still to be loaded in the background. */
-  public void finishLoading() {
-    if (session.cache().unloaded.isLoading()) {
-      watchdog.run(this::loadRest);
-    }
-  }
-
   private void loadNow(Cache cache, long[] ids) {
     if (session.callInOrder(() -> Arrays.stream(ids).anyMatch(cache.unloaded::contains))) {
-      watchdog.run(() -> Arrays.stream(ids).forEach(id -> loadPage(cache, id)));
+      watchdog.run(timeoutNanos, () -> Arrays.stream(ids).forEach(id -> loadPage(cache, id)));
     }
   }
 
@@ -198,7 +189,8 @@ public final class CacheFile implements Session.Participant {
         && session.concernsCache(notice)
         && !revoked) {
       revoked = true;
-      session.platform.schedule(0, () -> session.platform.startPreemptible(THREAD, this::erase));
+      session.platform.schedule(
+          0, () -> session.platform.startPreemptible(THREAD, this::closeUnattended));
     }
   }
 
@@ -209,10 +201,11 @@ public final class CacheFile implements Session.Participant {
 
   /**
    * Saves what has changed, lets go of the file, and then runs a last step in any case. Throws if
-   * that save fails, or if the disk hangs. The work then goes on in the background.
+   * that save fails, or takes longer than this. The work then goes on in the background.
    */
-  public void close(Runnable lastStep) {
+  public void close(long mostNanos, Runnable lastStep) {
     watchdog.run(
+        mostNanos,
         () -> {
           try {
             saveAndClose();
@@ -292,7 +285,7 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private void erase() {
+  private void closeUnattended() {
     try {
       saveAndClose();
     } catch (KeelsonException e) {
@@ -321,9 +314,9 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private static CacheFile load(FileClaim claim, Session session, DiskWatchdog watchdog)
+  private static CacheFile load(FileClaim claim, Session session, long timeoutNanos)
       throws IOException {
-    CacheFile opened = new CacheFile(claim, session, watchdog);
+    CacheFile opened = new CacheFile(claim, session, timeoutNanos);
     try {
       opened.load();
     } catch (IOException | RuntimeException | Error e) {

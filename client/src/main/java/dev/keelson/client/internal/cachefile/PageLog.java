@@ -69,7 +69,6 @@ final class PageLog implements AutoCloseable {
 
   private final Path path;
   private final Account account;
-  private final Runnable onProgress;
   private RecordFile file;
 
   /** The size that the file should have when it is opened again, or {@link #OPEN}. */
@@ -110,15 +109,10 @@ final class PageLog implements AutoCloseable {
   private long failedAtBytes;
 
   PageLog(Path path, Budget budget) throws IOException {
-    this(path, budget, () -> {});
-  }
-
-  PageLog(Path path, Budget budget, Runnable onProgress) throws IOException {
-    this.onProgress = onProgress;
     this.path = path;
     this.account = budget.fileIndex;
     this.cacheBytes = budget.cacheBytes();
-    this.file = new RecordFile(path, onProgress);
+    this.file = new RecordFile(path);
     try {
       if (!(file.readLast() instanceof byte[] last
           && (last[0] == SavedPages.CHECKPOINT_TAG || last[0] == SavedPages.DIRECTORY_TAG)
@@ -299,7 +293,7 @@ final class PageLog implements AutoCloseable {
   void reopen() throws IOException {
     if (closedAtBytes != OPEN) {
       file.close();
-      file = new RecordFile(path, onProgress);
+      file = new RecordFile(path);
       isNameSynced = false;
       if (file.size() != closedAtBytes) {
         clear();
@@ -351,7 +345,7 @@ final class PageLog implements AutoCloseable {
 
   private SequencedMap<Long, Located> copyTo(Path draft) throws IOException {
     SequencedMap<Long, Located> copied = new LinkedHashMap<>();
-    try (RecordFile to = new RecordFile(draft, onProgress)) {
+    try (RecordFile to = new RecordFile(draft)) {
       for (long id : pages.keySet()) {
         if (find(id) instanceof PageRecords page) {
           page.moveValues(file, to);

@@ -46,18 +46,11 @@ public final class RecordFile implements AutoCloseable {
   public record Skimmed(long position, int length, int checksum, byte[] start) {}
 
   private final RandomAccessFile file;
-  private final Runnable onProgress;
   private long size;
   private boolean isSynced;
 
   /** Opens or makes a file. One with our magic and an unknown format is emptied. */
   public RecordFile(Path path) throws IOException {
-    this(path, () -> {});
-  }
-
-  /** The same, and tells of each record or piece that it reads or writes. */
-  RecordFile(Path path, Runnable onProgress) throws IOException {
-    this.onProgress = onProgress;
     checkOurs(path);
     createPrivate(path);
     file = new RandomAccessFile(path.toFile(), "rw");
@@ -169,7 +162,6 @@ public final class RecordFile implements AutoCloseable {
     byte[] rest = new byte[head.length - start.length];
     for (int at = 0; at < rest.length; at += PIECE_BYTES) {
       file.readFully(rest, at, Math.min(PIECE_BYTES, rest.length - at));
-      onProgress.run();
     }
     return head.checksum == checksum(start, rest) ? rest : null;
   }
@@ -189,10 +181,8 @@ public final class RecordFile implements AutoCloseable {
     file.write(head.put(start).put(rest, 0, first).array());
     for (int at = first; at < rest.length; at += PIECE_BYTES) {
       file.write(rest, at, Math.min(PIECE_BYTES, rest.length - at));
-      onProgress.run();
     }
     size += HEAD_BYTES + length;
-    onProgress.run();
   }
 
   /** Appends a record whose last bytes are spare, and puts its length there. */
@@ -259,7 +249,6 @@ public final class RecordFile implements AutoCloseable {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + (int) Math.min(startBytes, room));
     file.seek(position);
     file.readFully(head.array());
-    onProgress.run();
     int length = head.getInt();
     if (length != ~head.getInt() || length < 0 || length > room) {
       return null;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.client.Database;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Request;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that needs the cache file's disk gives up if that hangs, and works once it answers. */
 class HungDiskTest extends LaptopTest {
@@ -40,9 +40,6 @@ class HungDiskTest extends LaptopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Loading and saving each get a whole timeout",
-      withExceptions = AssertionError.class)
   void closeKeepsToItsTimeoutOnASlowDisk() {
     saveALargeFile();
     change(1, X);
@@ -58,6 +55,32 @@ class HungDiskTest extends LaptopTest {
 
     assertThat(Duration.ofNanos(cluster.nanoTime() - startNanos))
         .isLessThan(TIMEOUT.plusSeconds(1));
+  }
+
+  @Test
+  void connectSharesItsTimeoutBetweenASlowDiskAndASilentCluster() {
+    cluster.always(Request.Open.class, _ -> true);
+    cluster.diskDelay = TIMEOUT.minusMillis(500);
+    long startNanos = cluster.nanoTime();
+
+    assertThatThrownBy(this::connect).isInstanceOf(UnavailableException.class);
+
+    assertThat(Duration.ofNanos(cluster.nanoTime() - startNanos))
+        .isLessThan(TIMEOUT.plusMillis(1500));
+  }
+
+  @Test
+  void aFileThatOpensTooLateIsLeftWholeForTheNextTry() {
+    try (Database first = connect()) {
+      read(first, X);
+    }
+    int savedBytes = file().length;
+    cluster.diskDelay = TIMEOUT.plusSeconds(1);
+    assertThatThrownBy(this::connect).isInstanceOf(UnavailableException.class);
+
+    passTimeUntil(() -> file().length > savedBytes);
+
+    assertThat(afterCrash(file(), view -> showsThePresent(view, X))).isTrue();
   }
 
   /** The next client loads it in the background. */
