@@ -11,7 +11,7 @@ The [bound of 1 s under a reservation](a-lagging-site-node-kept-a-reservation.md
 
 **Not chosen,** by reasoning: keeping the 1 s for syncs and refreshes alone. One value of 4 MiB holds that link for 1.7 s, so a colleague's read would send away everyone who awaits a grant. A longer bound on fetches only moves the stampede to a slower link.
 
-**Cost.** The two older bugs are open again, and their tests are expected to fail. They need a site node that lags, where this one took only plain use.
+**Cost.** The two older bugs were open again, and the miss still is. They need a site node that lags, where this one took only plain use.
 
 **Test.** `SitesTest.anOfficeThatOpensTheSameMeshesAtOnceStaysWithItsSiteNode` failed before the undo, with and without reservations. At 20 Mbit/s only the case with reservations failed, so it runs at 10.
 The simulation's connections do not share a link, so the test counts the fetches that go past the site node, and not timeouts.

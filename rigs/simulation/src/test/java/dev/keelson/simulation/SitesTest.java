@@ -519,7 +519,6 @@ final class SitesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aSiteNodeThatLagsKeepsAReservationForAboutItsLease() {
     User ann = engineer("ann");
     long[] parts = createParts();
@@ -562,6 +561,35 @@ final class SitesTest {
     assertThat(world.nowMicros() - start).isLessThan(2 * SECONDS);
     assertThat(update.get()).isPositive();
     assertThat(headOffice.read(counter)).isEqualTo(3);
+  }
+
+  @Test
+  void anUpdateOfAHotObjectCommitsThoughItsSiteNodeKeepsLagging() {
+    User ann = engineer("ann");
+    var _ =
+        headOffice.start(
+            db -> {
+              while (true) {
+                db.write(tx -> tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)}));
+                headOffice.workstation.sleep(100 * MILLIS);
+              }
+            });
+    for (int millis = 100; millis <= 3000; millis += 100) {
+      cluster.moveAway(site.host(), millis * MILLIS);
+      world.run(2 * SECONDS);
+    }
+    assertThat(site.report().workstations()).isOne();
+
+    long commit =
+        ann.call(
+            db ->
+                db.write(
+                    tx -> {
+                      tx.put(counter, new byte[] {(byte) (tx.get(counter)[0] + 1)});
+                      ann.workstation.sleep(SECONDS);
+                    }));
+
+    assertThat(commit).isPositive();
   }
 
   private User engineer(String name) {

@@ -5,6 +5,7 @@ import dev.keelson.client.internal.platform.Platform.Listener;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
 import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
@@ -12,11 +13,14 @@ import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Version;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +30,9 @@ import java.util.stream.Stream;
  * the gateway, in the client's own name. Only the site node's answers move the cache, so their
  * order is the order of I5. A gateway's answer waits until the site node has seen as much as the
  * gateway had, and then takes the site node's changes in place of its own, which are empty.
+ *
+ * <p>A reservation is not renewed while its grant waits, so that a site node that lags holds up no
+ * other writer. An update that has lost two turns in this way does without the site node.
  *
  * <p>If the site node fails before the session is open, the link goes on without it. After that,
  * either side's failure ends both. The client's lock guards it.
@@ -42,6 +49,15 @@ final class SiteLink implements Link {
    * burst on its link does not send the whole office to the gateways.
    */
   private static final int LAG_TICKS = 32;
+
+  /** A grant that has waited this long for the site node is no longer renewed. */
+  private static final int RENEWED_TICKS = 2;
+
+  /** One that has waited this long has lost its lease. */
+  private static final long LAPSED_TICKS =
+      Limits.RESERVATION_LEASE_MILLIS * 1_000_000 / Liveness.TICK_NANOS;
+
+  private static final int LAPSES_REMEMBERED = 256;
 
   /** After this many pings in a row that took longer than the gateway's, the client has moved. */
   private static final int SLOW_PINGS = 8;
@@ -70,11 +86,18 @@ final class SiteLink implements Link {
   /** By call, the values that a reservation wants. They must come with the changes. */
   private final Map<Long, List<Request.Held>> wanted = new HashMap<>();
 
+  /** By call, the reservations that are asked for. */
+  private final Map<Long, Long> reserving = new LinkedHashMap<>();
+
+  /** The reservations that have lately lapsed while their grants waited, the oldest first. */
+  private final SequencedSet<Long> lapsed = new LinkedHashSet<>();
+
   /** The calls that wait for the site node to catch up, and their ticks, the oldest first. */
   private final SequencedMap<Long, Integer> catchingUp = new LinkedHashMap<>();
 
   private volatile State state = State.AWAITING_GATEWAY;
   private boolean isListed;
+  private boolean starvesAnUpdate;
   private long gatewayThrough;
   private long siteThrough;
 
@@ -129,13 +152,20 @@ final class SiteLink implements Link {
   @Override
   public void send(Call call) {
     Request request = call.request();
-    if (isJoined() && !(request instanceof Request.Heartbeat)) {
+    if (request instanceof Request.Heartbeat heartbeat) {
+      call = new Call(call.id(), withoutWaitingGrants(heartbeat));
+    } else if (isJoined()) {
       if (siteThrough > gatewayThrough) {
         gatewayThrough = siteThrough;
         gateway.send(await(siteThrough));
       }
       if (request instanceof Request.Reserve reserve) {
         wanted.put(call.id(), reserve.wanted());
+        reserving.put(call.id(), reserve.reservation());
+        // An update numbers its reservations consecutively.
+        starvesAnUpdate |=
+            lapsed.contains(reserve.reservation() - 1)
+                && lapsed.contains(reserve.reservation() - 2);
         call = new Call(call.id(), reserve.withNothingWanted());
       } else if (request instanceof Request.Refresh refresh) {
         wanted.put(call.id(), refresh.wanted());
@@ -143,6 +173,35 @@ final class SiteLink implements Link {
       }
     }
     gateway.send(call);
+  }
+
+  private Request.Heartbeat withoutWaitingGrants(Request.Heartbeat all) {
+    List<Long> waiting =
+        reserving.keySet().stream()
+            .filter(call -> ticksAtSite(call) >= RENEWED_TICKS)
+            .map(reserving::get)
+            .toList();
+    return new Request.Heartbeat(
+        all.lockingClient(),
+        all.stamp(),
+        LongStream.of(all.reservations()).filter(id -> !waiting.contains(id)).toArray(),
+        all.pins(),
+        all.holder(),
+        all.turn(),
+        all.usage());
+  }
+
+  private int ticksAtSite(long call) {
+    return ticksInState - catchingUp.getOrDefault(call, ticksInState);
+  }
+
+  private void endReserving(long call) {
+    if (reserving.remove(call) instanceof Long id && ticksAtSite(call) >= LAPSED_TICKS) {
+      lapsed.add(id);
+      if (lapsed.size() > LAPSES_REMEMBERED) {
+        lapsed.removeFirst();
+      }
+    }
   }
 
   @Override
@@ -182,7 +241,7 @@ final class SiteLink implements Link {
     silentTicks = unanswered > 0 ? silentTicks + 1 : 0;
     if (silentTicks > SILENT_TICKS) {
       giveUp("fell silent", false);
-    } else if (isBehind()) {
+    } else if (isBehind() || starvesAnUpdate) {
       giveUp("is behind the cluster", false);
     } else if (session.roundTrips.isClearlyNear()) {
       giveUp("is of no use so near the cluster", false); // A backlog only made it look distant.
@@ -214,6 +273,7 @@ final class SiteLink implements Link {
       giveUp("has been removed", false);
     }
     if (changes == null || state == State.WITHOUT_SITE || state == State.CLOSED) {
+      endReserving(answer.id());
       listener.onAnswer(answer);
       return;
     }
@@ -250,6 +310,7 @@ final class SiteLink implements Link {
       return;
     } else if (answer.id() != 0) {
       unanswered--;
+      endReserving(answer.id());
       catchingUp.remove(answer.id());
       silentTicks = 0;
     }
