@@ -23,7 +23,10 @@ After a crash, `connect` skims the whole file.
 **A late save.** Behind a compaction, or on a slow or full disk, a crash still left a refusal of everything. So the note now also lists the objects that the unsaved commits wrote, in 16 KB that are reserved at the start.
 The next run shows the last save, and refuses only those. That is one moment, and shows nothing that an own commit has replaced. The list counts only if its checksum fits and the file still has the save that it follows.
 
-**Left.** All is still refused if the unsaved commits wrote over 1,000 pages, or one was a session's save whose outcome came later.
+**Long lists and saves in doubt.** All was still refused if the unsaved commits wrote over 1,000 pages, or one was a session's save whose outcome came later.
+The note now grows, and drops its list only if the disk has no room for that. The list ends at 1,000 pages more than are cached, by when the cache has overflowed. A session's report of a commit that is already listed no longer makes the list unknown.
+
+**Left.** All is refused if an unsaved commit was left in doubt by an earlier run and resolved by this one, since [nobody knows what it wrote](a-resolved-commit-was-missing-from-the-note.md).
 A save has the gaps that the running client's view has: see [the objects that stay unreadable](what-stays-unreadable-offline.md).
 
 **Tests.** `CrashAfterCommitTest`, `NextRunOfflineTest.aCrashNeverHidesAnOwnCommit`, and a crash after each commit in `OfflineModelTest`.

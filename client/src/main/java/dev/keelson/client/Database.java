@@ -231,9 +231,9 @@ public interface Database extends AutoCloseable {
    *       those objects. A commit in doubt counts once it is resolved.
    *   <li>After a crash or a power cut, the view is that of the file's last successful save. Each
    *       commit and edit waits up to a second for a synced save. If the program ends while a
-   *       commit's save is late or has failed, the view refuses every object until the client has
-   *       been online again. Only a disk that takes no write from the commit to the crash leaves
-   *       that unnoticed.
+   *       commit's save is late or has failed, the view refuses what it wrote until the client has
+   *       been online again, or every object if that is unknown. Only a disk that takes no write
+   *       from the commit to the crash leaves that unnoticed.
    * </ul>
    *
    * <p>Keelson cannot detect other ways in which an old value reaches a write: one read before the

@@ -664,9 +664,18 @@ public final class Cache {
     }
   }
 
-  /** Like {@link #committed}, for one that was in doubt. Its values are fetched like any others. */
-  public void committedWithoutValues(long number, ObjectSet written) {
-    picture.onOwnCommit(number, written);
+  int pageCount() {
+    return pages.size();
+  }
+
+  /**
+   * Like {@link #committed}, for one that was in doubt. Its values are fetched like any others.
+   *
+   * @param written the objects that it gave values
+   * @param changed those and the ones that it deleted, or null if they are unknown
+   */
+  public void committedWithoutValues(long number, ObjectSet written, @Nullable ObjectSet changed) {
+    picture.onOwnCommit(number, changed);
     for (int i = 0; i < written.pageCount() && picture.isKept() && number <= through; i++) {
       long pageId = written.page(i);
       Page page = pages.get(pageId);

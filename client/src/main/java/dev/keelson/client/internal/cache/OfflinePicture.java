@@ -26,7 +26,7 @@ public final class OfflinePicture {
 
   public final ChangedIndexes indexes;
   public final TouchedPages touched = new TouchedPages();
-  public final UnsavedWrites unsaved = new UnsavedWrites();
+  public final UnsavedWrites unsaved;
 
   private final Cache cache;
   private final SequencedSet<Long> toReview = new LinkedHashSet<>();
@@ -78,6 +78,7 @@ public final class OfflinePicture {
 
   OfflinePicture(Cache cache) {
     this.cache = cache;
+    this.unsaved = new UnsavedWrites(cache::pageCount);
     this.indexes = new ChangedIndexes(cache);
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.client.internal.cache;
 import dev.keelson.protocol.ObjectSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Guarded by the client's lock.
  */
 public final class UnsavedWrites {
-  /** Writes to more pages than this count as unknown. */
-  public static final int MOST_PAGES = 1000;
+  /** This many pages are listed beyond as many as are cached. Further writes count as unknown. */
+  private static final int SPARE_PAGES = 1000;
 
   private record Written(long slots, long lastCommit) {
     Written and(Written other) {
@@ -19,6 +20,7 @@ public final class UnsavedWrites {
     }
   }
 
+  private final IntSupplier cachedPages;
   private final Map<Long, Written> byPage = new HashMap<>();
 
   /** The last commit whose writes are not all listed. */
@@ -26,7 +28,9 @@ public final class UnsavedWrites {
 
   private long lastSaved;
 
-  UnsavedWrites() {}
+  UnsavedWrites(IntSupplier cachedPages) {
+    this.cachedPages = cachedPages;
+  }
 
   /** The last own commit that the file has. */
   public long lastSaved() {
@@ -46,12 +50,18 @@ public final class UnsavedWrites {
   }
 
   void add(long commit, @Nullable ObjectSet objects) {
-    if (objects == null || byPage.size() + objects.pageCount() > MOST_PAGES) {
+    if (objects == null && isListed(commit)) {
+      return;
+    } else if (objects == null || byPage.size() > cachedPages.getAsInt() + SPARE_PAGES) {
       lastUnknown = Math.max(lastUnknown, commit);
       return;
     }
     for (int i = 0; i < objects.pageCount(); i++) {
       byPage.merge(objects.page(i), new Written(objects.mask(i), commit), Written::and);
     }
+  }
+
+  private boolean isListed(long commit) {
+    return byPage.values().stream().anyMatch(written -> written.lastCommit == commit);
   }
 }

@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.cachefile;
 
 import dev.keelson.client.internal.cache.PageMasks;
-import dev.keelson.client.internal.cache.UnsavedWrites;
 import dev.keelson.protocol.Folders;
 import dev.keelson.protocol.ObjectSet;
 import java.io.IOException;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The client's commits that the cache file could not take in time, in a small file beside it. After
  * a crash only this tells that the cache file lacks them.
  *
- * <p>It is overwritten in place, so a disk that fills up does not stop it. Not thread-safe.
+ * <p>It is overwritten in place, so a disk that fills up does not stop it. It grows for a long list
+ * of objects, and does without that list if it cannot. Not thread-safe.
  */
 final class OwnCommitNote {
   private static final System.Logger LOG = System.getLogger(OwnCommitNote.class.getName());
@@ -32,10 +32,11 @@ final class OwnCommitNote {
    */
   record Commits(long identity, long number, long after, @Nullable ObjectSet written) {}
 
-  /** The magic, those three numbers, a count of pages or -1, each page and mask, and a checksum. */
-  private static final int BYTES = (6 + 2 * UnsavedWrites.MOST_PAGES) * Long.BYTES;
+  /** The note always has room for this many pages. */
+  private static final int RESERVED_PAGES = 1000;
 
-  private static final int CHECKSUM_AT = BYTES - Long.BYTES;
+  /** The magic, those three numbers, and a count of pages or -1. */
+  private static final int HEAD_BYTES = 5 * Long.BYTES;
 
   /** "KEELOWN1". */
   private static final long MAGIC = 0x4B45454C4F574E31L;
@@ -73,6 +74,11 @@ final class OwnCommitNote {
 
   /** Tells whether the disk has it. */
   boolean write(Commits commits) {
+    return tryToWrite(commits)
+        || tryToWrite(new Commits(commits.identity, commits.number, commits.after, null));
+  }
+
+  private boolean tryToWrite(Commits commits) {
     noted = commits;
     try {
       if (file != null) {
@@ -103,20 +109,25 @@ final class OwnCommitNote {
   }
 
   private void overwrite(RandomAccessFile open) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(BYTES).putLong(MAGIC);
-    content.putLong(noted.identity).putLong(noted.number).putLong(noted.after);
     ObjectSet written = noted.written;
-    content.putLong(written == null ? -1 : written.pageCount());
+    int count = written == null ? -1 : written.pageCount();
+    ByteBuffer content = ByteBuffer.allocate(checksumAt(count) + Long.BYTES).putLong(MAGIC);
+    content.putLong(noted.identity).putLong(noted.number).putLong(noted.after).putLong(count);
     for (int i = 0; written != null && i < written.pageCount(); i++) {
       content.putLong(written.page(i)).putLong(written.mask(i));
     }
     open.seek(0);
-    open.write(content.putLong(CHECKSUM_AT, checksum(content)).array());
+    open.write(content.putLong(checksumAt(count), checksum(content, count)).array());
   }
 
-  private static long checksum(ByteBuffer content) {
+  /** Each page and its mask follow the head, and then the checksum. */
+  private static int checksumAt(int pages) {
+    return HEAD_BYTES + 2 * Long.BYTES * Math.max(pages, RESERVED_PAGES);
+  }
+
+  private static long checksum(ByteBuffer content, int pages) {
     CRC32C checksum = new CRC32C();
-    checksum.update(content.slice(0, CHECKSUM_AT));
+    checksum.update(content.slice(0, checksumAt(pages)));
     return checksum.getValue();
   }
 
@@ -124,8 +135,9 @@ final class OwnCommitNote {
   private static @Nullable ObjectSet readWritten(ByteBuffer content) {
     long count = content.getLong();
     if (count < 0
-        || content.capacity() < BYTES
-        || content.getLong(CHECKSUM_AT) != checksum(content)) {
+        || count > content.capacity() / (2 * Long.BYTES)
+        || content.capacity() < checksumAt((int) count) + Long.BYTES
+        || content.getLong(checksumAt((int) count)) != checksum(content, (int) count)) {
       return null;
     }
     PageMasks written = new PageMasks();
@@ -139,15 +151,17 @@ final class OwnCommitNote {
     if (Files.isRegularFile(path) && Files.size(path) == 0) {
       return;
     }
-    ByteBuffer content =
-        ByteBuffer.wrap(
-            Files.isRegularFile(path) && Files.size(path) <= BYTES
-                ? Files.readAllBytes(path)
-                : new byte[0]);
-    if (content.capacity() < 5 * Long.BYTES || content.getLong() != MAGIC) {
+    if (!Files.isRegularFile(path) || Files.size(path) < HEAD_BYTES || !startsWithMagic()) {
       throw new IOException("another file is in the way");
     }
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path)).position(Long.BYTES);
     noted =
         new Commits(content.getLong(), content.getLong(), content.getLong(), readWritten(content));
+  }
+
+  private boolean startsWithMagic() throws IOException {
+    try (RandomAccessFile found = new RandomAccessFile(path.toFile(), "r")) {
+      return found.readLong() == MAGIC;
+    }
   }
 }

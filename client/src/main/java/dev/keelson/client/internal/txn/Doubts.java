@@ -14,7 +14,7 @@ import java.util.SequencedMap;
  * resolved. It keeps no values. Guarded by the client's lock.
  */
 final class Doubts {
-  private record Entry(ObjectSet written, OptionalLong number) {}
+  private record Entry(ObjectSet written, ObjectSet changed, OptionalLong number) {}
 
   private final SequencedMap<Doubt, Entry> entries = new LinkedHashMap<>();
 
@@ -24,7 +24,8 @@ final class Doubts {
             .filter(write -> write.kind() != Write.Kind.DELETE)
             .mapToLong(Write::id)
             .toArray();
-    entries.put(doubt, new Entry(ObjectSet.of(ids), OptionalLong.empty()));
+    ObjectSet changed = ObjectSet.of(writes.stream().mapToLong(Write::id).toArray());
+    entries.put(doubt, new Entry(ObjectSet.of(ids), changed, OptionalLong.empty()));
     if (entries.size() > Limits.LANES) {
       entries.pollFirstEntry();
     }
@@ -32,8 +33,14 @@ final class Doubts {
 
   /** The doubt may be one of an earlier run, of which only the number is known. */
   void onCommitted(Cache cache, Doubt doubt, long number) {
-    Entry entry = entries.replace(doubt, new Entry(ObjectSet.EMPTY, OptionalLong.of(number)));
-    cache.committedWithoutValues(number, entry == null ? ObjectSet.EMPTY : entry.written);
+    Entry entry =
+        entries.replace(
+            doubt, new Entry(ObjectSet.EMPTY, ObjectSet.EMPTY, OptionalLong.of(number)));
+    if (entry == null) {
+      cache.committedWithoutValues(number, ObjectSet.EMPTY, null);
+    } else {
+      cache.committedWithoutValues(number, entry.written, entry.changed);
+    }
   }
 
   OptionalLong numberOf(Doubt doubt) {

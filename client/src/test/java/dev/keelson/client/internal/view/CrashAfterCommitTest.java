@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,10 +131,10 @@ class CrashAfterCommitTest extends LaptopTest {
     assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aCrashBeforeALateSaveOfVeryManyPagesLeavesTheRestReadable() throws IOException {
-    long[] ids = onePerPage(1001);
+  @ParameterizedTest
+  @ValueSource(ints = {1001, 5000})
+  void aCrashBeforeALateSaveOfVeryManyPagesLeavesTheRestReadable(int pages) throws IOException {
+    long[] ids = onePerPage(pages);
     Database laptop = returningLaptop();
     byte[] unsaved = file();
     cluster.threadsToHang.set(1);
@@ -140,6 +142,77 @@ class CrashAfterCommitTest extends LaptopTest {
 
     byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
     assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  @Test
+  void aLongNoteHidesNoCommitEvenIfItIsCutShort() throws IOException {
+    long[] ids = onePerPage(1500);
+    Database laptop = returningLaptop();
+    laptop.read(view -> view.getMany(ids));
+    increment(laptop, X);
+    byte[] unsaved = file();
+    cluster.threadsToHang.set(1);
+    laptop.write(tx -> Arrays.stream(ids).forEach(id -> tx.put(id, bytes(1))));
+    increment(laptop, X);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+    for (byte[] left : List.of(note, Arrays.copyOf(note, 20_000))) {
+      assertThat(afterCrash(unsaved, left, view -> value(view, ids[1499]) == 0)).isFalse();
+      assertThat(afterCrash(unsaved, left, view -> value(view, X) == 1)).isFalse();
+    }
+  }
+
+  @Test
+  void aLateSaveHidesNoDeletionThatWasInDoubt() throws IOException {
+    Database laptop = returningLaptop();
+    byte[] unsaved = file();
+    String id = inDoubt(() -> laptop.write(tx -> tx.delete(X)));
+    cluster.threadsToHang.set(1);
+    laptop.resolve(id);
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  @Test
+  void aLateSaveOfASessionsSaveThatWasInDoubtLeavesTheRestReadable() throws IOException {
+    EditingSession session = returningLaptop().edit();
+    session.write("edit", tx -> tx.put(X, bytes(7)));
+    byte[] unsaved = file();
+    inDoubt(session::save);
+    cluster.threadsToHang.set(1);
+    session.resolve();
+
+    byte[] note = Files.readAllBytes(folder.resolve("ship.commit"));
+    assertThat(afterCrash(unsaved, note, view -> value(view, X) == 0)).isFalse();
+    assertThat(afterCrash(unsaved, note, view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  @Test
+  void aLateSaveHidesNoCommitThatAnEarlierRunLeftInDoubt() throws IOException {
+    assertThat(afterResolvingAnEarlierRunsCommit(view -> value(view, X) == 0)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "What that commit wrote is unknown",
+      withExceptions = AssertionError.class)
+  void aLateSaveOfACommitThatAnEarlierRunLeftInDoubtLeavesTheRestReadable() throws IOException {
+    assertThat(afterResolvingAnEarlierRunsCommit(view -> showsThePresent(view, Y))).isTrue();
+  }
+
+  private boolean afterResolvingAnEarlierRunsCommit(Predicate<View> check) throws IOException {
+    Database earlier = returningLaptop();
+    byte[] unsaved = file();
+    String id = inDoubt(() -> increment(earlier, X));
+    earlier.close();
+    Files.write(folder.resolve("ship"), unsaved);
+    Database laptop = cluster.connect(options());
+    cluster.threadsToHang.set(1);
+    laptop.resolve(id);
+    return afterCrash(unsaved, Files.readAllBytes(folder.resolve("ship.commit")), check);
   }
 
   @Test

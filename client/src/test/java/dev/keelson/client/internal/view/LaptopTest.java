@@ -1,11 +1,15 @@
 package dev.keelson.client.internal.view;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.ScriptedCluster;
 import dev.keelson.client.internal.ScriptedTest;
+import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import java.io.IOException;
@@ -55,6 +59,18 @@ abstract class LaptopTest extends ScriptedTest {
     refuseSessions(cluster);
     cluster.cutAll();
     ScriptedCluster.awaitTrue(() -> !db.isOnline());
+  }
+
+  /** Carries a commit out without telling the client, and returns its id. */
+  String inDoubt(Runnable commit) {
+    cluster.once(
+        Request.Commit.class,
+        request -> {
+          request.carryOut();
+          request.answer(new Reply.Unknown());
+        });
+    cluster.once(Request.Resolve.class, resolve -> resolve.answer(new Reply.Unknown()));
+    return catchThrowableOfType(InDoubtException.class, commit::run).transactionId();
   }
 
   byte[] file() {

@@ -2,17 +2,14 @@ package dev.keelson.client.internal.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
-import dev.keelson.client.InDoubtException;
 import dev.keelson.client.Outcome;
 import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.PageQuery;
-import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,17 +95,5 @@ class OwnWorkOfflineTest extends LaptopTest {
     cluster.always(
         Request.Fetch.class,
         fetch -> ((Request.Fetch) fetch.request()).queries().stream().anyMatch(which));
-  }
-
-  /** Carries a commit out without telling the client, and returns its id. */
-  private String inDoubt(Runnable commit) {
-    cluster.once(
-        Request.Commit.class,
-        request -> {
-          request.carryOut();
-          request.answer(new Reply.Unknown());
-        });
-    cluster.once(Request.Resolve.class, resolve -> resolve.answer(new Reply.Unknown()));
-    return catchThrowableOfType(InDoubtException.class, commit::run).transactionId();
   }
 }
