@@ -60,11 +60,13 @@ class KnownBugsTest {
   @ValueSource(
       strings = {
         "ClosedSnapshotIsPinnedAgain",
+        "DownloadOnACloggedLinkLosesLock",
         "IndexOutgrowsItsShare",
         "OriginalReturnsWithItsName",
         "OriginalReturnsWithinReach",
         "SnapshotInMemoryAlone",
-        "SnapshotOnOneDisk"
+        "SnapshotOnOneDisk",
+        "UploadOnACloggedLinkLosesLock"
       })
   @Execution(ExecutionMode.CONCURRENT)
   void staysFixed(String name, @TempDir Path folder) throws Exception {
