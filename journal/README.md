@@ -568,6 +568,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
+- [Two errors named the wrong cause](two-errors-named-the-wrong-cause.md)
+- [The successor's call came late](the-successors-call-came-late.md)
+- [No rule for ids suits every body](no-rule-for-ids-suits-every-body.md)
+- [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
+- [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
+- [A saved copy left a stale base, and a merge dropped an edit](a-saved-copy-left-a-stale-base.md)
+- [A restore let old clients back in](a-restore-let-old-clients-back-in.md)
+- [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
 - [A shard's size counts replaced versions (an attempt, undone)](a-shards-size-counts-replaced-versions.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
@@ -640,6 +649,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
+- [A new candidate made a query unavailable offline](a-new-candidate-was-missing-offline.md)
+- [A long transfer on a clogged link ended a live client's locks](a-clogged-link-ended-locks.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
@@ -668,6 +679,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A shared letter passed for a factory's value](a-shared-letter-passed-for-a-factorys.md)
+- [A copy in a list hid that a record had lost its unknown fields](a-copy-in-a-list-hid-a-lost-field.md)
 - [A deeper record lost its unknown fields](a-deeper-record-lost-its-unknown-fields.md)
 - [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)
 - [A query missed members that had its default](a-query-missed-its-own-default.md)
@@ -683,6 +696,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [Python indexed a key that its class changes](python-indexed-a-key-that-its-class-changes.md)
 - [`keelson check` ran out of heap](check-ran-out-of-heap.md)
 - [A table took a record of another type (partly open)](a-table-took-a-record-of-another-type.md)
 - [A query rested on all its candidates](a-query-rested-on-all-its-candidates.md)
@@ -722,6 +736,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A shard that was empty in the backup cost a session its ids and its save](an-empty-shard-lost-a-sessions-ids.md)
+- [A redo kept ids that 0.5.0 gave up](a-redo-kept-ids-that-0.5.0-gave-up.md)
 - [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
 - [A later edit saved dangling ids in plain bytes](a-later-edit-saved-dangling-ids.md)
 - [A session in memory could not be saved after a restore](a-session-in-memory-died-in-a-restore.md)
@@ -805,6 +821,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Import and export
 
+- [An export left out foreign CBOR, and the check of part of a set](an-export-left-out-foreign-cbor-and-parts-of-sets.md)
+- [A resumed import mixed two releases](a-resumed-import-mixed-two-releases.md)
 - [An imported query missed an edited file](an-imported-query-missed-an-edited-file.md)
 - [An imported alternative clashed over spelling](an-imported-alternative-clashed-over-spelling.md)
 - [An import dropped the check of an alternative's queries](an-import-dropped-the-check-of-queries.md)
@@ -827,6 +845,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [Revocations that never reached a log](revocations-that-never-reached-a-log.md)
+- [An old node's certificate counted in a restore](an-old-nodes-certificate-counted-in-a-restore.md)
 - [A promotion retired a database unasked](a-promotion-retired-a-database-unasked.md)
 - [A promotion trusted what it could not check](promotion-trusted-what-it-could-not-check.md)
 - [An original came back within reach of its successor](an-original-came-back-within-reach.md)
