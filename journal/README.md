@@ -568,15 +568,6 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
-- [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
-- [Two errors named the wrong cause](two-errors-named-the-wrong-cause.md)
-- [The successor's call came late](the-successors-call-came-late.md)
-- [No rule for ids suits every body](no-rule-for-ids-suits-every-body.md)
-- [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
-- [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
-- [A saved copy left a stale base, and a merge dropped an edit](a-saved-copy-left-a-stale-base.md)
-- [A restore let old clients back in](a-restore-let-old-clients-back-in.md)
-- [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
 - [A shard's size counts replaced versions (an attempt, undone)](a-shards-size-counts-replaced-versions.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
@@ -649,7 +640,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
-- [A new candidate made a query unavailable offline](a-new-candidate-was-missing-offline.md)
+- [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
+- [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
 - [A long transfer on a clogged link ended a live client's locks](a-clogged-link-ended-locks.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
@@ -679,7 +671,6 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
-- [A shared letter passed for a factory's value](a-shared-letter-passed-for-a-factorys.md)
 - [A copy in a list hid that a record had lost its unknown fields](a-copy-in-a-list-hid-a-lost-field.md)
 - [A deeper record lost its unknown fields](a-deeper-record-lost-its-unknown-fields.md)
 - [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)
@@ -696,6 +687,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [A new candidate made a query unavailable offline](a-new-candidate-was-missing-offline.md)
+- [Two errors named the wrong cause](two-errors-named-the-wrong-cause.md)
 - [Python indexed a key that its class changes](python-indexed-a-key-that-its-class-changes.md)
 - [`keelson check` ran out of heap](check-ran-out-of-heap.md)
 - [A table took a record of another type (partly open)](a-table-took-a-record-of-another-type.md)
@@ -736,6 +729,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [No rule for ids suits every body](no-rule-for-ids-suits-every-body.md)
+- [A saved copy left a stale base, and a merge dropped an edit](a-saved-copy-left-a-stale-base.md)
 - [A shard that was empty in the backup cost a session its ids and its save](an-empty-shard-lost-a-sessions-ids.md)
 - [A redo kept ids that 0.5.0 gave up](a-redo-kept-ids-that-0.5.0-gave-up.md)
 - [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
@@ -845,6 +840,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
+- [The successor's call came late](the-successors-call-came-late.md)
+- [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
+- [A restore let old clients back in](a-restore-let-old-clients-back-in.md)
 - [Revocations that never reached a log](revocations-that-never-reached-a-log.md)
 - [An old node's certificate counted in a restore](an-old-nodes-certificate-counted-in-a-restore.md)
 - [A promotion retired a database unasked](a-promotion-retired-a-database-unasked.md)
@@ -883,6 +882,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Python and the bridge
 
+- [A shared letter passed for a factory's value](a-shared-letter-passed-for-a-factorys.md)
 - [A dead bridge left commits that could not be resolved](a-dead-bridge-left-unknown-outcomes.md)
 - [A Python factory stamped untouched elements](a-python-factory-stamped-untouched-elements.md)
 - [A Python field that equalled its factory's value was not stored](a-python-field-equal-to-its-factory-was-lost.md)
