@@ -138,8 +138,9 @@ public interface Database extends AutoCloseable {
    *       object that was only displayed counts as changed until it is displayed again. For a file
    *       of release 0.5.0, see {@link EditingSession.Clash#UNVERIFIED}.
    *   <li>New objects keep their ids then, unless the database has no room for those, as when their
-   *       shard came after the backup. They get others, and references in typed values follow. For
-   *       plain bytes, see {@link EditingSession.Clash#UNVERIFIED}.
+   *       shard came after the backup. They get others, as do the lost objects of such a shard that
+   *       the edits read, and references in typed values follow. For plain bytes, see {@link
+   *       EditingSession.Clash#UNVERIFIED}.
    *   <li>If the database is a rehearsal or an unrelated one, the edits can only be listed and
    *       discarded. Other calls throw {@link DatabaseReplacedException}. A file without edits
    *       works with any database.
@@ -231,9 +232,9 @@ public interface Database extends AutoCloseable {
    *       those objects. A commit in doubt counts once it is resolved.
    *   <li>After a crash or a power cut, the view is that of the file's last successful save. Each
    *       commit and edit waits up to a second for a synced save. If the program ends while a
-   *       commit's save is late or has failed, the view refuses every object until the client has
-   *       been online again. Only a disk that takes no write from the commit to the crash leaves
-   *       that unnoticed.
+   *       commit's save is late or has failed, the view refuses what it wrote until the client has
+   *       been online again, or every object if that is unknown. Only a disk that takes no write
+   *       from the commit to the crash leaves that unnoticed.
    * </ul>
    *
    * <p>Keelson cannot detect other ways in which an old value reaches a write: one read before the

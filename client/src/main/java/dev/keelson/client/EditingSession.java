@@ -85,9 +85,10 @@ public interface EditingSession extends AutoCloseable {
      * others to {@link #keepMine}, which accepts several together. Such a query may not be checked
      * again, so do that just before the save.
      *
-     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and created or
-     * used an object that had to get another id, as after a restore. Ids in plain bytes are not
-     * changed: {@link Edit#written} has the new ones, and a further edit can correct the bytes.
+     * <p>An edit in a file or in memory also clashes so if it wrote plain bytes, and it or an
+     * earlier edit created or read an object that had to get another id, as after a restore. Each
+     * further restore asks again. Ids in plain bytes are not changed: {@link Edit#written} has the
+     * new ones, and a further edit can correct the bytes.
      */
     public static final String UNVERIFIED = "Unverified";
 
@@ -145,10 +146,10 @@ public interface EditingSession extends AutoCloseable {
      *
      * @param base what the session's value was made from: what the edit read, or else what was
      *     displayed. It is null if that is not known. So it is if the session saw two values of a
-     *     field, and mine lacks the later one, since it may then come from either. Plain bytes
-     *     count as one field. If the function needs that base, the call throws {@link
-     *     KeelsonException} and changes nothing. Where null would equal an absent side, theirs
-     *     stands in for such a base, and the call throws if the function returns mine.
+     *     field, and mine lacks the later one or changes nothing else, since it may then come from
+     *     either. Plain bytes count as one field. If the function needs that base, the call throws
+     *     {@link KeelsonException} and changes nothing. Where null would equal an absent side,
+     *     theirs stands in for such a base, and the call throws if the function returns mine.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */
@@ -236,7 +237,19 @@ public interface EditingSession extends AutoCloseable {
    * is unchanged. A body may run more than once. After any exception the session is as it was. The
    * constraints of tables are checked by the save.
    *
-   * <p>The rules for ids, in detail:
+   * <p>An object can keep its id only in these cases, and plain bytes never do:
+   *
+   * <ul>
+   *   <li>The body creates one object of the type, as it did before.
+   *   <li>It creates as many as before, and reads the same objects and entries before each. The
+   *       n-th then stands for the n-th. It may read more than before, or find another last key
+   *       with {@code findFirst}. This does not apply if one now has the value that another had, or
+   *       if an element has moved in a list that the body read.
+   *   <li>Otherwise, or if it creates its types in another order: the object's value is unchanged,
+   *       and no other had it.
+   * </ul>
+   *
+   * <p>In those cases, it does so by these rules:
    *
    * <ul>
    *   <li>If the body reads the same as before, and creates the same types in the same order, the
@@ -249,7 +262,6 @@ public interface EditingSession extends AutoCloseable {
    *       all of them share may change.
    *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
    *       with one element for each, and an element has changed without its object.
-   *   <li>Plain bytes always get new ids.
    * </ul>
    *
    * <p>A later edit that refers to an object which lost its id throws {@link

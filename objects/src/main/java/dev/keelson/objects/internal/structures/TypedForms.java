@@ -72,6 +72,11 @@ public final class TypedForms implements TableForms {
   }
 
   @Override
+  public boolean hasMovedElement(byte[] before, byte[] after) {
+    return DocumentPaths.hasMovedElement(before, after);
+  }
+
+  @Override
   public boolean keepsChanges(byte[] before, byte[] after, byte[] value) {
     return DocumentChanges.areKept(before, after, value);
   }
@@ -127,5 +132,12 @@ public final class TypedForms implements TableForms {
       throw new WrongTypeException("Cannot copy a " + storedType(value) + ": " + loss.explain());
     }
     return Document.decode(value).encode(ids);
+  }
+
+  @Override
+  public byte[] relinkAny(byte[] value, LongUnaryOperator ids) {
+    return references(value).length > 0 && ForeignCbor.firstLoss(value) != null
+        ? ForeignCbor.relink(value, ids)
+        : relink(value, ids);
   }
 }
