@@ -298,8 +298,8 @@ public final class Checkouts implements Session.Participant {
     long patience = interrupted ? Math.min(patienceNanos, INTERRUPTED_NANOS) : patienceNanos;
     try {
       reply = new Caller(session, patience).call(held.incarnation.cache, held.unlock());
-    } catch (KeelsonException e) {
-      // The release is repeated.
+    } catch (KeelsonException | IllegalStateException e) {
+      // The release is repeated, unless another thread has closed the client. Then it expires.
     } finally {
       try (var guard = session.lock()) {
         onUnlockAnswered(held, reply);

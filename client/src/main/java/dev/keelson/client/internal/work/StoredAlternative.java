@@ -226,7 +226,7 @@ public final class StoredAlternative implements StepStore {
         all.claims.releaseIf(id, () -> !isOfLaterSession(all.presentHead(id)));
         holder = null;
       }
-    } catch (KeelsonException e) {
+    } catch (KeelsonException | IllegalStateException e) {
       LOG.log(System.Logger.Level.WARNING, "The alternative \"" + name + "\" is still claimed", e);
     }
   }
