@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What a write may do to the unknown and the absent fields of nested records. */
 final class NestedModel {
@@ -73,7 +74,7 @@ final class NestedModel {
 
   /**
    * Takes the defaults out of what was meant that the write has left absent. Each must have been
-   * absent from an earlier record at that place.
+   * absent from an earlier record at that place, or from the one that is passed on.
    */
   static void leaveAbsent(
       WriteModel write, JsonNode meant, JsonNode stored, List<JsonNode> earlier) {
@@ -88,7 +89,9 @@ final class NestedModel {
     }
     for (String name : defaults) {
       if (!stored.has(name)) {
-        assertThat(earlier).as(name).anyMatch(record -> record.isObject() && !record.has(name));
+        assertThat(Stream.concat(earlier.stream(), Stream.ofNullable(write.sources.get(meant))))
+            .as(name)
+            .anyMatch(record -> record.isObject() && !record.has(name));
         ((ObjectNode) meant).remove(name);
       }
     }

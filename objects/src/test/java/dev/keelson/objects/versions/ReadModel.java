@@ -21,6 +21,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +42,11 @@ final class ReadModel {
 
   /** The nested records of the last read. */
   final List<Object> nested = new ArrayList<>();
+
+  /** What nested records and their unknown fields were read from, in any read of this value. */
+  IdentityHashMap<Object, JsonNode> sources = new IdentityHashMap<>();
+
+  private final Map<JsonNode, IdentityHashMap<Object, JsonNode>> sourcesByValue = new HashMap<>();
 
   /** Whether a set of the last read hides repeats. The model does not look into such a set. */
   boolean hidRepeats;
@@ -100,6 +106,7 @@ final class ReadModel {
   /** Asserts that an object's value is what is stored, and says whether it holds all of it. */
   boolean check(JsonNode stored, Object value) {
     nested.clear();
+    sources = sourcesByValue.computeIfAbsent(stored.deepCopy(), _ -> new IdentityHashMap<>());
     hidRepeats = false;
     return checkRecord(schema.records().get(Schema.ROOT), stored, value);
   }
@@ -143,6 +150,11 @@ final class ReadModel {
       }
       case Nested(String name) -> {
         nested.add(value);
+        sources.put(value, stored);
+        if (schema.records().get(name).carries()) {
+          sources.put(Editor.partsOf(value).getLast(), stored);
+          sources.remove(UnknownFields.NONE);
+        }
         yield checkRecord(schema.records().get(name), stored, value);
       }
     };

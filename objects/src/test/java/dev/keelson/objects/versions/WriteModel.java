@@ -43,6 +43,9 @@ final class WriteModel {
   /** For each record's node, the fields that hold their defaults. */
   final IdentityHashMap<JsonNode, List<String>> defaults = new IdentityHashMap<>();
 
+  /** For the node of each record that is passed on, or whose unknown fields are, its source. */
+  final IdentityHashMap<JsonNode, JsonNode> sources = new IdentityHashMap<>();
+
   boolean hasFallback;
 
   /** Whether it has a set that was, or was made from, an array that may be a list. */
@@ -152,6 +155,9 @@ final class WriteModel {
     }
     List<Object> parts = Editor.partsOf(value);
     defaults.put(node, new ArrayList<>());
+    if (reads.sources.get(record.carries() ? parts.getLast() : value) instanceof JsonNode source) {
+      sources.put(node, source);
+    }
     for (int i = 0; i < record.fields().size(); i++) {
       Field field = record.fields().get(i);
       node.set(
