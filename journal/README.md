@@ -568,16 +568,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
-- [A network stall was taken for a queue](a-stall-taken-for-a-queue.md)
-- [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
+- [A shard's size counts replaced versions (an attempt, undone)](a-shards-size-counts-replaced-versions.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
 - [A move waited for ever for room for baselines](a-move-waited-for-room-for-baselines.md)
-- [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
-- [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
-- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
-- [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
-- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A dead shard held other cache checks](a-dead-shard-held-other-cache-checks.md)
 - [A drain gave up a baseline's last sound copy](a-drain-gave-up-the-last-sound-baseline.md)
 - [A dropped baseline came back](a-dropped-baseline-came-back.md)
@@ -646,6 +640,15 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
+- [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
+- [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
+- [A long transfer on a clogged link ended a live client's locks](a-clogged-link-ended-locks.md)
+- [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
+- [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
+- [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
+- [A batch fetched its pages again and again](a-batch-fetched-its-pages-again-and-again.md)
+- [A network stall was taken for a queue](a-stall-taken-for-a-queue.md)
+- [Another thread's commit left a gap in a save](another-threads-commit-left-a-gap-in-a-save.md)
 - [An update waited past its timeout](an-update-waited-past-its-timeout.md)
 - [A view fetched the same objects for each read](a-view-fetched-for-each-read.md)
 - [A brief agreement ended the leader's wait for clocks](a-brief-agreement-ended-the-wait-for-clocks.md)
@@ -668,6 +671,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A copy in a list hid that a record had lost its unknown fields](a-copy-in-a-list-hid-a-lost-field.md)
 - [A deeper record lost its unknown fields](a-deeper-record-lost-its-unknown-fields.md)
 - [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)
 - [A query missed members that had its default](a-query-missed-its-own-default.md)
@@ -683,6 +687,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Tables and indexes
 
+- [A new candidate made a query unavailable offline](a-new-candidate-was-missing-offline.md)
+- [Two errors named the wrong cause](two-errors-named-the-wrong-cause.md)
+- [Python indexed a key that its class changes](python-indexed-a-key-that-its-class-changes.md)
 - [`keelson check` ran out of heap](check-ran-out-of-heap.md)
 - [A table took a record of another type (partly open)](a-table-took-a-record-of-another-type.md)
 - [A query rested on all its candidates](a-query-rested-on-all-its-candidates.md)
@@ -722,6 +729,11 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [No rule for ids suits every body](no-rule-for-ids-suits-every-body.md)
+- [A saved copy left a stale base, and a merge dropped an edit](a-saved-copy-left-a-stale-base.md)
+- [A shard that was empty in the backup cost a session its ids and its save](an-empty-shard-lost-a-sessions-ids.md)
+- [A redo kept ids that 0.5.0 gave up](a-redo-kept-ids-that-0.5.0-gave-up.md)
+- [A forgotten sight counted as one from after a restore](a-forgotten-sight-outlived-a-restore.md)
 - [A later edit saved dangling ids in plain bytes](a-later-edit-saved-dangling-ids.md)
 - [A session in memory could not be saved after a restore](a-session-in-memory-died-in-a-restore.md)
 - [Plain bytes barred a whole session file after a restore](plain-bytes-barred-a-whole-file.md)
@@ -777,6 +789,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Undo, alternatives and claims
 
+- [An alternative took edits that it could not merge](an-alternative-took-edits-that-it-could-not-merge.md)
+- [A large alternative could not be opened](a-large-alternative-could-not-be-opened.md)
 - [A sum refused to undo an old addition](a-sum-refused-an-old-undo.md)
 - [A write by id damaged an alternative](a-blind-write-damaged-an-alternative.md)
 - [A broken claim barred all alternatives](a-broken-claim-barred-all-alternatives.md)
@@ -802,6 +816,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Import and export
 
+- [An export left out foreign CBOR, and the check of part of a set](an-export-left-out-foreign-cbor-and-parts-of-sets.md)
+- [A resumed import mixed two releases](a-resumed-import-mixed-two-releases.md)
 - [An imported query missed an edited file](an-imported-query-missed-an-edited-file.md)
 - [An imported alternative clashed over spelling](an-imported-alternative-clashed-over-spelling.md)
 - [An import dropped the check of an alternative's queries](an-import-dropped-the-check-of-queries.md)
@@ -824,6 +840,12 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
+- [The successor's call came late](the-successors-call-came-late.md)
+- [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
+- [A restore let old clients back in](a-restore-let-old-clients-back-in.md)
+- [Revocations that never reached a log](revocations-that-never-reached-a-log.md)
+- [An old node's certificate counted in a restore](an-old-nodes-certificate-counted-in-a-restore.md)
 - [A promotion retired a database unasked](a-promotion-retired-a-database-unasked.md)
 - [A promotion trusted what it could not check](promotion-trusted-what-it-could-not-check.md)
 - [An original came back within reach of its successor](an-original-came-back-within-reach.md)
@@ -860,6 +882,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Python and the bridge
 
+- [A shared letter passed for a factory's value](a-shared-letter-passed-for-a-factorys.md)
 - [A dead bridge left commits that could not be resolved](a-dead-bridge-left-unknown-outcomes.md)
 - [A Python factory stamped untouched elements](a-python-factory-stamped-untouched-elements.md)
 - [A Python field that equalled its factory's value was not stored](a-python-field-equal-to-its-factory-was-lost.md)
@@ -882,6 +905,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Checks
 
+- [A checker forgot an edit in doubt](a-checker-forgot-an-edit-in-doubt.md)
 - [Where the checkers' seventeen excuses stand](seventeen-excuses.md)
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)

@@ -206,6 +206,11 @@ public final class Cache {
     return eviction.bytes() + oldCopies.bytes() + picture.indexes.bytes();
   }
 
+  /** Whether any page has had to go for lack of room. */
+  public boolean hasOverflowed() {
+    return eviction.hasOverflowed();
+  }
+
   /** The room that can be filled without evicting. Needs no lock, and may then be stale. */
   public long freeBytes() {
     long yielding = picture.isKept() ? eviction.decodedBytes() : 0;
@@ -664,9 +669,18 @@ public final class Cache {
     }
   }
 
-  /** Like {@link #committed}, for one that was in doubt. Its values are fetched like any others. */
-  public void committedWithoutValues(long number, ObjectSet written) {
-    picture.onOwnCommit(number, written);
+  int pageCount() {
+    return pages.size();
+  }
+
+  /**
+   * Like {@link #committed}, for one that was in doubt. Its values are fetched like any others.
+   *
+   * @param written the objects that it gave values
+   * @param changed those and the ones that it deleted, or null if they are unknown
+   */
+  public void committedWithoutValues(long number, ObjectSet written, @Nullable ObjectSet changed) {
+    picture.onOwnCommit(number, changed);
     for (int i = 0; i < written.pageCount() && picture.isKept() && number <= through; i++) {
       long pageId = written.page(i);
       Page page = pages.get(pageId);

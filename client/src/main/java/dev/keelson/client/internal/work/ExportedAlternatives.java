@@ -1,6 +1,5 @@
 package dev.keelson.client.internal.work;
 
-import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.work.Alternatives.Directory;
 import dev.keelson.client.internal.work.Alternatives.Named;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Alternatives as an export reads them, and as an import stores them. */
@@ -22,21 +22,22 @@ public final class ExportedAlternatives {
   /** One alternative, and the objects that hold it. */
   public record Found(String name, String writer, long head, List<Long> pieces) {
     /** Empty if it is damaged, or of a later format. */
-    public Optional<List<Step.Edit>> edits(View view) {
-      Output steps = new Output();
-      for (byte[] piece : view.getMany(pieces.stream().mapToLong(id -> id).toArray())) {
-        if (piece == null || piece.length < WorkFormat.BYTES) {
-          return Optional.empty();
-        }
-        steps.append(piece, WorkFormat.BYTES, piece.length - WorkFormat.BYTES);
-      }
+    public Optional<Edits> edits(View view) {
+      long[] chunks = pieces.stream().mapToLong(id -> id).toArray();
       try {
-        return Optional.of(decode(name, steps.toArray()));
-      } catch (KeelsonException unreadable) {
+        return Optional.of(read(name, reader -> reader.read(view, chunks)));
+      } catch (StepReader.UnreadableException unreadable) {
         return Optional.empty();
       }
     }
   }
+
+  /**
+   * An alternative's edits.
+   *
+   * @param databases the identities of those whose version numbers they have
+   */
+  public record Edits(List<Step.Edit> all, Set<Long> databases) {}
 
   private ExportedAlternatives() {}
 
@@ -83,9 +84,20 @@ public final class ExportedAlternatives {
   }
 
   public static List<Step.Edit> decode(String name, byte[] steps) {
+    return read(name, reader -> reader.read(steps)).all();
+  }
+
+  private static Edits read(String name, Consumer<StepReader> source) {
     Map<Long, Step.Edit> edits = new LinkedHashMap<>();
-    Alternatives.decode(name, steps, step -> step.applyTo(edits, edit -> edit));
-    return List.copyOf(edits.values());
+    Map<Long, Long> databases = new LinkedHashMap<>();
+    source.accept(
+        new StepReader(
+            name,
+            step -> {
+              step.applyTo(edits, edit -> edit);
+              step.applyTo(databases, edit -> step.basis().getFirst().identity());
+            }));
+    return new Edits(List.copyOf(edits.values()), Set.copyOf(databases.values()));
   }
 
   /** The names that these bytes list, or none if they are no directory. */
