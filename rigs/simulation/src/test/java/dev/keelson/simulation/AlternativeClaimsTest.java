@@ -10,7 +10,9 @@ import dev.keelson.client.Database;
 import dev.keelson.client.EditingSession;
 import dev.keelson.client.InDoubtException;
 import dev.keelson.client.LockedException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.ClaimCall;
+import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Request;
 import dev.keelson.simulation.Scene.User;
 import dev.keelson.simulation.world.Connection;
@@ -18,6 +20,7 @@ import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An open alternative has its claim, and no claim of the library's is left in anybody's way. */
@@ -83,6 +86,30 @@ class AlternativeClaimsTest {
 
     edit(desk, session, "next");
     assertThat(laptop.call(db -> db.alternative("galley")).edits()).hasToString("[first, next]");
+  }
+
+  @Test
+  void aDoubtWhileAFullAlternativeIsPreparedForItsMergeIsNoDoubtOfTheSave() {
+    EditingSession session = open(desk, "galley");
+    for (int i = 0; i < 300; i++) {
+      create(session, 1, Limits.SMALL_OBJECT_BYTES + 1);
+    }
+    create(session, Limits.TRANSACTION_WRITES - 500, 1);
+    loseAnswersToCommits();
+    assertThatThrownBy(() -> desk.call(_ -> session.save()))
+        .isInstanceOf(UnavailableException.class);
+    losing = false;
+    scene.world.run(15 * SECONDS);
+
+    assertThat(desk.<Long>call(_ -> session.save())).isPositive();
+  }
+
+  private void create(EditingSession session, int objects, int bytes) {
+    desk.call(
+        _ ->
+            session.write(
+                "create",
+                tx -> IntStream.range(0, objects).forEach(_ -> tx.create(new byte[bytes]))));
   }
 
   /** At every offset from each other. */

@@ -1,6 +1,8 @@
 package dev.keelson.client.internal.editing;
 
+import dev.keelson.client.InDoubtException;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
@@ -126,7 +128,15 @@ final class AlternativeKeeper implements Keeper {
   @Override
   public void prepareSave() {
     if (!state.log.size.hasRoomToDelete(stored.objects())) {
-      steps.rewrite();
+      try {
+        steps.rewrite();
+      } catch (InDoubtException e) { // It leaves the same edits either way.
+        KeelsonException failed =
+            new UnavailableException(
+                "Nothing was saved: the cluster did not confirm a commit that prepares the merge");
+        failed.initCause(e);
+        throw failed;
+      }
     }
   }
 
