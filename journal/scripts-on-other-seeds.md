@@ -19,9 +19,27 @@ Most scripts were run on about ten others, and those below on as many as it says
 | `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` | 1 of 17, before 0.5.0 | Not traced | Not reproduced on 52 |
 | `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` | 1 of 8, before 0.5.0 | On seed 32 the leader calls itself slow for its full link and hands over, and so does its successor. 229 calls end unavailable or in doubt, where under 96 may | [Fixed](staged-writes-buried-a-feed.md) |
 | `SixServersTest` | 1 of 3, before the window was tuned | Not traced | Not reproduced on 8 |
-| `DeckPlanTest.distantReadersGoInRounds` | 2 of 12 | Partly traced. On seed 40, 16 of about 500 distant reruns lose the plan although they reserved it, and none of them fetched. Those that outlast their limit lengthen the round and the pause. Why they do is not known | **Open:** 2 of 52 (18 and 40), by about 5% |
-| `DeckPlanTest`, distant writers | 9 of 20 | [A round and a pause each](distant-writers-queued-for-rounds.md). On seed 18, twelve arrive in 2.6 s, and their rounds take half of the next six seconds | **Open:** 1 of 52 |
-| `SlowDisksTest.anElectionTakesAFewFsyncs` | | Two campaigns, where it demands one, on five nodes with fsyncs of 2 s. The election ends in time. Not traced | **Open:** 1 of 52 (6) |
+| `DeckPlanTest.distantReadersGoInRounds` | 10 of 60 | [A referral in the middle of a round](a-referral-made-a-distant-reader-miss-its-round.md) | 0 of 60 |
+| `DeckPlanTest`, distant writers | 9 of 20 | [A round and a pause each](distant-writers-queued-for-rounds.md). On seed 18, twelve arrive in 2.6 s, and their rounds take half of the next six seconds | **Open:** 1 of 52. `aBurstOfDistantWritersGetsThroughInEightRoundTrips` stages that burst, and is expected to fail |
+| `SlowDisksTest.anElectionTakesAFewFsyncs` | 3 of 300 | [A voter's lucky fsync](a-voter-stood-against-its-candidate.md) | 0 of 300 |
+| `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` | 3 of 20 | As the nodes slow down, each client pings and dials several times before it has learned that answers queue. Steps grow to 2 to 4 s, and almost nothing commits for 22 s, on a passing seed too. A first update needs four or five requests in turn. No fix was tried, since the same timers decide how soon a dead node is left | **Open.** `...OnAnySeed` is expected to fail |
+
+## Seeds 101 to 150
+
+All scripts ran on these at `0f8fce2a`. None of the failures that were traced is a wrong answer. The scripts are unchanged but for one, so each can still fail when a commit shifts the schedules.
+
+| script | seeds | at fault | why |
+|---|---|---|---|
+| `ClocksTest.readingsThatWaited...` | 102 | The script | Its pause of 250 ms cost the leader its office. The next one dated by its own clock, which was right within the promise |
+| `UndatedTimesTest.commitsFollowClocks...` | 109, 117 | The script | The clocks went back by more than a commit took. Times do not follow so small a step, so one was repeated, and was 1 ms ahead. Traced on 109 |
+| `ClocksTest.theFirstCommitsAfterAFailOver...` | 129, 132, 134 | The script | With round trips of 4 s between nodes, six campaigns took 40 s and the call needed 20 more. The simulation waits a minute for a call whose timeout is five. Traced on 115 of a later commit |
+| `BulkTest.aBulkCommitThatSlowDisks...` | 8 of the 50 | The script | The client left its gateway after 4 s of stuck disks. The commit was sent once, and `Resolve` told its number, while the script waits for an answer to `Commit`. Traced on 102 and 103. It now counts the requests, and takes either answer. It still fails on 138 and 140, of 61, where the stalls cost the leader its office. On 138 the commit is then sent again |
+| `BulkTest.theWritesOfABulkCommitThatLoses...` | 123 | The script, by reading | The bulk commit came before its rival |
+| `HeatTest.anUpdateReservesAfterTwoLosses...` | 124 | The script, by reading | The rival did not commit within the 6 ms that the body sleeps |
+| `SettlingTest.aWorkstationThatAlsoChanges...` | 104, 112, 124, 144 | The script, by reading | A referral to the leader takes three more queued changes of the hot object than other commits. At 25% that is chance |
+| `FullLinksAndDisksTest.theDisksAreFull` | 109, 126, 128, 142, 145 | **The system** | A node is judged slow, the staged writes then double, and nothing commits for 4 s, which is the callers' timeout. Seen on 25 of a later commit. Why they double is not traced. `theDisksAreFullOfLargeWritesOnAnySeed` is expected to fail |
+| Three other cases of `FullLinksAndDisksTest`, `TableWritersTest`, `ContentionTest.hotWritersWait...` and `DeckPlanTest.aDistantSaveIsLate...` | One each | Not traced | Each missed a bound on errors, attempts, waits or handovers |
+| `StarvedNodesTest`, a restart and one sum | 5 and 2 seeds | Not traced | Both loads are known issues when they are a little heavier |
 
 ## Other tests
 

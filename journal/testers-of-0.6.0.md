@@ -36,7 +36,7 @@ These fixes did more harm than their bugs, and were undone: slowing writers for 
 - The fixes for the finds at `68cb9ab1`, `d33b3b64`, `18184dd3` and `57816494`, the guard of an alternative's large pieces, moving a taken id beside plain bytes, a bulk commit on a full node, the bound on a hung cache disk, and index nodes beyond their share.
 - The replay window (`KeepDecisions`), which no run on real processes is known to have opened, and a full leaver's baselines. Both were shown only in the simulation.
 - `getMany` on a tiny cache, the bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
-- Changed tests that nobody else has checked: `EntryClashTest` and `RedoIdsTest`, which ask less of a redo's ids, `SessionModelTest`'s rule for a null base, `ChangedIndexesTest`, `HistoryCommandsTest`, the 250 ms that `Clocks.onWrongAnswer` excuses, the audit's narrower excuses, and `ShortAuditTest`, which has no flood and no short timeouts.
+- `RedoIdsTest`, which asks less of a redo's ids. The other changed tests have had [a second reading](changed-tests-read-again.md).
 
 Most programs for promotion passed only once or twice, as did those for two outages, for dropping a baseline, and four for tables.
 
@@ -45,7 +45,6 @@ Most programs for promotion passed only once or twice, as did those for two outa
 - A restarted node that only interpreted refused connections after 66 s under load. Its log is gone.
 - A killed import by 0.5.0 with `@table` started afresh under 0.6.0, instead of resuming.
 - At 14 to 15 ms an event, a contended `write` sometimes throws `ConflictException` in the simulation.
-- `StarvedNodesTest.updatesOfSeparateObjectsDoNotTimeOut` fails on seeds 2, 8 and 9 of 20.
 - A second restore may not ask again about plain bytes that were accepted after the first.
 - `MergesUnderFaults` failed once on overloaded cores, with an `InDoubtException` that it does not catch. It was not traced.
 - A reader can write a part of a backup, as it can a whole one.

@@ -74,10 +74,10 @@ final class BatchOnATinyCacheTest {
           }
         });
 
+    long began = scene.world.nowMicros();
     reader.call(db -> db.read(view -> view.getMany(ids)));
 
-    System.out.println(
-        "PAGES " + pages[0] + " " + LongStream.of(ids).map(Ids::page).distinct().count());
+    assertThat((scene.world.nowMicros() - began) / ROUND_TRIP).as("round trips").isLessThan(10);
     assertThat(pages[0]).isLessThan(3 * (int) LongStream.of(ids).map(Ids::page).distinct().count());
   }
 

@@ -10,6 +10,7 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
+import dev.keelson.simulation.world.Connection;
 import dev.keelson.simulation.world.Machine;
 import dev.keelson.simulation.world.Tap;
 import dev.keelson.simulation.world.World;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Bulk commits and reads among small ones: who waits for whom, and what is sent twice. */
@@ -82,6 +84,15 @@ class BulkTest {
   @Test
   void aBulkCommitThatSlowDisksKeepTakingIsSentOnce() {
     List<Reply> replies = scene.repliesTo(Request.Commit.class);
+    List<Reply> resolutions = scene.repliesTo(Request.Resolve.class);
+    List<Request> requests = new ArrayList<>();
+    scene.cluster.addTap(
+        new Tap() {
+          @Override
+          public void onRequest(Connection connection, Request request) {
+            requests.add(request);
+          }
+        });
     Supplier<long[]> load = startLoad(scene.leader());
     scene.await("pieces", () -> writesInPieces() > 0);
 
@@ -90,11 +101,18 @@ class BulkTest {
       scene.world.run(1500 * World.MILLIS);
       nodes.forEach(node -> node.setDiskStuck(false));
       long before = writesInPieces();
-      scene.await("progress", () -> writesInPieces() > before || !replies.isEmpty());
+      scene.await(
+          "progress",
+          () -> writesInPieces() > before || !replies.isEmpty() || !resolutions.isEmpty());
     }
 
-    assertWhole(scene.leader(), load.get());
-    assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
+    long[] ids = load.get();
+    assertWhole(scene.leader(), ids);
+    assertThat(requests).filteredOn(Request.Commit.class::isInstance).hasSize(1);
+    // A client may leave a gateway whose disk is stuck, and then asks another for the outcome.
+    assertThat(Stream.concat(replies.stream(), resolutions.stream()))
+        .isNotEmpty()
+        .allMatch(Reply.Committed.class::isInstance);
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three times what a link or a disk carries is offered, by callers who give up after 4 s. */
 class FullLinksAndDisksTest {
@@ -129,6 +130,17 @@ class FullLinksAndDisksTest {
   @ParameterizedTest
   @CsvSource({"40000, 40", "100000, 20", "200000, 10"})
   void theDisksAreFull(int bytes, int perSecond) {
+    checkFloodOfDisks(bytes, perSecond);
+  }
+
+  /** On about one seed in twelve, writes pile up beyond what the disks take within the timeout. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theDisksAreFullOfLargeWritesOnAnySeed() {
+    Scene.onSeeds(200, () -> new FullLinksAndDisksTest().checkFloodOfDisks(200_000, 10));
+  }
+
+  private void checkFloodOfDisks(int bytes, int perSecond) {
     capacity = perSecond;
     connect(12, 1);
     scene.cluster.machines().forEach(machine -> machine.narrowDisk((long) capacity * bytes));

@@ -99,11 +99,7 @@ final class LargerClusterTest {
 
   @Test
   void theLeaderSendsItsWritersAway() {
-    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
-    List<Scene.User> users = new ArrayList<>();
-    while (scene.leader().measure("sessions") < 4) {
-      users.add(scene.connect(scene.leader(), _ -> ClientOptions.of(all).withCacheBytes(1 << 22)));
-    }
+    List<Scene.User> users = connectUntilTheLeaderHasFour();
     // The leader hands out the first homes after 3 s.
     for (int round = 0; round < 12; round++) {
       for (Scene.User user : users) {
@@ -112,5 +108,26 @@ final class LargerClusterTest {
       }
     }
     assertThat(scene.leader().measure("sessions")).isZero();
+  }
+
+  /** The first homes come after 3 s, and a referral that was missed is repeated after 4 s. */
+  @Test
+  void busyWritersLeaveTheLeaderByTheirThirdReferral() {
+    List<Scene.User> users = connectUntilTheLeaderHasFour();
+    long end = scene.world.nowMicros() + 12 * World.SECONDS;
+    while (scene.leader().measure("sessions") > 0 && scene.world.nowMicros() < end) {
+      users.forEach(user -> user.create(1));
+      scene.world.run(World.SECONDS / 8);
+    }
+    assertThat(scene.leader().measure("sessions")).isZero();
+  }
+
+  private List<Scene.User> connectUntilTheLeaderHasFour() {
+    String[] all = scene.cluster.machines().stream().map(Machine::address).toArray(String[]::new);
+    List<Scene.User> users = new ArrayList<>();
+    while (scene.leader().measure("sessions") < 4) {
+      users.add(scene.connect(scene.leader(), _ -> ClientOptions.of(all).withCacheBytes(1 << 22)));
+    }
+    return users;
   }
 }

@@ -69,7 +69,7 @@ final class StarvedNodesTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aRunningClientKeepsItsLockWhileStepsTakeSeconds() {
-    checkThatALockIsKept(6 * MILLIS);
+    Scene.onSeeds(5, () -> new StarvedNodesTest().checkThatALockIsKept(6 * MILLIS));
   }
 
   private void checkThatALockIsKept(long eventMicros) {
