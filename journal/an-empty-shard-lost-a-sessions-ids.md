@@ -21,6 +21,8 @@ A shard that was opened after the backup cannot be covered, nor can an empty one
 A model review suspected that plain bytes, once accepted, were not asked about again when their objects moved once more. The user's answer is a read of the edit's seal, and it outlived the move whenever the seal stayed.
 Every rebase now forgets all such answers, and marks the edits anew. The test showed another fault: a session in memory that made no edit between two restores of one backup took the second for an unrelated database. A rebase now notes the origin.
 
+An independent model tester showed a sibling with taken ids. A merge of plain bytes was marked by a read of the seal too, and that read passed for the user's answer about the earlier edits. A mark no longer counts as an answer (`SessionCopiesTest.aMergeOfPlainBytesHidesNoEarlierEditThatNeedsChecking`).
+
 **Left.** A new object on a shard that was opened after the backup gets another id, as `Database.edit` says. Only an admin can open that shard.
 
 **Tests.** `MemorySessionRestoreTest`, with one that is expected to fail.

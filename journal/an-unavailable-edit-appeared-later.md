@@ -8,5 +8,6 @@
 The simulation's `LastingWork` now requires that an edit which threw `UnavailableException` is never found.
 
 **Cost.** A program that retries edits of an alternative must catch `InDoubtException` too.
+A tester's program for merges under faults did not, since it was written for 0.5.0, and so failed once. With its edits aimed at the faults it failed again, at that call. Once it caught the exception, its checks passed, with three edits in doubt.
 
 **Test.** `AlternativeClaimsTest.anUnconfirmedEditIsInDoubtAndTheNextChangeTakesItOut`.

@@ -318,12 +318,38 @@ class MemorySessionRestoreTest extends RestoreFixture {
     List<Clash> clashes = session.clashes();
     assertThat(clashes).map(clash -> clash.edit().label()).containsExactly("drop", "keep", "read");
     session.resolve(clashes.get(0), Pipe.class, (_, _, theirs) -> theirs);
-    session.resolve(clashes.get(1), Pipe.class, (_, mine, _) -> mine);
+    session.raw().keepMine(clashes.get(1));
     session.resolve(clashes.get(2), Pipe.class, (_, _, _) -> new Pipe(6));
     session.save();
     assertThat(bore(db.read(view -> view.get(link).to))).isEqualTo(5);
     assertThat(bore(Ref.of(Pipe.class, clashes.get(2).id()))).isEqualTo(6);
     assertThat(bore(main)).isEqualTo(3);
+  }
+
+  @Test
+  void aBaseThatIsLostDoesNotMakeADeletionLookLikeNoChange() {
+    Path backup = backup(original);
+    List.of(main, spare).forEach(pipe -> setBore(pipe, 10));
+    session.write("delete", tx -> tx.delete(main));
+    session.write("widen", tx -> tx.put(spare, new Pipe(11)));
+    replace(original, backup);
+    db.write(tx -> tx.delete(spare));
+
+    List<Clash> clashes = session.clashes();
+    assertThat(clashes).hasSize(2);
+    for (Clash clash : clashes) {
+      assertThatThrownBy(
+              () ->
+                  session.resolve(
+                      clash,
+                      Pipe.class,
+                      (base, mine, theirs) -> Objects.equals(base, mine) ? theirs : mine))
+          .hasMessageContaining("no certain base");
+      session.raw().keepMine(clash);
+    }
+    session.save();
+    assertThat(db.<Optional<Pipe>>read(view -> view.find(main))).isEmpty();
+    assertThat(bore(spare)).isEqualTo(11);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.ClientOptions;
+import dev.keelson.client.EditingSession;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.KeelsonException;
 import dev.keelson.client.NoSuchObjectException;
@@ -149,6 +150,24 @@ class SessionCopiesTest {
         .isEqualTo(scan);
     assertThat(ann.<List<Part>>read(view -> view.getAll(view.get(deck).parts)))
         .containsExactly(new Part("pump"));
+  }
+
+  @Test
+  void aMergeOfPlainBytesHidesNoEarlierEditThatNeedsChecking() throws IOException {
+    long note = bob.update(tx -> tx.raw().create(new byte[] {1}));
+    Keelson ann =
+        saveOneOfTwoCopiesThatShareAnId(tx -> Ref.of(Part.class, tx.raw().create(new byte[] {9})));
+    EditingSession late = ann.edit(folder.resolve("copy")).raw();
+    late.write("note", tx -> tx.put(note, new byte[] {2}));
+    late.write("second note", tx -> tx.create(new byte[] {4}));
+    bob.write(tx -> tx.raw().put(note, new byte[] {3}));
+    late.keepMine(late.clashes().getLast());
+    late.keepMine(late.clashes().getFirst());
+
+    assertThat(late.clashes())
+        .allMatch(clash -> clash.type().equals(Clash.UNVERIFIED))
+        .map(Clash::edit)
+        .isEqualTo(late.edits());
   }
 
   @Test

@@ -167,7 +167,7 @@ final class Resolver {
         (base, own, other) -> copy(merge.apply(copy(base), copy(own), copy(other)));
     byte[] base = unsaved == null ? replacedValue() : base(unsaved, mine, theirs);
     byte[] merged =
-        base == null && unsaved != null && replacedValue() != null
+        base == null && unsaved != null && !replacedNothing(unsaved)
             ? applyWithoutBase(onCopies, mine, theirs)
             : apply(onCopies, base, mine, theirs);
     if (IndexNodes.isNode(theirs) && !Arrays.equals(merged, theirs)) {
@@ -304,6 +304,13 @@ final class Resolver {
     return valueOf(first, unsaved == null ? versionRead(first) : first.versionReplaced(id));
   }
 
+  /** Whether the object is known to have been absent, as when a merge has brought it back. */
+  private boolean replacedNothing(UnsavedObjects.State unsaved) {
+    List<Write> bases = firstWriter(unsaved).evidence.bases();
+    int stored = RecordedEdit.indexOf(bases, id);
+    return stored >= 0 && bases.get(stored).kind() == Write.Kind.DELETE;
+  }
+
   /** The value of a version that an edit rests on. Null if the history no longer has it. */
   private byte @Nullable [] valueOf(RecordedEdit first, long version) {
     long newest = state.position().number();
@@ -382,7 +389,10 @@ final class Resolver {
     return new KeelsonException(
         ("Nothing was resolved, because the merge has no certain base: \"%s\" may have been made"
                 + " from a colleague's version or from an earlier one. Redo the edit, %sor %s.")
-            .formatted(clashing.label(), isAboutIds() ? "call keepMine, " : "", otherWay));
+            .formatted(
+                clashing.label(),
+                isAboutIds() ? "call keepMine, " : "call the byte layer's keepMine, ",
+                otherWay));
   }
 
   /** Runs the application's function, which must leave the session alone. */
