@@ -12,7 +12,7 @@ Ann means "the second hanger" by `r`, and Bo means "the hanger at frame 20". The
 | it | Ann | Bo |
 |---|---|---|
 | Keeps the id, and goes on | Right | Strengthens the hanger at 25, unasked |
-| Gives a new id | Refused where `r` is used, though 0.5.0 promises her the id | Refused, rightly |
+| Gives a new id | `r` leads nowhere, though 0.5.0 promises her the id | `r` leads nowhere, rightly |
 | Keeps the id, and asks: the redo throws, or the save clashes | Refused, though 0.5.0 lists every reason for a conflict, and none holds | Asked, rightly |
 
 Only the first keeps 0.5.0's promises, and it misleads Bo. Nothing here depends on the fields. The same pair exists for the only object of a type, for an unchanged value, and for a last key, which are the cases that still go wrong.
@@ -26,7 +26,10 @@ In `HeldIdsTest`, `changedSiblingsKeepTheirIdsIfTheyComeOfTheSameObjects` is Ann
 
 ## What is chosen
 
-An id is kept only [where 0.5.0 kept it](a-redo-kept-ids-that-0.5.0-gave-up.md), and not where the edit's own writes show that the object may be another one. That refuses Ann if her hangers differ in what changed, and nothing is lost: her session stays as it was.
-Every wrong object that is left is one to which 0.5.0 promises the id.
+An id is kept only [where 0.5.0 kept it](a-redo-kept-ids-that-0.5.0-gave-up.md), and not where the edit's own writes show that the object may be another one. So Ann loses her id if her hangers differ in what changed.
+This is a choice. The first row would keep all of 0.5.0's promises, and put Bo's changes on other objects, where nothing ever shows the mistake. A lost id throws when it is followed.
+
+An independent model tester confirmed the argument, and showed that a lost id is not always a refusal. The session refuses to store or change it, and stays as it was. But a comparison with it just fails, and a removal from a set after the redo does nothing.
+And an ordinary transaction after the save can store it as a dangling reference, since transactions check none (`HeldIdsTest.aLostIdIsNotStoredByATransactionAfterTheSave`, expected to fail). No fix for that was tried.
 
 Only more knowledge ends both: a key that the program gives each creation. That is a new feature, and old programs would not have it.

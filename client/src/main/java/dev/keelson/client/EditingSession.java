@@ -246,7 +246,8 @@ public interface EditingSession extends AutoCloseable {
    *       with {@code findFirst}. This does not apply if one now has the value that another had, or
    *       if an element has moved in a list that the body read.
    *   <li>Otherwise, or if it creates its types in another order: the object's value is unchanged,
-   *       and no other had it.
+   *       and no other had it. If the body goes on to give such an object another value than
+   *       before, none of its type keeps its id.
    * </ul>
    *
    * <p>In those cases, it does so by these rules:

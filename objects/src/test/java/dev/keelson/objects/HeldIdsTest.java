@@ -2,6 +2,7 @@ package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
@@ -192,6 +193,19 @@ class HeldIdsTest {
   void changedSiblingsKeepTheirIdsIfTheyComeOfTheSameObjects() {
     Ref<Hanger> second = hangAndRedo();
     assertThat(session.<Boolean>read(view -> view.find(second).isPresent())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the session knows that the id is lost, and transactions check no references",
+      withExceptions = AssertionError.class)
+  void aLostIdIsNotStoredByATransactionAfterTheSave() {
+    Ref<Hanger> held = hangAndRedo();
+    session.save();
+
+    if (catchThrowable(() -> ann.write(tx -> tx.put(plan, new Plan(List.of(held))))) == null) {
+      assertThat(bob.<Boolean>read(view -> view.find(held).isPresent())).isTrue();
+    }
   }
 
   private void assertRedoIsRefused() {

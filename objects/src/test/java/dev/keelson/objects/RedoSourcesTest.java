@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that a redo changes keep their ids only if the body made them from the same sources. */
 class RedoSourcesTest {
@@ -87,6 +89,26 @@ class RedoSourcesTest {
           return only;
         });
     assertRedoIsRefusedAfter(tx -> tx.put(at10, new Pipe(15)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theValueThatAHangerIsCreatedWithCountsThoughTheBodyReplacesIt(boolean losesSource) {
+    hangAndRemoveTheLast(
+        tx -> {
+          int frame = tx.get(tx.get(choice).pipe).frame;
+          var made = List.of(tx.create(new Hanger(0, frame)), tx.create(new Hanger(0, frame + 10)));
+          made.forEach(each -> tx.put(each, new Hanger(made.indexOf(each), 0)));
+          return made.getLast();
+        });
+    assertRedoIsRefusedAfter(
+        tx -> {
+          if (losesSource) {
+            tx.put(choice, new Choice(tx.create(new Pipe(50))));
+          } else {
+            tx.put(at10, new Pipe(20));
+          }
+        });
   }
 
   @Test

@@ -59,16 +59,31 @@ final class Counterparts {
 
   /** For each of the later run's objects of a type, the earlier run's id of it, or else 0. */
   List<Long> of(String type, List<Long> earlier, List<Long> later) {
-    List<Long> sameValue =
-        formerOwners(earlier, valuesOf(earlier, firstWrites), valuesOf(later, secondWrites));
+    List<ByteBuffer> then = valuesOf(earlier, firstWrites);
+    List<ByteBuffer> now = valuesOf(later, secondWrites);
+    List<Long> beganAs = formerOwners(earlier, first.digestsOf(type), second.digestsOf(type));
     List<Long> allowed =
-        first.keepsPositionsIn(second, type, isShifted) && !swap(earlier, sameValue)
+        first.keepsPositionsIn(second, type, isShifted)
+                && !swap(earlier, beganAs)
+                && !swap(earlier, formerOwners(earlier, then, now))
             ? earlier
-            : sameValue;
+            : byValue(beganAs, valuesOf(beganAs, firstWrites), now);
     List<Long> alike = alike(earlier, later);
     return IntStream.range(0, later.size())
         .mapToObj(n -> allowed.get(n).equals(alike.get(n)) ? allowed.get(n) : Long.valueOf(0))
         .toList();
+  }
+
+  /** The first that begins as another did has its id, if all of those also end as before. */
+  private static List<Long> byValue(
+      List<Long> beganAs, List<ByteBuffer> then, List<ByteBuffer> now) {
+    Set<Long> given = new HashSet<>();
+    List<Long> ids = new ArrayList<>();
+    beganAs.forEach(id -> ids.add(given.add(id) ? id : Long.valueOf(0)));
+    return IntStream.range(0, ids.size())
+            .allMatch(n -> ids.get(n) == 0 || then.get(n).equals(now.get(n)))
+        ? ids
+        : Collections.nCopies(ids.size(), 0L);
   }
 
   private List<Long> alike(List<Long> earlier, List<Long> later) {

@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.editing.log.Creations;
+import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.RecordedEdit;
 import dev.keelson.client.internal.index.StoredForms;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ final class NewIds {
   void onCreated(long id, byte[] value) {
     String type = typeOf(value);
     if (!type.isEmpty()) {
-      recorder.onCreated(new Creations.Created(id, type.intern()));
+      recorder.onCreated(new Creations.Created(id, type.intern(), Evidences.digest(value)));
     }
   }
 

@@ -41,10 +41,10 @@ public record Creations(
 
   private static final int LIST_BYTES = 160;
   private static final int ELEMENT_BYTES = 24;
-  private static final int CREATED_BYTES = 40;
+  private static final int CREATED_BYTES = 48;
 
-  /** An object and its stored type. */
-  public record Created(long id, String type) {}
+  /** An object, its stored type, and the digest of the value with which it was created. */
+  public record Created(long id, String type, long digest) {}
 
   long heapBytes() {
     return (long) CREATED_BYTES * objects.size()
@@ -60,6 +60,11 @@ public record Creations(
         .collect(
             Collectors.groupingBy(
                 Created::type, Collectors.mapping(Created::id, Collectors.toList())));
+  }
+
+  /** The digests of a type's objects, in the order of creation. */
+  public List<Long> digestsOf(String type) {
+    return objects.stream().filter(one -> one.type.equals(type)).map(Created::digest).toList();
   }
 
   /** Whether another run read the same objects and entries, and created the same types in turn. */
