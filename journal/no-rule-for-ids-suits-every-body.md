@@ -30,6 +30,6 @@ An id is kept only [where 0.5.0 kept it](a-redo-kept-ids-that-0.5.0-gave-up.md),
 This is a choice. The first row would keep all of 0.5.0's promises, and put Bo's changes on other objects, where nothing ever shows the mistake. A lost id throws when it is followed.
 
 An independent model tester confirmed the argument, and showed that a lost id is not always a refusal. The session refuses to store or change it, and stays as it was. But a comparison with it just fails, and a removal from a set after the redo does nothing.
-And an ordinary transaction after the save can store it as a dangling reference, since transactions check none (`HeldIdsTest.aLostIdIsNotStoredByATransactionAfterTheSave`, expected to fail). No fix for that was tried.
+And an ordinary transaction after the save can store it as a dangling reference, since transactions check none (`HeldIdsTest.aLostIdIsNotStoredByATransactionAfterTheSave`, expected to fail). No fix was built. The client would have to keep all its sessions' lost ids, and parse every value that it writes from then on, and another client or a later run could still store one.
 
 Only more knowledge ends both: a key that the program gives each creation. That is a new feature, and old programs would not have it.

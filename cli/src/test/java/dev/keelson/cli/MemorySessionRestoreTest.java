@@ -320,6 +320,10 @@ class MemorySessionRestoreTest extends RestoreFixture {
     session.resolve(clashes.get(0), Pipe.class, (_, _, theirs) -> theirs);
     session.raw().keepMine(clashes.get(1));
     session.resolve(clashes.get(2), Pipe.class, (_, _, _) -> new Pipe(6));
+    if (!isInFile) {
+      assertThatThrownBy(() -> session.write("held", tx -> tx.create(new Link(late.get(2)))))
+          .isInstanceOf(NoSuchObjectException.class);
+    }
     session.save();
     assertThat(bore(db.read(view -> view.get(link).to))).isEqualTo(5);
     assertThat(bore(Ref.of(Pipe.class, clashes.get(2).id()))).isEqualTo(6);

@@ -2,7 +2,6 @@ package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.DatabaseReplacedException;
 import dev.keelson.client.internal.cache.Cache;
-import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.Evidences;
 import dev.keelson.client.internal.editing.log.SaveAttempt;
@@ -61,9 +60,7 @@ final class MemoryKeeper implements Keeper {
     }
     EditLog next = old.isEmpty() ? new EditLog(present) : rebase.ofMemory();
     rebase.rebaseDisplay(next);
-    PageMasks lostIds = new PageMasks();
-    old.objects.ids().filter(id -> next.objects.latest(id) == null).forEach(lostIds::add);
-    state.replace(next, lostIds);
+    state.replace(next, rebase.formerIds);
   }
 
   private void checkMayMoveTo(Cache present) {

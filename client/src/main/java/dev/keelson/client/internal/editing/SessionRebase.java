@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.editing;
 
 import dev.keelson.client.internal.cache.Cache;
+import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.editing.log.EditLog;
 import dev.keelson.client.internal.editing.log.EditRevision;
 import dev.keelson.client.internal.editing.log.Rebase;
@@ -35,6 +36,9 @@ final class SessionRebase {
   private final Transactions shared;
   private final EditLog old;
   private final Cache present;
+
+  /** The ids that the rebase has replaced by others. */
+  final PageMasks formerIds = new PageMasks();
 
   SessionRebase(SessionState state, Cache present) {
     this.state = state;
@@ -117,6 +121,7 @@ final class SessionRebase {
     List<RecordedEdit> edits = old.edits();
     ObjectSet moved =
         ObjectSet.of(writableIds().filter(id -> !lineage.hasPageOf(id)).distinct().toArray());
+    formerIds.addAll(moved);
     Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
     boolean movesNewObject = LongStream.of(moved.toArray()).anyMatch(old.objects::isCreated);
