@@ -6,7 +6,7 @@
 
 **Cause.** Such a query reads members to decide. The offline picture followed the index's nodes, but not the members that their entries name.
 
-**Fix.** The scan tells the cache which nodes it read (`CandidateNodes`). When such a leaf changes, the picture needs the members of both its versions, as it needs new nodes. The nodes that a split makes inherit the mark, and the cache file keeps it.
+**Fix.** The scan tells the cache which nodes it read (`CandidateNodes`). When such a leaf changes, the picture needs the members of both its versions, if they have at most 8 KiB. The nodes that a split makes inherit the mark, and the cache file keeps it.
 
 **Turned down on paper.**
 - Marking the tree. A node that 0.5.0 wrote does not name its root.
@@ -15,8 +15,12 @@
 
 **Wrong guess.** The test had no cache file, and so no picture: it failed with the fix too. Only a cache file promises offline reads, so the test now has one, and fails that way without the fix.
 
-**What is left.** Members come only while they fit the free room, like new nodes. A leaf that changes between a view's start and the first such query of it is followed only from its next change. Neither gives a wrong answer.
+**What failed.** The first version took members of any size for nodes, at a guess of 1 KiB each. Beside 40 members of 1 MiB that the query never read, a cache of 16 MiB still had no answer after 30 s.
+A version does not tell its size, so a member is now asked for in the way that brings only small values, and is wanted only once it has come. Its page is the first to be evicted.
 
-**Cost.** A client with a cache file that runs such a query fetches up to 64 members for each changed leaf that it read, however large, and keeps them current. `addIndex` with the query's declaration avoids that. Speed was not measured.
+**Still open.** A new candidate of over 8 KiB makes the query unavailable, as before. Fetching it safely takes its size, or a way to tell it from its neighbours in the leaf.
+So does one that does not fit the free room. A leaf that changes between a view's start and the first such query of it is followed only from its next change. None of these gives a wrong answer.
 
-**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`.
+**Cost.** A client with a cache file that runs such a query fetches up to 64 small members for each changed leaf that it read, and keeps them current. `addIndex` with the query's declaration avoids that. Speed was not measured.
+
+**Tests.** `QueryCandidatesTest`, from `aNewCandidateLeavesTheQueryReadableOffline` to `aQueryThatEntriesDecideFetchesNoMembers`. The one for a large new candidate is expected to fail.

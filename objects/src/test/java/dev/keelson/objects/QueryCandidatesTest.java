@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries for which an index with other rounding or defaults only gives the candidates. */
 class QueryCandidatesTest {
@@ -45,6 +46,9 @@ class QueryCandidatesTest {
 
   @StoredAs("Pipe")
   record UnratedPipe(double x, Box box, List<UnratedFlange> flanges) {}
+
+  @StoredAs("Pipe")
+  record Meshed(double x, Box box, List<Flange> flanges, Blob mesh) {}
 
   record Count(long pipes) {}
 
@@ -251,6 +255,40 @@ class QueryCandidatesTest {
         assertThat(countOffline(laptop, query))
             .isEqualTo(db.<Long>read(view -> count(view, query)));
       }
+    }
+  }
+
+  @Test
+  void largeNeighboursOfACandidatePushNothingOut() {
+    for (int i = 0; i < 40; i++) {
+      var far = new Meshed(1, new Box(300_000 + i, 310_000), List.of(), Blob.of(new byte[1 << 20]));
+      db.write(tx -> pipes.add(tx, tx.createApart(far).as(Pipe.class)));
+    }
+    List<Long> drawings =
+        db.raw()
+            .update(
+                tx -> Stream.generate(() -> tx.createApart(new byte[100_000])).limit(40).toList());
+    var options =
+        database.options().withCacheFile(folder.resolve("cache")).withCacheBytes(16 << 20);
+    try (Keelson laptop = Keelson.of(database.connect(options))) {
+      laptop.raw().read(view -> drawings.stream().map(view::get).toList());
+      assertThat(laptop.<Long>read(view -> count(view, Query.ROUNDED_BOX))).isZero();
+      addApart(1);
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(countOffline(laptop, Query.ROUNDED_BOX)).isOne();
+      assertThat(drawings).allMatch(id -> laptop.raw().offline().get(id) != null);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = UnavailableException.class)
+  void aLargeNewCandidateLeavesTheQueryReadableOffline() {
+    try (Keelson laptop = withCacheFile()) {
+      assertThat(laptop.<Long>read(view -> count(view, Query.ROUNDED_KEY))).isZero();
+      var large = new Meshed(OUTSIDE.x, OUTSIDE.box, List.of(), Blob.of(new byte[100_000]));
+      db.write(tx -> pipes.add(tx, tx.createApart(large).as(Pipe.class)));
+      laptop.write(tx -> tx.create(new Count(0)));
+      assertThat(count(laptop.offline(), Query.ROUNDED_KEY)).isZero();
     }
   }
 

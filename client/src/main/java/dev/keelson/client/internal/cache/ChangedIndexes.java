@@ -1,6 +1,7 @@
 package dev.keelson.client.internal.cache;
 
 import dev.keelson.protocol.Ids;
+import dev.keelson.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * run has changed and had a wanted node, all its nodes are needed. So are the children of a needed
  * branch that has changed too.
  *
- * <p>A leaf among the {@link CandidateNodes} that has changed needs the members of both versions,
- * since an entry that came, went or moved can make one a candidate.
+ * <p>A leaf among the {@link CandidateNodes} that has changed needs the small members of both
+ * versions, since an entry that came, went or moved can make one a candidate.
  *
  * <p>If a table drops an index, each tree that was in use is followed by the whole of that tree in
  * the other indexes on the same fields. Guarded by the client's lock.
@@ -38,9 +39,6 @@ public final class ChangedIndexes {
 
   /** What a tree's root is taken to need, since it has no parent to judge by. */
   private static final int ROOT_BYTES = 2048;
-
-  /** What a member is taken to need until it has come. */
-  private static final int MEMBER_BYTES = 1024;
 
   /** Begins the run of the children before any that both versions have. */
   private static final long FIRST_RUN = 0;
@@ -203,13 +201,9 @@ public final class ChangedIndexes {
     for (Before before : toCompareWith(number)) {
       if (cache.find(before.id, number) instanceof Copy now) {
         List<Long> children = IndexNodes.children(now.value());
-        if (candidates.contains(before.id) && Collections.disjoint(before.children, children)) {
-          before.children.forEach(member -> add(member, MEMBER_BYTES, number, number, needed));
-          addChildren(before.id, children, now, before.until, number, needed);
-        } else {
-          List<Long> nodes = inChangedRuns(before.children, children);
-          addChildren(before.id, nodes, now, before.until, number, needed);
-        }
+        List<Long> nodes =
+            wasCandidateLeaf(before, now) ? children : inChangedRuns(before.children, children);
+        addChildren(before.id, nodes, now, before.until, number, needed);
         List<TableStripe> stripes = TableStripe.allIn(now.value());
         stripesInUse.getOrDefault(before.id, Set.of()).stream()
             .flatMap(used -> used.successorsAmong(stripes).stream())
@@ -217,6 +211,47 @@ public final class ChangedIndexes {
       }
     }
     return needed;
+  }
+
+  /**
+   * The members that the changed {@link CandidateNodes} name, and that are not wanted yet. Nobody
+   * has read them, so they are as many as fit the free room if small, and their pages go first.
+   *
+   * @param nodes those that are {@link #needed} at this commit
+   */
+  public Set<Long> neededMembers(Set<Long> nodes, long number) {
+    Set<Long> leaves = new LinkedHashSet<>(nodes);
+    Set<Long> named = new LinkedHashSet<>();
+    for (Before before : toCompareWith(number)) {
+      leaves.add(before.id);
+      if (cache.find(before.id, number) instanceof Copy now && wasCandidateLeaf(before, now)) {
+        named.addAll(before.children);
+      }
+    }
+    for (long id : leaves) {
+      if (candidates.contains(id) && cache.find(id, number) instanceof Copy leaf) {
+        named.addAll(IndexNodes.members(leaf.value()));
+      }
+    }
+    Set<Long> members = new LinkedHashSet<>();
+    long awaited = awaitedBytes;
+    for (long id : named) {
+      boolean isAtHand = cache.find(id, number) instanceof Copy copy && !copy.isWithheld();
+      if (!isWanted(id) && (isAtHand || cache.savedPageFits(awaited + Limits.SMALL_OBJECT_BYTES))) {
+        members.add(id);
+        awaited += isAtHand ? 0 : Limits.SMALL_OBJECT_BYTES;
+        if (cache.page(Ids.page(id)) == null) {
+          surplus.add(Ids.page(id));
+        }
+      }
+    }
+    return members;
+  }
+
+  /** Also true of such a branch if it has none of its children left, which does no harm. */
+  private boolean wasCandidateLeaf(Before before, Copy now) {
+    return candidates.contains(before.id)
+        && Collections.disjoint(before.children, IndexNodes.children(now.value()));
   }
 
   /** Ends the search up to a commit. A node that has changed again since is looked at again. */
@@ -367,8 +402,6 @@ public final class ChangedIndexes {
       long id, List<Long> some, Copy parent, long since, long number, Set<Long> needed) {
     if (candidates.contains(id)) {
       some.forEach(candidates::add);
-      IndexNodes.members(parent.value())
-          .forEach(member -> add(member, MEMBER_BYTES, number, number, needed));
     }
     if (!some.isEmpty()) {
       long bytes = parent.weight() * ENTRIES_A_NODE / IndexNodes.children(parent.value()).size();

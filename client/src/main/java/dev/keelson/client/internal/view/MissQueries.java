@@ -129,7 +129,7 @@ final class MissQueries {
   }
 
   /** A large value would come if it were the only slot in the mask. */
-  private static long withoutLargeValues(long slots) {
+  static long withoutLargeValues(long slots) {
     return Long.bitCount(slots) == 1 ? slots | Long.rotateLeft(slots, 1) : slots;
   }
 

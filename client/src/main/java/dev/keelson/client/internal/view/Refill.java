@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -41,6 +42,7 @@ final class Refill {
   private final ArrayDeque<List<Ask>> calls = new ArrayDeque<>();
 
   private final PageMasks askedNodes = new PageMasks();
+  private final PageMasks askedValues = new PageMasks();
 
   private Step step = Step.VERSIONS;
   private boolean wasRefused;
@@ -123,7 +125,8 @@ final class Refill {
     }
     PageMasks unknown = new PageMasks();
     boolean wantsMore = false;
-    for (long id : cache.picture.indexes.needed(number)) {
+    Set<Long> nodes = cache.picture.indexes.needed(number);
+    for (long id : nodes) {
       wantsMore |= cache.picture.needNode(id);
       if (MissQueries.unknown(cache.page(Ids.page(id)), Ids.bit(id)) != 0
           && !askedNodes.contains(id)) {
@@ -136,12 +139,46 @@ final class Refill {
       MissQueries.addTracking(
           unknown.page(i), cache.page(unknown.page(i)), unknown.mask(i), number, missQueries);
     }
+    wantsMore |= planMembers(cache.picture.indexes.neededMembers(nodes, number), missQueries);
     if (wantsMore || !missQueries.isEmpty()) {
       steps.addAll(List.of(Step.values()));
     } else if (!wasRefused) {
       cache.picture.indexes.onFollowedTo(number);
     }
     return missQueries;
+  }
+
+  /**
+   * Asks once for each member's version and once for its value, and tells whether any has become
+   * wanted. A large value does not come that way, and the picture does not wait for it.
+   */
+  private boolean planMembers(Set<Long> members, List<Ask> missQueries) {
+    boolean wantsMore = false;
+    PageMasks versions = new PageMasks();
+    PageMasks values = new PageMasks();
+    for (long id : members) {
+      Copy copy = cache.find(id, number);
+      if (copy == null && !askedNodes.contains(id)) {
+        versions.add(id);
+      } else if (copy != null && !copy.isWithheld()) {
+        wantsMore |= cache.picture.needNode(id);
+      } else if (copy != null && !askedValues.contains(id)) {
+        values.add(id);
+      }
+    }
+    askedNodes.addAll(versions);
+    askedValues.addAll(values);
+    for (int i = 0; i < versions.pageCount(); i++) {
+      Page page = cache.page(versions.page(i));
+      long slots = MissQueries.withoutLargeValues(MissQueries.unknown(page, versions.mask(i)));
+      MissQueries.addTracking(versions.page(i), page, slots, number, missQueries);
+    }
+    for (int i = 0; i < values.pageCount(); i++) {
+      if (cache.page(values.page(i)) instanceof Page page) {
+        missQueries.add(MissQueries.smallValues(page, values.mask(i), number));
+      }
+    }
+    return wantsMore;
   }
 
   /** The page may have been evicted since the step was planned, or fetched by a transaction. */
