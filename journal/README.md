@@ -843,7 +843,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
 - [The successor's call came late](the-successors-call-came-late.md)
 - [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
-- [A restore let old clients back in](a-restore-let-old-clients-back-in.md)
+- [Two refusals were caught as the wrong type](two-refusals-were-caught-as-the-wrong-type.md)
+- [An older tool's export was refused](an-older-tools-export-was-refused.md)
 - [Revocations that never reached a log](revocations-that-never-reached-a-log.md)
 - [An old node's certificate counted in a restore](an-old-nodes-certificate-counted-in-a-restore.md)
 - [A promotion retired a database unasked](a-promotion-retired-a-database-unasked.md)

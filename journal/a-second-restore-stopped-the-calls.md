@@ -11,3 +11,5 @@
 **Cost.** None in format. A source has room for 50 such databases, the latest first.
 
 **Tests.** In `ReturningOriginalTest`: `theCallsGoOnOnce...` and `aRestoreDoesNotTakeOverTheWord...`.
+
+**A wrong turn.** The same tester reported that a restore drops the limit of `upgrade oldest-client`, and a backup format was built to carry it. But the help promises just that, so the report was withdrawn and the change undone. The manual now lists it among the steps after a restore.

@@ -14,6 +14,9 @@ So X refuses Y only if Y's promotion had ended before X's, which cannot hold bot
 - A database also refuses its originals, and an original may be a rehearsal that is promoted later. `promote` now refuses that rehearsal unless it can retire all of the other's nodes itself.
 - A third promotion took A as dealt with, since the live B named it. It now asks for the operator's word if A has been promoted since.
 
+**A gap that a test without the fix showed.** That test still passed, since a restarted node judged its caller by the ledger that it had applied, which may be from before its restore. So a replaced database could retire its successor
+while that waited for an election. The node now also checks its whole log (`aNodeThatHasYetToApplyItsLog...`).
+
 | option | why not |
 |---|---|
 | Number the promotions, and let the higher one win | A stolen key can claim any number |

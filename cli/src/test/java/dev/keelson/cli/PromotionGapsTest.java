@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.backup.Backup;
 import dev.keelson.cli.backup.Original;
 import dev.keelson.cli.backup.PromotionNotes;
-import dev.keelson.cli.backup.Section;
 import dev.keelson.cli.console.Waiting;
 import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.AccessDeniedException;
@@ -26,10 +25,10 @@ import dev.keelson.server.wire.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -206,34 +205,58 @@ class PromotionGapsTest extends RestoreFixture {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"backup", "salvage", "running original", "nobody"})
-  void oldClientsStayShutOutOfARestore(String knownTo) throws IOException {
+  @Test
+  void theOriginalIsResumedIfItsFirstNodeRefusesToRetire() throws IOException {
+    Cluster old = cluster(1);
+    Cluster target = rehearsalOf(old, backup(old));
+    Path prepared = old.folder().config(1).data().resolve("retired.prepared");
+    try (var asked = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      target.folder().noteKinAt(List.of("127.0.0.1:" + asked.getLocalPort()));
+      Thread.startVirtualThread(() -> deleteAtEachCall(asked, prepared));
+      keelson("promote", target.at()).failsWith("did not retire");
+    }
+    try (Admin admin = Admin.connect(old.options())) {
+      assertThat(admin.status(old.addresses().getFirst()).waiting())
+          .noneMatch(line -> line.contains("suspended"));
+    }
+    connect(old.options()).write(tx -> tx.create(VALUE));
+  }
+
+  /** The command's second search calls here once it has suspended the node. */
+  private static void deleteAtEachCall(ServerSocket asked, Path file) {
+    while (!asked.isClosed()) {
+      try (var _ = asked.accept()) {
+        Files.deleteIfExists(file);
+      } catch (IOException closed) {
+        // The command has ended.
+      }
+    }
+  }
+
+  @Test
+  void aRestoreGoesOnThoughItsFirstRunWordedTheBackupOtherwise() throws IOException {
     Cluster old = cluster(1);
     connect(old.options()).write(tx -> tx.create(VALUE));
     Path file = backup(old);
-    if (!knownTo.equals("nobody")) {
-      keelson("upgrade", "oldest-client", "0.6", old.at()).succeeds();
+    String source;
+    try (AdminClient admin = AdminClient.connect(rehearsalOf(old, file).options()).ofEitherKind()) {
+      source = admin.describe().source();
     }
-    if (knownTo.equals("backup")) {
-      Files.delete(file);
-      backup(old);
-    } else if (knownTo.equals("salvage")) {
-      Files.delete(file);
-      connect(old.options()).write(tx -> tx.create(VALUE));
-      old.stop();
-      keelson("salvage", "--out", file, old.folder().config(1).data()).succeeds();
+    // As 0.5.0 words it, and a part that was taken after a node had joined.
+    for (String first :
+        List.of(Original.inWords(source), source + ", " + addresses(1).getFirst())) {
+      keelson("restore", file, begunWith(first, old).at()).succeeds();
     }
-    if (!knownTo.equals("running original")) {
-      old.stop();
+    Cluster other = begunWith(source.replace("as of commit ", "as of commit 1"), old);
+    keelson("restore", file, other.at()).failsWith("another backup");
+  }
+
+  private Cluster begunWith(String source, Cluster old) throws IOException {
+    Cluster target = successor(old, addresses(1));
+    try (AdminClient admin = AdminClient.connect(target.options()).ofEitherKind()) {
+      admin.beginRestore(0, source);
     }
-    Cluster target = rehearsalOf(old, file);
-    keelson("promote", GONE, target.at()).succeeds();
-    try (AdminClient admin = AdminClient.connect(target.options())) {
-      assertThat(admin.oldestClient()).hasToString(knownTo.equals("nobody") ? "0.0.0" : "0.6.0");
-    }
-    int format = ByteBuffer.wrap(Files.readAllBytes(file)).getInt(Section.MAGIC.length());
-    assertThat(format).isEqualTo(List.of("backup", "salvage").contains(knownTo) ? 5 : 4);
+    return target;
   }
 
   @Test

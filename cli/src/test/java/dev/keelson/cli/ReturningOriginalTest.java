@@ -172,8 +172,33 @@ class ReturningOriginalTest extends RestoreFixture {
               () -> replaced.retire(node, identityOf(later), successor, Long.MAX_VALUE, 0))
           .isInstanceOf(AccessDeniedException.class);
     }
-    earlier.folder().nodes().forEach(node -> assertIsRetiredOnReturn(earlier, node));
+    later.stop();
+    restart(earlier);
+    restart(later);
+    assertThat(Waiting.until(Clusters.PATIENCE, () -> isRetired(earlier))).isTrue();
     connect(later.options()).write(tx -> tx.create(VALUE));
+  }
+
+  @Test
+  void aNodeThatHasYetToApplyItsLogDoesNotRetireForADatabaseThatItReplaced() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster earlier = restored(old, file);
+    earlier.stop();
+    Cluster later = successor(old, addresses(3));
+    keelson("restore", "--promote", GONE, ABANDON, file, later.at()).succeeds();
+    later.stop();
+    NodeConfig alone = later.folder().config(later.folder().nodes().getFirst());
+    later.nodes().add(Node.start(alone, Tuning.forHeap(256 << 20)));
+
+    Path key = Objects.requireNonNull(earlier.folder().config(2).credentials());
+    long replaced = earlier.folder().database();
+    try (AdminClient admin = AdminClient.connect(later.options().withCredentials(key))) {
+      assertThatThrownBy(
+              () -> admin.retire(alone.advertise(), alone.database(), replaced, Long.MAX_VALUE, 0))
+          .isInstanceOf(KeelsonException.class);
+    }
+    assertThat(isRetired(later)).isFalse();
   }
 
   @Test

@@ -198,8 +198,7 @@ public sealed interface Reply {
         List<Described.Epoch> epochs,
         List<Baselines.Entry> baselines,
         List<String> revoked,
-        List<Long> nextPages,
-        ReleaseNumber oldestClient) {}
+        List<Long> nextPages) {}
   }
 
   /**

@@ -208,8 +208,7 @@ public final class Backup {
                 Section.Members.authorityOf(cluster.credentials()),
                 ledger.source()),
             part,
-            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())),
-            Section.Clients.from(admin.oldestClient()));
+            new Section.Past(ledger.epochs(), baselinesAt(snapshot.commitNumber())));
     writer.begin(preamble);
     return copy(snapshot, preamble, ledger);
   }

@@ -81,8 +81,7 @@ public final class BackupReader implements AutoCloseable {
               Section.Origin.UNKNOWN,
               Section.Members.UNKNOWN,
               Section.Part.WHOLE,
-              Section.Past.UNKNOWN,
-              Section.Clients.ANY);
+              Section.Past.UNKNOWN);
     } else if (frames.next() instanceof Section.Revocations(List<String> names)
         && frames.next() instanceof Section.Origin origin
         && (format == Section.FORMAT_2 ? Section.Members.UNKNOWN : frames.next())
@@ -91,10 +90,8 @@ public final class BackupReader implements AutoCloseable {
             instanceof Section.Part part
         && part.isValid()
         && (format <= Section.FORMAT_3 ? Section.Past.UNKNOWN : frames.next())
-            instanceof Section.Past past
-        && (format <= Section.FORMAT_4 ? Section.Clients.ANY : frames.next())
-            instanceof Section.Clients clients) {
-      preamble = new Preamble(first, names, origin, members, part, past, clients);
+            instanceof Section.Past past) {
+      preamble = new Preamble(first, names, origin, members, part, past);
     } else {
       throw damaged("its header is incomplete");
     }

@@ -66,8 +66,7 @@ public final class BackupWriter implements AutoCloseable {
             Section.Origin.UNKNOWN,
             members,
             Section.Part.WHOLE,
-            Section.Past.UNKNOWN,
-            Section.Clients.ANY));
+            Section.Past.UNKNOWN));
   }
 
   private BackupWriter(Path file, Meter meter, boolean resumable) throws IOException {
@@ -111,17 +110,13 @@ public final class BackupWriter implements AutoCloseable {
     channel.truncate(MAGIC.length).position(0);
     write(ByteBuffer.wrap(MAGIC));
     channel.force(true); // So a longer file is known for a backup after any power cut.
-    int format = first.clients().equals(Section.Clients.ANY) ? Section.FORMAT_4 : Section.FORMAT;
-    write(ByteBuffer.allocate(Integer.BYTES).putInt(format).flip());
+    write(ByteBuffer.allocate(Integer.BYTES).putInt(Section.FORMAT).flip());
     write(Frame.encode(first.header()));
     write(Frame.encode(new Section.Revocations(first.revoked())));
     write(Frame.encode(first.origin()));
     write(Frame.encode(first.members()));
     write(Frame.encode(first.part()));
     write(Frame.encode(first.past()));
-    if (format != Section.FORMAT_4) {
-      write(Frame.encode(first.clients()));
-    }
   }
 
   /** The commit of the stage that has begun last, or -1. */

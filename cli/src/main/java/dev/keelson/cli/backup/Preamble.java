@@ -12,8 +12,7 @@ public record Preamble(
     Section.Origin origin,
     Section.Members members,
     Section.Part part,
-    Section.Past past,
-    Section.Clients clients) {
+    Section.Past past) {
   boolean lists(long serial) {
     return past.baselines().stream().anyMatch(baseline -> baseline.serial() == serial);
   }

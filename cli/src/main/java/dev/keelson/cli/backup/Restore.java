@@ -4,6 +4,7 @@ import dev.keelson.cli.deploy.ClusterFolder;
 import dev.keelson.client.Baseline;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.client.internal.cache.ReservedRoots;
@@ -114,7 +115,6 @@ public final class Restore {
         revocations.addAll(NameClashes.toRevokeFrom(original, target, cluster.credentials()));
         begin(admin, Original.sourceOf(contents().preamble(), sameAuthority));
         revocations.forEach(admin::revoke);
-        admin.raiseOldestClient(contents().preamble().clients().oldest());
         if (database.read(view -> !RestoreMark.isIn(view))) {
           provision(admin);
         }
@@ -205,9 +205,9 @@ public final class Restore {
     }
     try {
       admin.beginRestore(commitNumber, source);
-    } catch (IllegalArgumentException refusal) {
+    } catch (KeelsonException refusal) {
       String first = admin.describe().source();
-      if (!Original.isSameBackup(first, contents().preamble())) {
+      if (first.equals(source) || !Original.isSameBackup(first, contents().preamble())) {
         throw refusal;
       }
       admin.beginRestore(commitNumber, first);

@@ -96,8 +96,7 @@ public final class SalvageWriter {
             "",
             salvage.source()),
         Section.Part.WHOLE,
-        new Section.Past(salvage.epochs(), baselines),
-        Section.Clients.from(salvage.oldestClient()));
+        new Section.Past(salvage.epochs(), baselines));
   }
 
   private Map<String, Long> currentRoots() {

@@ -2,7 +2,6 @@ package dev.keelson.cli.backup;
 
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.Credentials;
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Tag;
 import java.io.IOException;
@@ -16,16 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A piece of a backup file. The file is {@link #MAGIC}, four bytes of {@link #FORMAT}, one {@link
  * Header}, one {@link Revocations}, one {@link Origin}, one {@link Members}, one {@link Part}, one
- * {@link Past}, in format 5 one {@link Clients}, any number of {@link Changes}, which {@link Stage}
- * sections may divide, and one {@link End}. Each section is its length, the CRC-32C of its bytes,
- * and those bytes. Numbers outside sections are big-endian.
+ * {@link Past}, any number of {@link Changes}, which {@link Stage} sections may divide, and one
+ * {@link End}. Each section is its length, the CRC-32C of its bytes, and those bytes. Numbers
+ * outside sections are big-endian.
  */
 public sealed interface Section {
   String MAGIC = "Keelson backup\n";
-  int FORMAT = 5;
-
-  /** The format of 0.5.0. It is still written unless that release's clients are shut out. */
-  int FORMAT_4 = 4;
+  int FORMAT = 4;
 
   /** The format of 0.4.0, which has no parts. */
   int FORMAT_3 = 3;
@@ -119,17 +115,6 @@ public sealed interface Section {
   @Tag(9)
   record Past(List<Reply.Described.Epoch> epochs, List<Baseline> baselines) implements Section {
     static final Past UNKNOWN = new Past(List.of(), List.of());
-  }
-
-  /** The oldest release whose clients the database let in. */
-  @Tag(11)
-  record Clients(ReleaseNumber oldest) implements Section {
-    static final Clients ANY = new Clients(ReleaseNumber.NONE);
-
-    /** A limit before 0.6.0 shuts out no client that could connect. */
-    static Clients from(ReleaseNumber oldest) {
-      return oldest.isBefore(new ReleaseNumber(0, 6, 0)) ? ANY : new Clients(oldest);
-    }
   }
 
   /**

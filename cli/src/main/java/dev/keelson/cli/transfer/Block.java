@@ -163,9 +163,10 @@ final class Block {
       }
       case Line.Root root -> {
         Roots.checkName(root.name());
-        // An export has these two if the database has alternatives, or an import of 0.4.0.
+        // An export may have these: for alternatives, an import of 0.4.0, and sessions' files.
         if (ReservedRoots.contains(root.name())
             && !root.name().equals(ReservedRoots.ALTERNATIVES)
+            && !root.name().equals(ReservedRoots.SEALS)
             && !root.name().startsWith(ReservedRoots.UNFINISHED_IMPORT)) {
           throw ReservedRoots.refusal(root.name());
         }

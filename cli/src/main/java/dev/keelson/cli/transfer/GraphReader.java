@@ -3,6 +3,8 @@ package dev.keelson.cli.transfer;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.keelson.cli.console.CommandException;
+import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.cache.SealFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
@@ -70,6 +72,13 @@ final class GraphReader {
               reader.isExport,
               HexFormat.of().formatHex(reader.digest.digest()));
       graph.checkMembers();
+      // An export by 0.5.0 has this root, which means nothing in another database.
+      Long seals = reader.roots.remove(ReservedRoots.SEALS);
+      if (seals != null && !SealFormat.isCopyOfOne(graph.bytes(seals, target -> target))) {
+        throw LineReader.error(
+            graph.line(seals),
+            String.valueOf(ReservedRoots.refusal(ReservedRoots.SEALS).getMessage()));
+      }
       return graph;
     }
   }

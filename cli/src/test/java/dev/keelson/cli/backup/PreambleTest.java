@@ -28,8 +28,7 @@ class PreambleTest {
         new Section.Origin(epoch, 0),
         Section.Members.UNKNOWN,
         Section.Part.WHOLE,
-        Section.Past.UNKNOWN,
-        Section.Clients.ANY);
+        Section.Past.UNKNOWN);
   }
 
   private static Described withEpochs(Epoch... epochs) {

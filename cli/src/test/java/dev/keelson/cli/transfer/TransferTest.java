@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.cli.console.CommandException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.cache.ReservedRoots;
+import dev.keelson.client.internal.cache.SealFormat;
 import dev.keelson.objects.Blob;
 import dev.keelson.objects.Document;
 import dev.keelson.objects.Index;
@@ -32,6 +33,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -415,6 +418,20 @@ class TransferTest {
     assertThat(stored(db)).hasSize(20_000);
     assertThat(stored(db).keySet().stream().filter(begun::contains).count()).isZero();
     assertThat(ImportJournal.all(db.raw())).isEmpty();
+  }
+
+  @Test
+  void theRootOfSealsThatAnOlderToolExportedIsLeftOutButAnApplicationsIsRefused()
+      throws IOException {
+    String file =
+        """
+        {"id": 1, "bytes": "%s"}
+        {"root": "keelson.seals", "id": 1}
+        {"root": "other", "id": 1}
+        """;
+    assertThatThrownBy(() -> load(file.formatted("AQID"))).hasMessageContaining("reserved");
+    load(file.formatted(Base64.getEncoder().encodeToString(SealFormat.encode(7, new TreeMap<>()))));
+    assertThat(db.raw().read(View::roots)).containsOnlyKeys("other");
   }
 
   @Test

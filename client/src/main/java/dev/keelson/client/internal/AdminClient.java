@@ -5,6 +5,7 @@ import dev.keelson.client.Claim;
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.Database;
 import dev.keelson.client.DatabaseReplacedException;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.client.LimitExceededException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.internal.cache.Cache;
@@ -300,9 +301,20 @@ public final class AdminClient implements Admin {
 
   /** Stops one node for good, as in {@link Request.Admin.Retire}. It needs no quorum. */
   public void retire(String address, long database, long successor, long throughCommit, long run) {
-    Caller.expect(
-        ask(address, new Request.Admin.Retire(database, successor, throughCommit, run)),
-        Reply.Done.class);
+    Reply reply = ask(address, new Request.Admin.Retire(database, successor, throughCommit, run));
+    if (reply instanceof Reply.Refused refused && refused.reason() == Reply.Reason.INVALID) {
+      throw new NotRetiredException(refused.message());
+    }
+    Caller.expect(reply, Reply.Done.class);
+  }
+
+  /** The node has refused to retire. After any other failure it may have retired. */
+  public static final class NotRetiredException extends KeelsonException {
+    private static final long serialVersionUID = 1;
+
+    NotRetiredException(String message) {
+      super(message);
+    }
   }
 
   /**
@@ -373,20 +385,6 @@ public final class AdminClient implements Admin {
   /** Makes a rehearsal live, on the terms of {@link Request.Admin.Promote}. */
   public void promote(long commitNumber, boolean sameBaselines, String source) {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
-  }
-
-  /** The oldest release whose clients may connect. */
-  public ReleaseNumber oldestClient() {
-    String oldest =
-        call(new Request.Admin.Status(), Reply.Status.class).status().releases().oldestClient();
-    return oldest.isEmpty() ? ReleaseNumber.NONE : ReleaseNumber.parse(oldest);
-  }
-
-  /** Shuts out the clients before this release, and lets in none that were shut out. */
-  public void raiseOldestClient(ReleaseNumber oldest) {
-    if (oldestClient().isBefore(oldest)) {
-      setOldestClient(oldest.toString());
-    }
   }
 
   /** Whether the cluster's version has {@link #amendSource}. */

@@ -134,8 +134,7 @@ final class LocalAdmin {
                     whole.revoked().stream(), Stream.of(ownName()).filter(_ -> isRevokedByPeers()))
                 .distinct()
                 .toList(),
-            whole.nextPages(),
-            whole.releases().oldestClient()));
+            whole.nextPages()));
   }
 
   Reply suspend(String admin, Request.Admin.Suspend request) {
@@ -164,7 +163,12 @@ final class LocalAdmin {
   }
 
   Reply retire(String admin, Request.Admin.Retire request) {
-    if (lastCommitOf(ledgerOfWholeLog()) > request.throughCommit()) {
+    Ledger whole = ledgerOfWholeLog();
+    if (request.run() == 0
+        && RestoreSource.replacedIn(whole.source()).contains(request.successor())) {
+      // The gateway refuses this too, but only once the promotion has been applied.
+      return refusal("belongs to a database that has replaced the caller's");
+    } else if (lastCommitOf(whole) > request.throughCommit()) {
       return refusal("has commits after " + request.throughCommit());
     } else if (request.run() != 0 && !suspendedBy.contains(request.run())) {
       return refusal("was resumed or restarted after it was checked");

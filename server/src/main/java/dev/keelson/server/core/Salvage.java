@@ -1,7 +1,6 @@
 package dev.keelson.server.core;
 
 import dev.keelson.protocol.Ids;
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.history.StoppedShards;
 import dev.keelson.server.history.files.HistoryFile;
@@ -171,10 +170,6 @@ public final class Salvage {
   /** The leaders' terms in the history that it follows. */
   public List<Reply.Described.Epoch> epochs() {
     return history.describeEpochs();
-  }
-
-  public ReleaseNumber oldestClient() {
-    return history.releases().oldestClient();
   }
 
   public List<String> revoked() {

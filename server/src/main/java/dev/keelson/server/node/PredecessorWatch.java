@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -97,10 +98,13 @@ final class PredecessorWatch {
         calls.addLast(call);
         Thread.startVirtualThread(call);
         Thread.sleep(otherAnswers < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
-        for (Future<Boolean> ended : calls.stream().filter(Future::isDone).toList()) {
-          calls.remove(ended);
-          boolean isOther = ended.state() == Future.State.SUCCESS && ended.resultNow();
-          otherAnswers = isOther ? otherAnswers + 1 : 0;
+        for (Iterator<Future<Boolean>> each = calls.iterator(); each.hasNext(); ) {
+          Future<Boolean> one = each.next();
+          if (one.isDone()) {
+            each.remove();
+            boolean isOther = one.state() == Future.State.SUCCESS && one.resultNow();
+            otherAnswers = isOther ? otherAnswers + 1 : 0;
+          }
         }
       }
     } catch (InterruptedException stopped) {

@@ -100,7 +100,6 @@ final class Retirement {
           checkWord(rivals);
         } while (suspendAny(rivals, patient));
         shutOut(rivals, folder);
-        rehearsal.raiseOldestClient(rivals.oldestClient());
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
         mark.noteReplaced(
@@ -279,7 +278,7 @@ final class Retirement {
       try {
         admin.retire(node.address(), node.log().identity(), successor.identity(), through, run);
         toResume.clear();
-      } catch (IllegalArgumentException refusal) {
+      } catch (AdminClient.NotRetiredException refusal) {
         throw didNotRetire(node, refusal);
       } catch (KeelsonException inDoubt) {
         toResume.clear();

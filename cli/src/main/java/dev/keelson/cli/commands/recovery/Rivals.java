@@ -8,7 +8,6 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.internal.AdminClient;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus;
-import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Reply;
 import dev.keelson.server.node.health.StatusPoll;
 import java.util.ArrayList;
@@ -137,15 +136,6 @@ final class Rivals {
         .toList();
   }
 
-  /** The latest release before which one of them shuts clients out. */
-  ReleaseNumber oldestClient() {
-    return live()
-        .flatMap(node -> detailsOf(node).stream())
-        .map(Reply.OwnLog.Details::oldestClient)
-        .max(ReleaseNumber::compareTo)
-        .orElse(ReleaseNumber.NONE);
-  }
-
   /**
    * The notes of their own promotions. Whom their nodes call, the rehearsal's must go on calling.
    */
@@ -194,11 +184,7 @@ final class Rivals {
       Reply.Described ledger = session.describe();
       return Optional.of(
           new Reply.OwnLog.Details(
-              ledger.epochs(),
-              baselines,
-              ledger.revoked(),
-              ledger.nextPages(),
-              session.oldestClient()));
+              ledger.epochs(), baselines, ledger.revoked(), ledger.nextPages()));
     } catch (KeelsonException noQuorum) {
       return Optional.empty();
     }

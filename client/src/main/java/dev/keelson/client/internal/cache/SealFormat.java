@@ -29,6 +29,11 @@ public final class SealFormat {
         && Input.ofOwn(bytes, from + MAGIC.length, Long.BYTES).readFixedLong() == id;
   }
 
+  /** Whether these bytes were one under some id, as in an export by 0.5.0. */
+  public static boolean isCopyOfOne(byte[] bytes) {
+    return Arrays.equals(bytes, 0, Math.min(bytes.length, MAGIC.length), MAGIC, 0, MAGIC.length);
+  }
+
   public static byte[] encode(long id, NavigableMap<Long, Long> pairs) {
     Output out = new Output();
     out.append(MAGIC, 0, MAGIC.length);
