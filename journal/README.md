@@ -568,6 +568,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### History, store and nodes
 
+- [A voter with a lucky fsync stood against its own candidate](a-voter-stood-against-its-candidate.md)
 - [A shard's size counts replaced versions (an attempt, undone)](a-shards-size-counts-replaced-versions.md)
 - [Starved nodes collapsed](starved-nodes-collapsed.md)
 - [Staged writes buried a follower's feed](staged-writes-buried-a-feed.md)
@@ -640,6 +641,10 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Caches, sites and contention
 
+- [Late calls wait for a carrier thread](late-calls-wait-for-a-carrier.md)
+- [`close` threw when another thread closed the client](close-threw-beside-another-close.md)
+- [A referral made a distant reader miss its round](a-referral-made-a-distant-reader-miss-its-round.md)
+- [A scattered batch fetched its pages many times](a-scattered-batch-fetched-its-pages-many-times.md)
 - [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
 - [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
 - [A long transfer on a clogged link ended a live client's locks](a-clogged-link-ended-locks.md)
@@ -729,6 +734,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Editing sessions
 
+- [A lost base looked like a deletion](a-lost-base-looked-like-a-deletion.md)
 - [No rule for ids suits every body](no-rule-for-ids-suits-every-body.md)
 - [A saved copy left a stale base, and a merge dropped an edit](a-saved-copy-left-a-stale-base.md)
 - [A shard that was empty in the backup cost a session its ids and its save](an-empty-shard-lost-a-sessions-ids.md)
@@ -907,6 +913,8 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 ### Checks
 
 - [A checker forgot an edit in doubt](a-checker-forgot-an-edit-in-doubt.md)
+- [A second reading of the tests and promises that changed for 0.6.0](changed-tests-read-again.md)
+- [A benchmark's machines waited for one that had failed](benchmark-slices-waited-for-a-failed-one.md)
 - [Where the checkers' seventeen excuses stand](seventeen-excuses.md)
 - [A bulk load behind a site node seemed to stand still](a-bulk-load-behind-a-site-node-seemed-stuck.md)
 - [The simulation demanded a date that two clocks of four could not give](a-clock-gone-wrong-after-a-failover.md)
