@@ -14,6 +14,9 @@ An element of a set has no place, so it must be unchanged. A record's children o
 - Giving list elements no place either. An older tool could then not move all points of a list in which only some have a newer tool's field.
 - Pairing unchanged records first, and only so. Adding 1 to the values 1, 2 and 3 looks like a shift, and would be refused by chance. Pairing by place is tried too.
 
+**What failed.** A merge was checked as one `put` over the colleague's value, so what a session had made by two edits could not be merged, as an independent model tester showed.
+A record that the session's value has is now refused only if unknown fields of the colleague's vanish altogether (`aMergeTakesWhatTwoEditsMadeButDropsNoneOfAColleagues`).
+
 **What no rule can tell.** A write that also puts the changed copy at the old index gives the value of a plain change of that element. It passes, and the fields are where the program put them.
 
 **Cost.** Some right writes now take two `put`s: changing a record with unknown fields in a set, or while it moves, and adding or changing one of its type without them. Release 0.5.0 took them, and a shared case had asserted that one passes.

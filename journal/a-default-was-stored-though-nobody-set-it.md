@@ -27,6 +27,8 @@ An independent model tester then broke the first commit in three ways, each of w
 
 **Later: rebuilt elements.** A rebuilt element that passes on its `UnknownFields` says which stored one it is, so that is no guess. A read gives each nested record that lacks a field an instance of its own, even an empty one.
 It counts last, for a written and a stored record that nothing else has paired, and only if one record alone passes it on. So a changed copy beside its source, or two copies, are new and store everything.
+An independent model tester changed two records as they swapped fields, and the one with a stored default took over the other's absence. A record whose `UnknownFields` have gone elsewhere now passes no absence to the one in its place.
+The other record still stores its default, since it replaces a stored field.
 Handing out a marked copy of each constant default was turned down on paper: it fails for flags, enums and small numbers, and breaks a `__post_init__` that tests its placeholder with `is`.
 
 **Still open, and why no rule can close it.** In each row, two programs give the library values that nothing tells apart. One wants the field absent, and the other has set it.

@@ -6,11 +6,14 @@
 
 **Cause.** The bridge has no classes, so neither call had Java's check.
 
-**Fix.** Java's rule. Python reads the object through its class, and if that changes anything, asks the bridge whether the keys differ (`tableSameKeys`).
-- `table.add` then stores the object as the class leaves it. One that it reads only in part stays as it is. Both languages now do this for an object that is a member already, too.
+**Fix.** Java's rule. Python reads the object through its class, and if that changes anything, asks the bridge whether the keys differ (`tableChangedKeys`).
+- `table.add` then stores the new keys, or refuses if the class changes other fields too. One that it reads only in part stays as it is. Both languages now do this for an object that is a member already, too.
 - `add_index` raises `ValueError` and names the member. It checks before the build, 4,096 members to a transaction, unless the index is complete (`tableHas`).
 
 **Turned down.** Calling back into Python during the build. A foreign write between the check and the build is no worse than one after it, which no check sees.
+
+**What failed.** The first `add` forced a `put` of whatever the class had read whole. An independent model tester's `__post_init__` also rebuilt nested records and rounded a decimal, and `add` discarded what a plain `put` refuses to.
+Java's `put` takes a constructor's changes for the program's edit, and Python's does not, so Python's `add` may change only the keys.
 
 **A trap.** Comparing everything that a read gives would count a `default_factory`'s value as a changed key. No `put` stores it, so the index could never be built.
 

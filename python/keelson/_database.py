@@ -12,6 +12,7 @@ from ._codec import Json
 from ._copies import Copies
 from ._handles import Query, Ref, Table, checked
 from ._launch import start_bridge
+from ._misfits import FORCED_PUT
 from ._pipe import Pipe
 from ._run import Exchange, Run
 from ._tables import TableIndex
@@ -123,7 +124,7 @@ class Database:
     def _check_keys(self, table: Table[Any], index: Json) -> None:
         """Reads the members for an index that is not complete yet, some in each transaction."""
 
-        def read(body: Callable[[View], list[int]]) -> list[int]:
+        def read(body: Callable[[View], T]) -> T:
             exchange = Exchange(self._pipe, "read", None)  # The caller may be in a body.
             return exchange.complete(lambda run: body(View(run, self._copies)))[0]
 
@@ -136,10 +137,11 @@ class Database:
             some = members[start : start + _MEMBERS_A_READ]
             if misfits := read(partial(View._misfits, table=table, ids=some, index=index)):
                 raise ValueError(
-                    f"Object {misfits[0]} does not fit the index on {', '.join(index['fields'])}:"
-                    " its class's __post_init__ changes the stored key, or supplies an absent one."
-                    " Store that with tx.put(member, tx.get(member), force=True) for each member,"
-                    " and call add_index again."
+                    f"Object {misfits[0].id} does not fit the index on"
+                    f" {', '.join(index['fields'])}: its class's __post_init__ changes the stored"
+                    " key, or supplies an absent one. Store that for each member, and call"
+                    f" add_index again. {FORCED_PUT} does so, but also discards whatever else"
+                    " __post_init__ drops or rounds."
                 )
 
     def _transact(

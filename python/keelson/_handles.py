@@ -161,7 +161,8 @@ class Table(Handle, Generic[T]):
     def add(self, tx: Transaction, member: Ref[T]) -> None:
         """Makes an existing object a member, unless it is one.
 
-        If `__post_init__` changes one of its keys, the object is stored as the class leaves it.
+        If `__post_init__` changes one of its keys, that key is stored. If it also changes other
+        stored fields, this raises `WrongTypeError`.
         """
         tx._add_member(self, Ref(self.target, checked(member, Ref).id))
 

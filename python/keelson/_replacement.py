@@ -66,7 +66,7 @@ class Original(Reading):
         return self._seen
 
     def as_constructed(self) -> Json:
-        """The same, but with the absent fields that a constructor supplies. It is only compared."""
+        """The same, but with the absent fields that a constructor supplies."""
         for record in list(_records(self._seen)):
             codec, source = record.codec, self._source(record)
             for key in codec.keys:
@@ -74,6 +74,8 @@ class Original(Reading):
                     codec.default_may_vary(key) or codec.is_default(key, record[key])
                 ):
                     del record[key]
+                elif key in source and all(codec.is_none(key, it[key]) for it in (record, source)):
+                    record[key] = source[key]
         return self._seen
 
     def _with_sources(self, successor: Fields) -> Iterator[tuple[Fields, list[Json]]]:
@@ -96,9 +98,17 @@ class Original(Reading):
             return [(new, old) for new, old in found if old is not None]
 
         pairs = known_by(lambda new: new.record)
-        pairs += _beside(pairs, _counterparts(successor, self._seen))
+        passed_on = known_by(lambda new: new.rest)
+        sources = {id(new): old for new, old in passed_on}
+        claimed = set(map(id, sources.values()))
+        # A record whose UnknownFields have gone elsewhere is not the one that has taken its place.
+        pairs += [
+            (new, old)
+            for new, old in _beside(pairs, _counterparts(successor, self._seen))
+            if id(old) not in claimed or sources.get(id(new)) is old
+        ]
         # A record that is left stands for the one whose UnknownFields only it passes on.
-        heirs = _beside(pairs, known_by(lambda new: new.rest))
+        heirs = _beside(pairs, passed_on)
         claims = Counter(id(old) for _, old in heirs)
         return pairs + [(new, old) for new, old in heirs if claims[id(old)] == 1]
 

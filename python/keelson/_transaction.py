@@ -10,6 +10,7 @@ from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
+from ._misfits import FORCED_PUT, Misfit, changed_by_class
 from ._replacement import Original, left_unstored
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
@@ -70,20 +71,17 @@ class View:
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
 
-    def _misfits(self, table: Table[Any], ids: Iterable[int], index: Json = None) -> list[int]:
+    def _misfits(self, table: Table[Any], ids: Iterable[int], index: Json = None) -> list[Misfit]:
         """Those whose keys the table's class changes: in this index, or else in any that it has."""
         if table.target is Document:
             return []
-        changed = {}
+        misfits = []
         for ref, copy in self._fetch(Ref(table.target, id) for id in ids):
-            if copy and (value := _changed_by_class(ref, copy.stored)):
-                changed[ref.id] = value
-        arguments = {"table": table.id, "index": index}
-        return [
-            id
-            for id, value in changed.items()
-            if not self._call("tableSameKeys", object=id, **value, **arguments)["same"]
-        ]
+            if copy and (read := changed_by_class(ref, copy.stored)):
+                arguments = {"table": table.id, "object": ref.id, "index": index, **read}
+                if paths := self._call("tableChangedKeys", **arguments)["fields"]:
+                    misfits.append(Misfit(ref.id, copy.stored["value"], read, paths))
+        return misfits
 
     def _take_cursor(self) -> int:
         try:
@@ -103,15 +101,6 @@ class View:
                 for id, copy, stored in zip(ids, held, answer["objects"], strict=False)
             ]
         return zip(refs, copies, strict=True)
-
-
-def _changed_by_class(ref: Ref[Any], stored: Json) -> Json:
-    """An object as its constructors leave it, or None if that is what is stored."""
-    try:
-        value = Original(ref, stored, {}, in_part=True).as_constructed()
-    except Exception:  # The class cannot read it, so the program never sees it with any key.
-        return None
-    return None if value == stored["value"] else {"type": stored["type"], "value": value}
 
 
 def _missing(ref: Ref[Any]) -> NoReturn:
@@ -205,17 +194,26 @@ class Transaction(View):
         return Ref(target, answer["object"])
 
     def _add_member(self, table: Table[T], member: Ref[T]) -> None:
-        value = self.get(member)  # Refuses an object of another type.
+        self.get(member)  # Refuses an object of another type.
+        misfits = self._misfits(table, [member.id])
+        # If it is read in part, the keys may differ just because this class lacks their fields.
+        misfit = misfits[0] if misfits and self._is_read_whole(member) else None
+        if misfit and not misfit.differs_only_in_keys():
+            raise WrongTypeError(
+                f"Cannot add object {member.id}: __post_init__ changes its key in"
+                f" {', '.join(misfit.paths)}, and other stored fields too. To store all of that,"
+                f" and discard what was stored there, first call {FORCED_PUT}"
+            )
         self._call("tableAdd", table=table.id, member=member.id)
-        if self._misfits(table, [member.id]):
-            try:
-                name, fields = objects_of(table.target).write_object(value)
-                self._as_read(member, fields)
-            except WrongTypeError:
-                return  # The keys may differ just because this class lacks their fields.
-            # It is read whole, so this discards only what the constructors have changed.
-            self._call("put", object=member.id, type=name, value=fields, force=True)
-            self._made[member.id] = {table.target: left_unstored(fields)}
+        if misfit:
+            self._call("put", object=member.id, force=True, **misfit.read)
+
+    def _is_read_whole(self, ref: Ref[Any]) -> bool:
+        try:
+            self._as_read(ref, None)
+        except WrongTypeError:
+            return False
+        return True
 
     def _as_read(self, ref: Ref[Any], successor: dict[str, Json] | None) -> Json:
         """The stored object as its class gives it back. The bridge compares the two.

@@ -2,9 +2,10 @@
 
 import unittest
 from dataclasses import dataclass, field
+from decimal import Decimal
 from uuid import UUID, uuid4
 
-from keelson import ConstraintError, Document, KeyIndex, Ref, Table
+from keelson import ConstraintError, Document, KeyIndex, Ref, Table, UnknownFields, WrongTypeError
 
 from .cluster import connection
 
@@ -95,3 +96,34 @@ class TableKeysTest(unittest.TestCase):
         ref = self.db.update(lambda tx: tx.create(LOWER_CASE.replace(scale=50)))
         self.db.write(lambda tx: table.add(tx, Ref(Drawing, ref.id)))
         self.assertEqual(self.db.read(lambda view: view.get(ref)).fields["scale"], 50)
+
+    def test_joining_changes_nothing_but_the_keys(self):
+        @dataclass
+        class Sheet:
+            title: str
+            rest: UnknownFields = field(default_factory=UnknownFields)
+
+        @dataclass
+        class Plan:
+            sheets: list[Sheet]
+            price: float
+            note: str | None = None
+            scale: int = 50
+
+            def __post_init__(self):
+                self.sheets = [Sheet(sheet.title.upper()) for sheet in self.sheets]
+                self.price = float(self.price)
+
+        table = self.db.update(lambda tx: tx.create_table(Plan, KeyIndex({"sheets.title": str})))
+
+        def after_adding(**fields):
+            ref = self.db.update(lambda tx: tx.create(Document("Plan", fields)))
+            self.db.write(lambda tx: table.add(tx, Ref(Plan, ref.id)))
+            return self.db.read(lambda view: view.get(ref)).fields
+
+        stored = after_adding(sheets=[{"title": "a"}], price=1.5)
+        self.assertEqual(stored, {"sheets": ({"title": "A"},), "price": 1.5})
+        with self.assertRaisesRegex(WrongTypeError, "other stored fields"):
+            after_adding(sheets=[{"title": "a", "approved": "ada"}], price=1.5)
+        with self.assertRaisesRegex(WrongTypeError, "other stored fields"):
+            after_adding(sheets=[{"title": "a"}], price=Decimal("1.2345678901234567890123"))

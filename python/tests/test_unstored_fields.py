@@ -206,6 +206,15 @@ class UnstoredFieldsTest(unittest.TestCase):
         )
         self.assertEqual(stored["inlet"], {"bolts": 7, "grade": "A"})
 
+    def test_a_stored_default_stays_when_rebuilt_records_change_places(self):
+        declared = [("inlet", FlangeWithRest), ("outlet", FlangeWithRest)]
+        ref = self.store(declared, inlet={"bolts": 4}, outlet={"bolts": 6, "grade": "A"})
+
+        def swapped(old):
+            return type(old)(replace(old.outlet, bolts=7), replace(old.inlet, bolts=5))
+
+        self.assertEqual(self.stored_after(ref, swapped)["inlet"], {"bolts": 7, "grade": "A"})
+
     def assert_doubles_the_bolts(self, change):
         parts = self.stored_after(self.mixed(Flange), change)["parts"]
         self.assertEqual(parts, ({"bolts": 8, "grade": "A"}, {"bolts": 8}, {"bolts": 12}))

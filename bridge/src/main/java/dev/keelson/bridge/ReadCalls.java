@@ -42,11 +42,10 @@ final class ReadCalls {
       }
       case "tableHas" ->
           Json.object().put("has", call.table().has(view, call.declaration("index")));
-      case "tableSameKeys" -> {
+      case "tableChangedKeys" -> {
         var index = call.has("index") ? call.declaration("index") : null;
-        yield Json.object()
-            .put(
-                "same", call.table().hasSameKeys(view, call.ref("object"), call.document(), index));
+        var fields = call.table().changedKeys(view, call.ref("object"), call.document(), index);
+        yield Json.object("fields", Json.MAPPER.valueToTree(fields));
       }
       case "tableQuery" -> queries.begin(call);
       case "tableNext" -> queries.resume(call);

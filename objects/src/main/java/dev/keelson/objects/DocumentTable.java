@@ -182,11 +182,12 @@ public final class DocumentTable {
   }
 
   /**
-   * Whether an object has the keys of this value, which is what a program's class makes of it.
+   * The fields of the indexes in which an object has other keys than this value, which is what a
+   * program's class makes of it.
    *
    * @param index null for all the table's complete indexes
    */
-  public boolean hasSameKeys(
+  public List<String> changedKeys(
       ObjectView view, Ref<Document> object, Document value, @Nullable Declaration index) {
     List<IndexSpec> indexes = index == null ? definition(view).ready() : List.of(index.spec());
     byte[] stored = view.raw().get(object.id());
@@ -194,7 +195,10 @@ public final class DocumentTable {
       throw view.missing(object);
     }
     byte[] read = value.encode();
-    return indexes.stream().allMatch(each -> each.hasSameKeysIn(stored, read));
+    return indexes.stream()
+        .filter(each -> !each.hasSameKeysIn(stored, read))
+        .flatMap(each -> each.fields().stream().map(KeyField::path))
+        .toList();
   }
 
   /** Like {@link Table#create}, near another object if one is given. */

@@ -170,6 +170,14 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
+  void aStoredDefaultStaysWhenRebuiltRecordsChangePlaces() {
+    record Ends(Hole inlet, Hole outlet) {}
+    Ref<Ends> ends = imported(Ends.class, "{'inlet':{'x':1},'outlet':{'x':2,'z':0}}");
+    modify(ends, old -> new Ends(old.outlet().at(3), old.inlet().at(4)));
+    assertThat(json(ends)).startsWith("{'inlet':{'x':3.0,'z':0},");
+  }
+
+  @Test
   void equalRecordsThatChangePlacesKeepTheirOwnFields() {
     Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':0.5,'z':0},{'x':0.5}],'named':{}}");
     modify(plate, p -> new Plate(p.marks().reversed(), p.named()));

@@ -65,22 +65,36 @@ final class Carriers {
     record.read(in);
   }
 
-  /** Refuses a written value that may have lost the unknown fields of a stored record. */
-  static void checkKept(RecordBinding record, Decoding stored, Decoding written) {
+  /**
+   * Refuses a written value that may have lost the unknown fields of a stored record.
+   *
+   * @param edited in a merge, the session's value. Its records came by writes that have passed this
+   *     check, so beside those it is enough that no unknown fields vanish
+   */
+  static void checkKept(
+      RecordBinding record, Decoding stored, Decoding written, @Nullable Decoding edited) {
     Carriers before = new Carriers(record, stored, new HashSet<>());
     Carriers after = new Carriers(record, written, before.recursive);
+    Map<Declared, List<Carrier>> checked =
+        edited == null ? Map.of() : new Carriers(record, edited, before.recursive).byType;
     after.byType.forEach(
-        (type, records) -> after.checkKept(before.byType.getOrDefault(type, List.of()), records));
+        (type, records) ->
+            after.checkKept(
+                before.byType.getOrDefault(type, List.of()),
+                records,
+                checked.getOrDefault(type, List.of())));
   }
 
-  private void checkKept(List<Carrier> before, List<Carrier> after) {
+  private void checkKept(List<Carrier> before, List<Carrier> after, List<Carrier> checked) {
     Set<String> names = unknownNames(before);
     if (after.stream().allMatch(each -> each.unknown.names().containsAll(names))) {
       return;
     }
     List<Carrier> appeared = appeared(before, after);
-    if (!appeared.isEmpty()) {
-      checkNoneOmits(appeared, gone(withUnknownFields(before), withUnknownFields(after)));
+    checkNoneOmits(appeared, unmatched(before, after, Carrier::unknown));
+    List<Carrier> unchecked = unmatched(appeared, checked, this::ownContent);
+    if (!unchecked.isEmpty()) {
+      checkNoneOmits(unchecked, gone(withUnknownFields(before), withUnknownFields(after)));
     }
   }
 

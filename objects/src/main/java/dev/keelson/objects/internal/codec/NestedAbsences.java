@@ -90,6 +90,13 @@ final class NestedAbsences {
           }
         });
     counterparts.values().removeAll(new HashSet<>(known.values()));
+    // A record whose UnknownFields have gone elsewhere is not the one that has taken its place.
+    counterparts
+        .entrySet()
+        .removeIf(
+            pair ->
+                heirs.containsKey(pair.getValue())
+                    && restFrom.getOrDefault(pair.getKey().at, 0) != pair.getValue().at);
     counterparts.putAll(known);
     heirs.keySet().retainAll(before);
     counterparts.values().forEach(heirs::remove);

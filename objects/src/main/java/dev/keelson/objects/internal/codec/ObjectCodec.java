@@ -276,6 +276,11 @@ public final class ObjectCodec<T> implements Decoder<T> {
 
   /** Encodes the next version of an object, or refuses if the program does not read it whole. */
   public byte[] encodeOver(Written written, byte[] stored) {
+    return encodeMerged(written, stored, null);
+  }
+
+  /** The same for a merge with a session's value, which the program reads whole. */
+  public byte[] encodeMerged(Written written, byte[] stored, byte @Nullable [] edited) {
     checkSameType(written.record(), stored);
     Decoding reading;
     try {
@@ -283,7 +288,13 @@ public final class ObjectCodec<T> implements Decoder<T> {
     } catch (WrongTypeException e) {
       throw unreadable(e, "forcePut");
     }
-    return DeepStack.call(() -> written.over(reading, Gaps.originOf(stored)));
+    Decoding ofEdit =
+        edited != null
+                && reading.hasNestedUnknownFields
+                && written.record().takeDocumentHead(new CborInput(edited, 0))
+            ? survey(edited)
+            : null;
+    return DeepStack.call(() -> written.over(reading, Gaps.originOf(stored), ofEdit));
   }
 
   /** Encodes the next version of an object, whatever the program reads of this one. */

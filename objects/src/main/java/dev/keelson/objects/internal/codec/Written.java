@@ -39,8 +39,12 @@ public final class Written {
     return portable(checked(notes.parts, null, 0));
   }
 
-  /** The bytes that replace an object, of which these are a reading and the fingerprint. */
-  byte[] over(Decoding stored, long origin) {
+  /**
+   * The bytes that replace an object, of which these are a reading and the fingerprint.
+   *
+   * @param edited in a merge, a reading of the session's value
+   */
+  byte[] over(Decoding stored, long origin, @Nullable Decoding edited) {
     if (stored.loss != null) {
       throw new WrongTypeException(stored.loss.explain() + ". To discard it, use forcePut");
     }
@@ -55,7 +59,11 @@ public final class Written {
       }
     }
     if (stored.hasNestedUnknownFields) {
-      Carriers.checkKept(record, stored.again(), Decoding.from(bytes, objectStart()));
+      Carriers.checkKept(
+          record,
+          stored.again(),
+          Decoding.from(bytes, objectStart()),
+          edited == null ? null : edited.again());
     }
     byte[] next = checked(notes.parts, stored, origin);
     if (widest(next) > Limits.OBJECT_BYTES && stored.bareArray == ArrayKind.UNSTATED) {
