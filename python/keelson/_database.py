@@ -135,9 +135,9 @@ class Database:
         members = read(unindexed)
         for start in range(0, len(members), _MEMBERS_A_READ):
             some = members[start : start + _MEMBERS_A_READ]
-            if misfits := read(partial(View._misfits, table=table, ids=some, index=index)):
+            if misfit := read(partial(View._first_misfit, table=table, ids=some, index=index)):
                 raise ValueError(
-                    f"Object {misfits[0].id} does not fit the index on"
+                    f"Object {misfit.id} does not fit the index on"
                     f" {', '.join(index['fields'])}: its class's __post_init__ changes the stored"
                     " key, or supplies an absent one. Store that for each member, and call"
                     f" add_index again. {FORCED_PUT} does so, but also discards whatever else"

@@ -21,6 +21,8 @@ T = TypeVar("T")
 
 _BATCH_OBJECTS = 20_000
 _NEW_OBJECTS_A_CALL = 1000
+_CHECKED_A_CALL = 32
+"""Few, since the bridge fetches them all at once, however large they are."""
 
 
 class View:
@@ -71,17 +73,18 @@ class View:
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
 
-    def _misfits(self, table: Table[Any], ids: Iterable[int], index: Json = None) -> list[Misfit]:
-        """Those whose keys the table's class changes: in this index, or else in any that it has."""
+    def _first_misfit(
+        self, table: Table[Any], ids: Iterable[int], index: Json = None
+    ) -> Misfit | None:
+        """One whose keys the table's class changes: in this index, or else in any that it has."""
         if table.target is Document:
-            return []
-        misfits = []
-        for ref, copy in self._fetch(Ref(table.target, id) for id in ids):
+            return None
+        for ref, copy in self._fetch((Ref(table.target, id) for id in ids), _CHECKED_A_CALL):
             if copy and (read := changed_by_class(ref, copy.stored)):
                 arguments = {"table": table.id, "object": ref.id, "index": index, **read}
                 if paths := self._call("tableChangedKeys", **arguments)["fields"]:
-                    misfits.append(Misfit(ref.id, copy.stored["value"], read, paths))
-        return misfits
+                    return Misfit(ref.id, copy.stored["value"], read, paths)
+        return None
 
     def _take_cursor(self) -> int:
         try:
@@ -89,18 +92,20 @@ class View:
         except IndexError:
             return next(self._new_cursors)
 
-    def _fetch(self, refs: Iterable[Ref[T]]) -> Iterable[tuple[Ref[T], Copy | None]]:
+    def _fetch(
+        self, refs: Iterable[Ref[T]], batch: int = _BATCH_OBJECTS
+    ) -> Iterator[tuple[Ref[T], Copy | None]]:
+        """Holds one answer of the bridge at a time, which stops at a few megabytes."""
         refs = [checked(ref, Ref) for ref in refs]
-        copies: list[Copy | None] = []
-        while len(copies) < len(refs):
-            ids = [ref.id for ref in refs[len(copies) : len(copies) + _BATCH_OBJECTS]]
+        done = 0
+        while done < len(refs):
+            some = refs[done : done + batch]
+            ids = [ref.id for ref in some]
             held = list(map(self._copies.get, ids))
             answer = self._call("get", objects=ids, stamps=[c.stamp if c else 0 for c in held])
-            copies += [
-                copy if stored is True else stored and self._copies.add(id, stored)
-                for id, copy, stored in zip(ids, held, answer["objects"], strict=False)
-            ]
-        return zip(refs, copies, strict=True)
+            for ref, copy, stored in zip(some, held, answer["objects"], strict=False):
+                yield ref, copy if stored is True else stored and self._copies.add(ref.id, stored)
+            done += len(answer["objects"])
 
 
 def _missing(ref: Ref[Any]) -> NoReturn:
@@ -195,9 +200,9 @@ class Transaction(View):
 
     def _add_member(self, table: Table[T], member: Ref[T]) -> None:
         self.get(member)  # Refuses an object of another type.
-        misfits = self._misfits(table, [member.id])
-        # If it is read in part, the keys may differ just because this class lacks their fields.
-        misfit = misfits[0] if misfits and self._is_read_whole(member) else None
+        misfit = self._first_misfit(table, [member.id])
+        if misfit and not self._is_read_whole(member):
+            misfit = None  # The keys may differ just because this class lacks their fields.
         if misfit and not misfit.differs_only_in_keys():
             raise WrongTypeError(
                 f"Cannot add object {member.id}: __post_init__ changes its key in"

@@ -1,5 +1,6 @@
 """A member's key is the one that its class reads, also if `__post_init__` changes it."""
 
+import tracemalloc
 import unittest
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -127,3 +128,17 @@ class TableKeysTest(unittest.TestCase):
             after_adding(sheets=[{"title": "a", "approved": "ada"}], price=1.5)
         with self.assertRaisesRegex(WrongTypeError, "other stored fields"):
             after_adding(sheets=[{"title": "a"}], price=Decimal("1.2345678901234567890123"))
+
+    def test_the_check_holds_few_members_at_a_time(self):
+        @dataclass
+        class Mesh:
+            number: str
+            points: bytes
+
+        table = self.db.update(lambda tx: tx.create_table(Mesh))
+        for n in range(100):
+            self.db.write(lambda tx, n=n: table.create(tx, Mesh(str(n), bytes(1 << 20))))
+        tracemalloc.start()
+        self.addCleanup(tracemalloc.stop)
+        self.db.add_index(table, BY_NUMBER)
+        self.assertLess(tracemalloc.get_traced_memory()[1], 100 << 20)
