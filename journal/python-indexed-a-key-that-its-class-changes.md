@@ -7,7 +7,7 @@
 **Cause.** The bridge has no classes, so neither call had Java's check.
 
 **Fix.** Java's rule. Python reads the object through its class, and if that changes anything, asks the bridge whether the keys differ (`tableChangedKeys`).
-- `table.add` then stores the new keys, or refuses if the class changes other fields too. One that it reads only in part stays as it is. Both languages now do this for an object that is a member already, too.
+- `table.add` then stores the new keys, or refuses if the class changes other fields too. One that it reads only in part stays as it is. So does a member: mending those too made a repeated `add` a write, and was undone.
 - `add_index` raises `ValueError` and names the member. It checks before the build, 4,096 members to a transaction, unless the index is complete (`tableHas`).
 
 **Turned down.** Calling back into Python during the build. A foreign write between the check and the build is no worse than one after it, which no check sees.

@@ -142,3 +142,9 @@ class TableKeysTest(unittest.TestCase):
         self.addCleanup(tracemalloc.stop)
         self.db.add_index(table, BY_NUMBER)
         self.assertLess(tracemalloc.get_traced_memory()[1], 100 << 20)
+
+    def test_adding_a_member_again_changes_nothing(self):
+        table = self.db.update(lambda tx: tx.create_table(Drawing, BY_NUMBER))
+        ref = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
+        self.db.write(lambda tx: table.add(tx, Ref(Drawing, ref.id)))
+        self.assertEqual(self.db.read(lambda view: view.get(ref)), LOWER_CASE)

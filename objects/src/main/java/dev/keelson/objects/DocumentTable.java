@@ -6,6 +6,7 @@ import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -185,7 +186,7 @@ public final class DocumentTable {
    * The fields of the indexes in which an object has other keys than this value, which is what a
    * program's class makes of it.
    *
-   * @param index null for all the table's complete indexes
+   * @param index null for those that {@link #add} would enter it in, which for a member is none
    */
   public List<String> changedKeys(
       ObjectView view, Ref<Document> object, Document value, @Nullable Declaration index) {
@@ -193,6 +194,8 @@ public final class DocumentTable {
     byte[] stored = view.raw().get(object.id());
     if (stored == null) {
       throw view.missing(object);
+    } else if (index == null && Membership.tableOf(stored) != 0) {
+      return List.of();
     }
     byte[] read = value.encode();
     return indexes.stream()

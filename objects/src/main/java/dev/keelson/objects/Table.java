@@ -89,8 +89,11 @@ public final class Table<T> implements Handle {
   public void add(ObjectTransaction tx, Ref<T> object) {
     try (var held = tx.guard.lock()) {
       List<IndexSpec> indexes = readyIndexes(tx);
+      byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
-      storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+      if (Membership.tableOf(stored) == 0) {
+        storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+      }
     }
   }
 

@@ -270,6 +270,16 @@ class TableKeysTest {
   }
 
   @Test
+  void addingAMemberAgainChangesNothing() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<OlderDrawing> member = store(drawings, new OlderDrawing("d-1"));
+    db.write(tx -> drawings.add(tx, member.as(CapitalDrawing.class)));
+    assertThat(db.<OlderDrawing>read(view -> view.get(member))).isEqualTo(new OlderDrawing("d-1"));
+  }
+
+  @Test
   void anIndexOverAConstructorsDefaultIsBuiltAsTheRefusalAdvises() {
     record Plate(String tag) {}
     @StoredAs("Plate")
