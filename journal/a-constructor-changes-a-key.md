@@ -5,7 +5,7 @@
 **Cause:** Every commit derives the entries from the stored bytes. The constructor is code that only one program has.
 
 **Fixed** where that program itself enters bytes that it did not write. It reads them through the record and compares the keys (`ObjectCodec.asRead`).
-- `Table.add` stores the constructor's result, as a `put` would. An object that it reads only in part stays as it is.
+- `Table.add` stores the constructor's result, as a `put` would. An object that it reads only in part stays as it is. So does one whose key is merely absent, which at first passed for a changed one, as an independent model tester showed.
 - `addIndex` refuses to build over such a member, and names it. A build does not rewrite members, which may be locked or in somebody's session. That includes a constructor that supplies a new field's default, where 0.5.0 built an index that missed the old members. The message gives the `put` to make.
 
 Python [has the same rule](python-indexed-a-key-that-its-class-changes.md).

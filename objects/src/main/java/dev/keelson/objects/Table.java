@@ -102,7 +102,11 @@ public final class Table<T> implements Handle {
     byte[] read = members.asRead(stored);
     if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, read))) {
       try {
-        tx.put(member, tx.get(member));
+        T value = tx.get(member);
+        byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
+        if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
+          tx.put(member, value);
+        }
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
       }

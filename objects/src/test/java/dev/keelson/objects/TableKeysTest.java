@@ -280,6 +280,25 @@ class TableKeysTest {
   }
 
   @Test
+  @SuppressWarnings("UnusedMethod") // Reads call the constructor.
+  void anAbsentKeyIsNoReasonToStoreWhatElseAConstructorChanges() {
+    record Memo(String note, Optional<Integer> deck) {}
+    @StoredAs("Memo")
+    record Bare(String note) {}
+    @StoredAs("Memo")
+    record Trimming(String note, @MayBeAbsent int deck) {
+      Trimming {
+        note = note.strip();
+      }
+    }
+    Table<Memo> memos =
+        db.update(tx -> tx.createTable(Memo.class, KeyIndex.of(Memo.class, "deck", Integer.class)));
+    Ref<Bare> loose = db.update(tx -> tx.create(new Bare(" x ")));
+    db.write(tx -> as(memos, Trimming.class).add(tx, loose.as(Trimming.class)));
+    assertThat(db.<Bare>read(view -> view.get(loose))).isEqualTo(new Bare(" x "));
+  }
+
+  @Test
   void anIndexOverAConstructorsDefaultIsBuiltAsTheRefusalAdvises() {
     record Plate(String tag) {}
     @StoredAs("Plate")
