@@ -10,6 +10,7 @@ from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
+from ._misfits import FORCED_PUT, Misfit, changed_by_class
 from ._replacement import Original, left_unstored
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
@@ -20,6 +21,8 @@ T = TypeVar("T")
 
 _BATCH_OBJECTS = 20_000
 _NEW_OBJECTS_A_CALL = 1000
+_CHECKED_A_CALL = 32
+"""Few, since the bridge fetches them all at once, however large they are."""
 
 
 class View:
@@ -70,20 +73,18 @@ class View:
     def roots(self) -> dict[str, Ref[Document]]:
         return {name: Ref(Document, id) for name, id in self._call("roots")["roots"].items()}
 
-    def _misfits(self, table: Table[Any], ids: Iterable[int], index: Json = None) -> list[int]:
-        """Those whose keys the table's class changes: in this index, or else in any that it has."""
+    def _first_misfit(
+        self, table: Table[Any], ids: Iterable[int], index: Json = None
+    ) -> Misfit | None:
+        """One whose keys the table's class changes: in this index, or else in any that it has."""
         if table.target is Document:
-            return []
-        changed = {}
-        for ref, copy in self._fetch(Ref(table.target, id) for id in ids):
-            if copy and (value := _changed_by_class(ref, copy.stored)):
-                changed[ref.id] = value
-        arguments = {"table": table.id, "index": index}
-        return [
-            id
-            for id, value in changed.items()
-            if not self._call("tableSameKeys", object=id, **value, **arguments)["same"]
-        ]
+            return None
+        for ref, copy in self._fetch((Ref(table.target, id) for id in ids), _CHECKED_A_CALL):
+            if copy and (read := changed_by_class(ref, copy.stored)):
+                arguments = {"table": table.id, "object": ref.id, "index": index, **read}
+                if paths := self._call("tableChangedKeys", **arguments)["fields"]:
+                    return Misfit(ref.id, copy.stored["value"], read, paths)
+        return None
 
     def _take_cursor(self) -> int:
         try:
@@ -91,27 +92,20 @@ class View:
         except IndexError:
             return next(self._new_cursors)
 
-    def _fetch(self, refs: Iterable[Ref[T]]) -> Iterable[tuple[Ref[T], Copy | None]]:
+    def _fetch(
+        self, refs: Iterable[Ref[T]], batch: int = _BATCH_OBJECTS
+    ) -> Iterator[tuple[Ref[T], Copy | None]]:
+        """Holds one answer of the bridge at a time, which stops at a few megabytes."""
         refs = [checked(ref, Ref) for ref in refs]
-        copies: list[Copy | None] = []
-        while len(copies) < len(refs):
-            ids = [ref.id for ref in refs[len(copies) : len(copies) + _BATCH_OBJECTS]]
+        done = 0
+        while done < len(refs):
+            some = refs[done : done + batch]
+            ids = [ref.id for ref in some]
             held = list(map(self._copies.get, ids))
             answer = self._call("get", objects=ids, stamps=[c.stamp if c else 0 for c in held])
-            copies += [
-                copy if stored is True else stored and self._copies.add(id, stored)
-                for id, copy, stored in zip(ids, held, answer["objects"], strict=False)
-            ]
-        return zip(refs, copies, strict=True)
-
-
-def _changed_by_class(ref: Ref[Any], stored: Json) -> Json:
-    """An object as its constructors leave it, or None if that is what is stored."""
-    try:
-        value = Original(ref, stored, {}, in_part=True).as_constructed()
-    except Exception:  # The class cannot read it, so the program never sees it with any key.
-        return None
-    return None if value == stored["value"] else {"type": stored["type"], "value": value}
+            for ref, copy, stored in zip(some, held, answer["objects"], strict=False):
+                yield ref, copy if stored is True else stored and self._copies.add(ref.id, stored)
+            done += len(answer["objects"])
 
 
 def _missing(ref: Ref[Any]) -> NoReturn:
@@ -205,17 +199,26 @@ class Transaction(View):
         return Ref(target, answer["object"])
 
     def _add_member(self, table: Table[T], member: Ref[T]) -> None:
-        value = self.get(member)  # Refuses an object of another type.
+        self.get(member)  # Refuses an object of another type.
+        misfit = self._first_misfit(table, [member.id])
+        if misfit and not self._is_read_whole(member):
+            misfit = None  # The keys may differ just because this class lacks their fields.
+        if misfit and not misfit.differs_only_in_keys():
+            raise WrongTypeError(
+                f"Cannot add object {member.id}: __post_init__ changes its key in"
+                f" {', '.join(misfit.paths)}, and other stored fields too. To store all of that,"
+                f" and discard what was stored there, first call {FORCED_PUT}"
+            )
         self._call("tableAdd", table=table.id, member=member.id)
-        if self._misfits(table, [member.id]):
-            try:
-                name, fields = objects_of(table.target).write_object(value)
-                self._as_read(member, fields)
-            except WrongTypeError:
-                return  # The keys may differ just because this class lacks their fields.
-            # It is read whole, so this discards only what the constructors have changed.
-            self._call("put", object=member.id, type=name, value=fields, force=True)
-            self._made[member.id] = {table.target: left_unstored(fields)}
+        if misfit:
+            self._call("put", object=member.id, force=True, **misfit.read)
+
+    def _is_read_whole(self, ref: Ref[Any]) -> bool:
+        try:
+            self._as_read(ref, None)
+        except WrongTypeError:
+            return False
+        return True
 
     def _as_read(self, ref: Ref[Any], successor: dict[str, Json] | None) -> Json:
         """The stored object as its class gives it back. The bridge compares the two.

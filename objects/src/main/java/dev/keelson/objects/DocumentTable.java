@@ -6,6 +6,7 @@ import dev.keelson.client.internal.table.Dropper;
 import dev.keelson.client.internal.table.IndexBuilder;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.KeyField;
+import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableReader;
 import dev.keelson.objects.internal.cbor.WrongType;
@@ -182,19 +183,25 @@ public final class DocumentTable {
   }
 
   /**
-   * Whether an object has the keys of this value, which is what a program's class makes of it.
+   * The fields of the indexes in which an object has other keys than this value, which is what a
+   * program's class makes of it.
    *
-   * @param index null for all the table's complete indexes
+   * @param index null for those that {@link #add} would enter it in, which for a member is none
    */
-  public boolean hasSameKeys(
+  public List<String> changedKeys(
       ObjectView view, Ref<Document> object, Document value, @Nullable Declaration index) {
     List<IndexSpec> indexes = index == null ? definition(view).ready() : List.of(index.spec());
     byte[] stored = view.raw().get(object.id());
     if (stored == null) {
       throw view.missing(object);
+    } else if (index == null && Membership.tableOf(stored) != 0) {
+      return List.of();
     }
     byte[] read = value.encode();
-    return indexes.stream().allMatch(each -> each.hasSameKeysIn(stored, read));
+    return indexes.stream()
+        .filter(each -> !each.hasSameKeysIn(stored, read))
+        .flatMap(each -> each.fields().stream().map(KeyField::path))
+        .toList();
   }
 
   /** Like {@link Table#create}, near another object if one is given. */

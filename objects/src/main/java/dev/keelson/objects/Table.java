@@ -89,8 +89,11 @@ public final class Table<T> implements Handle {
   public void add(ObjectTransaction tx, Ref<T> object) {
     try (var held = tx.guard.lock()) {
       List<IndexSpec> indexes = readyIndexes(tx);
+      byte[] stored = tx.view().get(object.id());
       move(tx, object, id, members::isTypeOf);
-      storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+      if (Membership.tableOf(stored) == 0) {
+        storeKeysAsRead(tx, new Ref<>(members, object.id()), indexes);
+      }
     }
   }
 
@@ -99,7 +102,11 @@ public final class Table<T> implements Handle {
     byte[] read = members.asRead(stored);
     if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, read))) {
       try {
-        tx.put(member, tx.get(member));
+        T value = tx.get(member);
+        byte[] next = members.encodeOver(members.write(value), stored); // Absent keys stay so.
+        if (!indexes.stream().allMatch(index -> index.hasSameKeysIn(stored, next))) {
+          tx.put(member, value);
+        }
       } catch (WrongTypeException readInPart) {
         // The keys may differ just because this program lacks their fields.
       }

@@ -270,6 +270,35 @@ class TableKeysTest {
   }
 
   @Test
+  void addingAMemberAgainChangesNothing() {
+    var byNumber = KeyIndex.of(CapitalDrawing.class, "number", String.class);
+    Table<CapitalDrawing> drawings =
+        db.update(tx -> tx.createTable(CapitalDrawing.class, byNumber));
+    Ref<OlderDrawing> member = store(drawings, new OlderDrawing("d-1"));
+    db.write(tx -> drawings.add(tx, member.as(CapitalDrawing.class)));
+    assertThat(db.<OlderDrawing>read(view -> view.get(member))).isEqualTo(new OlderDrawing("d-1"));
+  }
+
+  @Test
+  @SuppressWarnings("UnusedMethod") // Reads call the constructor.
+  void anAbsentKeyIsNoReasonToStoreWhatElseAConstructorChanges() {
+    record Memo(String note, Optional<Integer> deck) {}
+    @StoredAs("Memo")
+    record Bare(String note) {}
+    @StoredAs("Memo")
+    record Trimming(String note, @MayBeAbsent int deck) {
+      Trimming {
+        note = note.strip();
+      }
+    }
+    Table<Memo> memos =
+        db.update(tx -> tx.createTable(Memo.class, KeyIndex.of(Memo.class, "deck", Integer.class)));
+    Ref<Bare> loose = db.update(tx -> tx.create(new Bare(" x ")));
+    db.write(tx -> as(memos, Trimming.class).add(tx, loose.as(Trimming.class)));
+    assertThat(db.<Bare>read(view -> view.get(loose))).isEqualTo(new Bare(" x "));
+  }
+
+  @Test
   void anIndexOverAConstructorsDefaultIsBuiltAsTheRefusalAdvises() {
     record Plate(String tag) {}
     @StoredAs("Plate")
