@@ -27,6 +27,13 @@ All worked on real processes. Each bug that was fixed has its own entry, and the
 | The fixes for overload and moves | `18184dd3` | 2, both regressions | Locks and reads under faults and through an upgrade |
 | Slowing writers, refetched versions, clocks and the narrowed checkers | `700dc901` | 1, a regression | 10,247 transactions on tiny caches, and three planted faults |
 | Sessions in memory across a restore, and nested records | `57816494` | 4 | 1,000 random sessions across one or two restores, on one node |
+| The core and the record | `0f8fce2a` | 0 | 194,465 commits under 74 rounds of faults with 29 power cuts of all nodes, and 23,900 under 63 more. The replay window on real nodes. Its checker caught 22 planted faults |
+| Clients and connectors | `0f8fce2a` | 8, four of them in large alternatives | About 10,600 saves of random sessions, and 2,902 commits behind a site node under faults |
+| The operator's tools, and the upgrade | `0f8fce2a` | 5 | 27,002 commits through three upgrades from the real 0.5.0, 8 salvages, and 1,554 alternatives across exports and restores |
+| The fixes to alternatives, redo and restored sessions | `b7ffb3f1` | 3 | 30 killed writers and 40 paused rewrites, on one node |
+| The fixes to typed objects, tables and Python | `cdc14dac` | 5, all regressions | 11,657 saves with 20,161 queries |
+| The fixes to locks, cache files and elections | `cdc14dac` | 3, two of them regressions | 15 holders that were cut off in a transfer, 54 crashes beside disk faults, and 15,425 recorded commits |
+| The fixes to promotion, revocation and export | `e1e36144` | 7, two of them regressions | 7,550 commits through faults and a promotion, and 370 exported alternatives |
 
 Every tester of the fixes found a new bug in them. The worst came from fixes that guess which old object or element a new one stands for.
 These fixes did more harm than their bugs, and were undone: slowing writers for a restarted node (twice), leaving a slow site node, guarding the ids that a redo keeps, and a table's list of records.
