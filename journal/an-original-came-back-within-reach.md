@@ -18,7 +18,7 @@ On real processes, the node was retired 0.4 to 0.6 s after its port opened, in f
 | Have clients pass the word on | Any reader could then stop a cluster. Those that know refuse the old nodes already |
 | Call seldom | The original would commit first |
 
-**Cost.** A cluster whose nodes all restart serves up to 2 s later. The calls never end, though they fall to one in 10 s where something else answers.
+**Cost.** A cluster whose nodes all restart serves up to 2 s later. The calls never end, though they fall to one a second where something else answers.
 An abandoned promotion that is started by mistake now stops the original. No data is lost, and deleting `retired` lets it start again.
 
 **Left.** An original that was running when the link returns commits until the call arrives, which [no design can prevent](the-successors-call-came-late.md#what-no-design-can-close). So may one of 0.5.0, which does not wait, or one whose call takes over 2 s.

@@ -8,6 +8,8 @@
 |---|---|---|
 | Each call waited for the one before. One that began while the machine was off hung for seconds | A call starts every 250 ms, with up to 32 under way for one address | `ReturningOriginalTest.anOriginalTakesNoCommitWhileAnEarlierCallHangs` |
 | The JVM remembers for 10 s that a name did not resolve, and for 30 s an old address | A node's process remembers either for 1 s | `OriginalReturnsWithItsName` |
+| A later tester found that, once something else had answered there 100 times, calls came only every 10 s | They come every second, which is ten times the load on that stranger | `anOriginalTakesNoCommitAfterSomethingElse...` |
+| The same tester found that an address which the successor has too was never called | It is called while the successor's node there is not heard. Noticing that takes seconds, in which an old node that is started at once may commit | `aNodeIsRetiredAtAnAddressThatItsSuccessorHasToo` |
 
 The first test replaces `...WhileTheCallIsOnItsWay`, which could never have passed: it waited for the original to serve before it tried to commit.
 

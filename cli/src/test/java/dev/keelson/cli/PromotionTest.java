@@ -578,6 +578,10 @@ class PromotionTest extends RestoreFixture {
       admin.revoke("ann");
     }
     assertThat(Waiting.until(Clusters.PATIENCE, () -> isDenied(db))).isTrue();
+
+    old.stop();
+    keelson("promote", GONE, target.at()).succeeds();
+    assertDenied(target, ann);
   }
 
   @Test

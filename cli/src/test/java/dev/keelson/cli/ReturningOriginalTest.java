@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,6 +96,36 @@ class ReturningOriginalTest extends RestoreFixture {
       assertThat(Original.promotionNotesIn(admin.describe().source()).gone())
           .containsExactly(old.folder().database());
     }
+  }
+
+  @Test
+  void aNodeIsRetiredAtAnAddressThatItsSuccessorHasToo() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    old.stop();
+    List<String> others = addresses(2);
+    Cluster live =
+        successor(old, List.of(others.get(0), others.get(1), old.addresses().getFirst()));
+    keelson("restore", "--promote", GONE, file, live.at()).succeeds();
+    live.nodes().getLast().close();
+    assertIsRetiredOnReturn(old, 1);
+  }
+
+  @Test
+  void anOriginalTakesNoCommitAfterSomethingElseHasLongAnsweredAtItsAddress() throws IOException {
+    Cluster old = cluster(1);
+    restored(old, backup(old));
+    try (ServerSocket other = listenInPlaceOf(old)) {
+      for (int calls = 0; calls < 103; calls++) {
+        try (Socket call = other.accept()) {
+          call.getOutputStream().write("This is not TLS.".getBytes(StandardCharsets.US_ASCII));
+          call.getInputStream().readAllBytes();
+        } catch (SocketException reset) {
+          // The caller has had its answer.
+        }
+      }
+    }
+    assertTakesNoCommitOnReturn(old);
   }
 
   @Test

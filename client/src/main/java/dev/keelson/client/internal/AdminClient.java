@@ -387,6 +387,12 @@ public final class AdminClient implements Admin {
     change(new Request.Admin.Promote(commitNumber, sameBaselines, source));
   }
 
+  /** The names that a rehearsal refuses, also on its original's word. Needs cluster version 0.6. */
+  public List<String> refusedNames(long database) {
+    return call(new Request.Admin.RevokedNames(List.of(database)), Reply.RevokedNames.class)
+        .names();
+  }
+
   /** Whether the cluster's version has {@link #amendSource}. */
   public boolean canAmendSource() {
     NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();

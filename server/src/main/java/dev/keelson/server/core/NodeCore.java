@@ -376,11 +376,15 @@ public final class NodeCore implements NodeLogic {
         || !raft.voters().contains(context.node())) {
       return Predecessors.NONE;
     }
+    List<Integer> unheard = reachability.unheard();
     return new Predecessors(
         ledger.identity(),
         RestoreSource.declaredGoneIn(ledger.source()),
         RestoreSource.addressesIn(ledger.source()),
-        ledger.topology().nodes().stream().map(Topology.Node::address).toList());
+        ledger.topology().nodes().stream()
+            .filter(node -> !unheard.contains(node.id()))
+            .map(Topology.Node::address)
+            .toList());
   }
 
   @Override

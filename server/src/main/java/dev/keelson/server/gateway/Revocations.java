@@ -25,7 +25,9 @@ final class Revocations {
 
   private List<String> nodes = List.of();
 
-  /** The names that a rehearsal's original has revoked. They count only until the promotion. */
+  /**
+   * The names that a rehearsal's original has revoked. They count until `promote` has revoked them.
+   */
   private final Set<String> byOriginal = new HashSet<>();
 
   Revocations(LedgerView feed, Sessions sessions) {
@@ -67,7 +69,13 @@ final class Revocations {
       return new Reply.Refused(Reply.Reason.INVALID, "This node belongs to another database");
     }
     return new Reply.RevokedNames(
-        shutsOut(session) ? List.of(session.name) : List.copyOf(ledger.revoked()));
+        shutsOut(session)
+            ? List.of(session.name)
+            : Stream.concat(
+                    ledger.revoked().stream(),
+                    byOriginal.stream().filter(_ -> ledger.isRehearsal()))
+                .distinct()
+                .toList());
   }
 
   /**

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param successor the promoted one
  * @param addresses where their nodes may run
- * @param ownAddresses where the promoted one's nodes run
+ * @param ownAddresses where the promoted one's nodes are heard, so that no other can be there
  */
 public record Predecessors(
     long successor, List<Long> databases, List<String> addresses, List<String> ownAddresses) {

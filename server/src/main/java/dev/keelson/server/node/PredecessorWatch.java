@@ -43,9 +43,10 @@ final class PredecessorWatch {
    */
   private static final int MOST_CALLS = 32;
 
-  // An address where something else has answered so often in a row is called only seldom.
+  // An address where something else has answered so often in a row is called less often,
+  // but still in time for a node that starts there next.
   private static final int MOST_OTHER_ANSWERS = 100;
-  private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
+  private static final Duration LONG_PAUSE = TIME_TO_BE_CALLED.dividedBy(2);
 
   private final Network.Settings port;
 

@@ -256,13 +256,17 @@ final class Retirement {
     }
   }
 
-  /** Revokes what the rivals have revoked, and their nodes, whose keys have an admin's rights. */
+  /** Revokes what the rivals have revoked, as they or the rehearsal say, and their nodes. */
   private void shutOut(Rivals rivals, ClusterFolder folder) throws IOException {
     Path own = cluster.credentials();
     if (own == null) {
       return;
     }
-    NameClashes.toRevokeAmong(rivals.revoked(), successor, own).forEach(rehearsal::revoke);
+    Set<String> names = new LinkedHashSet<>(rivals.revoked());
+    if (rehearsal.canAmendSource()) {
+      names.addAll(rehearsal.refusedNames(successor.identity()));
+    }
+    NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
     List<Integer> inFolder =
         folder.hasIssued(own) && rivals.isOriginal(folder.database()) ? folder.nodes() : List.of();
     Stream.concat(rivals.nodeNumbers(), inFolder.stream())
