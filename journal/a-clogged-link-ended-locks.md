@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A holder opens the second connection before it sends a commit, lock or claim of over 32 KiB, and waits for its first answer, for half of the remaining timeout at most.
+- A holder opens the second connection before it sends a commit, lock or claim of over 32 KiB, and waits for its first answer: a second for each 200 kB, from 1 s to 5 s, and half of the remaining timeout at most.
 - While the session hears its gateway, that connection gets 20 s to open or to answer. Another is still tried after 4 s.
 - Nobody knows beforehand that an answer is large. But heartbeats still go up during a download, so while bytes arrive the client adds the time that has passed to its last stamp.
   It was alive at that moment, so a delayed heartbeat still lengthens nothing, and a client that hears nothing adds nothing. The leader never counts a stamp as later than its own clock, and the next stamp that did not wait replaces the sum.
@@ -22,3 +22,16 @@
 If the log's clock stands still during a download, the client's stamp is ahead of it until that download ends, and its heartbeats count from their arrival.
 
 **Tests.** `UploadOnACloggedLinkLosesLock` and `DownloadOnACloggedLinkLosesLock` on real processes, and `LockKeepAliveTest`.
+
+## The first fix waited too long
+
+**Found by** an independent model tester. With a healthy session, and a proxy that held only new connections, a holder's commit of 40 kB took 15 s, where it had taken 0.3 s. One that conflicted took 27 s and held up a colleague for 3 s.
+
+**Cause.** The wait was half of the remaining timeout, whatever the size. Each attempt waited anew, and a bulk commit twice.
+
+**Fix.** The wait follows the size, as above. Once it has come to nothing, later uploads do not wait until a connection has answered or the locks are released. The client goes on dialling meanwhile.
+The same commits now take 1.1 s and 17 ms. A flat limit of a second was not chosen: a large upload needs the second connection most, and notices the wait least.
+
+**Cost.** While new connections stall, the first large call under a lock still waits up to 5 s. If a connection takes longer than the wait plus the lease of 7 s, and the upload outlasts the lease, the lock ends and the commit is refused.
+
+**Tests.** `LockKeepAliveTest.uploadsWaitBrieflyAndOnceForAConnectionThatStalls` and `anUploadWaitsAgainOnceAStallIsOver`.

@@ -15,3 +15,13 @@ A file that opens too late is therefore saved and closed in the background, so t
 **Not changed.** `close` first closes open editing sessions, whose files and claims have their own waits.
 
 **Tests.** `HungDiskTest`. It delays each job as a whole, so it does not show a disk that is slow record by record.
+
+## The deadline barred a small file on a slow disk
+
+**Found by** an independent model tester. With reads of 4 ms, a cleanly closed file of 6,000 pages and 1.5 MB made every `connect` throw after 30 s. It used to connect after 60 s. With 40 MB more in the file, it connected in 2 s.
+
+**Cause.** A file of up to 32 MiB was loaded whole inside `connect`, which now had a deadline.
+
+**Fix.** That load stops at half of the timeout. The rest is loaded in the background, and the file is treated as a large one from then on. The same `connect` takes 16 s.
+
+**Test.** `HungDiskTest.aSmallFileIsLeftToTheBackgroundAfterHalfOfTheTimeout`. It spends the time before the first page. The tester's program, on real processes, spends it page by page.

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * and synced. If that is late or fails, the {@link OwnCommitNote} keeps the next run from hiding
  * the commit. If the note fails too, the file is erased.
  *
- * <p>A large file is loaded in the background, and a page that is needed sooner by whoever needs
- * it. A client that is told of its revocation erases the file, and saves no more.
+ * <p>A large file, or the rest of one on a slow disk, is loaded in the background, and a page that
+ * is needed sooner by whoever needs it. A client that is told of its revocation erases the file,
+ * and saves no more.
  */
 public final class CacheFile implements Session.Participant {
   private static final System.Logger LOG = System.getLogger(CacheFile.class.getName());
@@ -120,18 +121,20 @@ public final class CacheFile implements Session.Participant {
    * late is saved and closed, so that the next try need not recover it from a crash again.
    */
   public static CacheFile open(Path given, Session session, long timeoutNanos) {
+    Deadline atOnce = new Deadline(session.platform, timeoutNanos / 2);
     return new DiskWatchdog(session.platform, THREAD, given)
         .call(
             timeoutNanos,
-            () -> claimAndLoad(given, session, timeoutNanos),
+            () -> claimAndLoad(given, session, timeoutNanos, atOnce),
             CacheFile::closeUnattended);
   }
 
-  private static CacheFile claimAndLoad(Path given, Session session, long timeoutNanos) {
+  private static CacheFile claimAndLoad(
+      Path given, Session session, long timeoutNanos, Deadline atOnce) {
     try {
       FileClaim claim = FileClaim.take(given);
       try {
-        return load(claim, session, timeoutNanos);
+        return load(claim, session, timeoutNanos, atOnce);
       } catch (IOException | RuntimeException | Error e) {
         claim.close();
         throw e;
@@ -314,11 +317,11 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private static CacheFile load(FileClaim claim, Session session, long timeoutNanos)
-      throws IOException {
+  private static CacheFile load(
+      FileClaim claim, Session session, long timeoutNanos, Deadline atOnce) throws IOException {
     CacheFile opened = new CacheFile(claim, session, timeoutNanos);
     try {
-      opened.load();
+      opened.load(atOnce);
     } catch (IOException | RuntimeException | Error e) {
       opened.abandon();
       throw e;
@@ -335,7 +338,7 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private void load() throws IOException {
+  private void load(Deadline atOnce) throws IOException {
     if (ownCommit.isOfOtherHistory()) {
       startAfresh(saving);
     }
@@ -366,12 +369,26 @@ public final class CacheFile implements Session.Participant {
     Cache cache = saving;
     cache.unloaded.begin(ids, some -> loadNow(cache, some));
     hadPages = ids.length > 0;
-    loadedAtOnce = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
+    boolean isSmall = Math.min(log.pageBytes(), cache.budgetBytes()) <= AT_ONCE_BYTES;
+    long[] rest = isSmall ? loadUntil(atOnce, cache, ids) : ids;
+    loadedAtOnce = rest.length == 0;
     if (loadedAtOnce) {
-      loadAll(cache, ids);
+      loadAll(cache, rest);
     } else {
-      schedule(() -> loadAll(cache, ids));
+      schedule(() -> loadAll(cache, rest));
     }
+  }
+
+  /** Returns the pages for which there was no time. */
+  private long[] loadUntil(Deadline deadline, Cache cache, long[] ids) {
+    for (int i = 0; i < ids.length; i++) {
+      if (deadline.remainingNanos() <= 0) {
+        return Arrays.copyOfRange(ids, i, ids.length);
+      } else if (!loadPage(cache, ids[i])) {
+        break;
+      }
+    }
+    return new long[0];
   }
 
   /** Loads the pages, and then begins to save periodically. */

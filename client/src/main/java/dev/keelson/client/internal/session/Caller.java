@@ -36,6 +36,12 @@ public final class Caller {
   /** A smaller call passes within a lock's lease even at 8 kB/s. */
   private static final long LONG_UPLOAD_BYTES = 32 << 10;
 
+  /** An upload waits for a second link about as long as it would itself take at 200 kB/s. */
+  private static final long LINK_WAIT_NANOS_A_BYTE = 5_000;
+
+  private static final long LEAST_LINK_WAIT_NANOS = 1_000_000_000;
+  private static final long LONGEST_LINK_WAIT_NANOS = 5_000_000_000L;
+
   private final Session session;
   private final Deadline deadline;
   private final long startNanos;
@@ -73,7 +79,11 @@ public final class Caller {
   /** Precedes a call of this size, which may hold up the heartbeats that renew locks. */
   public void prepareUpload(long bytes) {
     if (bytes > LONG_UPLOAD_BYTES) {
-      session.renewLocksApart(deadlineNanos() - remainingNanos() / 2);
+      long waitNanos =
+          Math.clamp(
+              bytes * LINK_WAIT_NANOS_A_BYTE, LEAST_LINK_WAIT_NANOS, LONGEST_LINK_WAIT_NANOS);
+      session.renewLocksApart(
+          session.platform.nanoTime() + Math.min(waitNanos, remainingNanos() / 2));
     }
   }
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * carries heartbeats at once, which may get through although no session opens in time. The first
  * that proves to reach the sequencer is kept for as long as it goes on proving that.
  *
- * <p>A large upload can make a link too slow for a handshake within the lease. So it waits until
- * such a link has been {@linkplain #openAhead opened}.
+ * <p>A large upload can make a link too slow for a handshake within the lease. So it first waits
+ * briefly for such a link to be {@linkplain #openAhead opened}.
  *
  * <p>The client's lock guards it.
  */
@@ -53,6 +53,9 @@ final class LockKeepAlive {
   /** The uploads that wait for an attempt's first answer. There are none without an attempt. */
   private final List<Platform.Signal> uploads = new ArrayList<>();
 
+  /** When the first of {@link #uploads} stops waiting. No upload begins to wait after that. */
+  private long waitEndNanos;
+
   private int ticksSinceRenewal;
 
   /** What is left of {@link #WARY_TICKS}. */
@@ -76,14 +79,20 @@ final class LockKeepAlive {
 
   /**
    * Opens a link to the session's gateway, unless there is one. Returns a signal for its first
-   * answer or its end, or null if a link is already renewing.
+   * answer or its end, or null if a link is already renewing or an earlier upload has waited for it
+   * in vain.
    */
-  Platform.@Nullable Signal openAhead(String address) {
+  Platform.@Nullable Signal openAhead(String address, long deadlineNanos) {
     waryTicks = WARY_TICKS;
     if (attempts.stream().anyMatch(attempt -> attempt.isAnswered)) {
       return null;
     } else if (attempts.isEmpty()) {
       attempts.add(new Attempt(address));
+    }
+    if (uploads.isEmpty()) {
+      waitEndNanos = deadlineNanos;
+    } else if (session.platform.nanoTime() - waitEndNanos >= 0) {
+      return null;
     }
     Platform.Signal signal = session.platform.newSignal();
     uploads.add(signal);

@@ -469,7 +469,7 @@ public final class Session {
     Supplier<Platform.@Nullable Signal> open =
         () ->
             leases.renewsLocks() && connection instanceof Connection current && current.open
-                ? lockKeepAlive.openAhead(current.address)
+                ? lockKeepAlive.openAhead(current.address, deadlineNanos)
                 : null;
     if (this.<Platform.@Nullable Signal>callInOrder(open) instanceof Platform.Signal opened) {
       opened.await(deadlineNanos);

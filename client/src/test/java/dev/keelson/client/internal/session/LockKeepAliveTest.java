@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -116,6 +117,29 @@ class LockKeepAliveTest {
 
     assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
     assertThat(platform.links).filteredOn(link -> !link.closed().get()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40000, 1", "600000, 3", "50000000, 5"})
+  void uploadsWaitBrieflyAndOnceForAConnectionThatStalls(long bytes, int seconds) {
+    connectingNanos = 600 * SECOND;
+    for (int uploads = 0; uploads < 10; uploads++) {
+      new Caller(session, 30 * SECOND).prepareUpload(bytes);
+      run(6 * SECOND);
+    }
+
+    assertThat(platform.awaitedNanos).isEqualTo(seconds * SECOND);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
+  void anUploadWaitsAgainOnceAStallIsOver() {
+    connectingNanos = 5 * SECOND;
+    new Caller(session, 30 * SECOND).prepareUpload(40_000);
+    run(30 * SECOND);
+    new Caller(session, 30 * SECOND).prepareUpload(40_000);
+
+    assertThat(platform.awaitedNanos).isEqualTo(2 * SECOND);
   }
 
   @Test

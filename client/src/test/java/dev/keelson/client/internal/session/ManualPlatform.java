@@ -56,6 +56,10 @@ final class ManualPlatform implements Platform {
   }
 
   final List<ManualLink> links = new ArrayList<>();
+
+  /** The total time for which callers would have waited on signals, which never block here. */
+  long awaitedNanos;
+
   private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
   private long now;
 
@@ -101,6 +105,7 @@ final class ManualPlatform implements Platform {
     return new Signal() {
       @Override
       public boolean await(long deadlineNanos) {
+        awaitedNanos += Math.max(0, deadlineNanos - nanoTime());
         return false;
       }
 

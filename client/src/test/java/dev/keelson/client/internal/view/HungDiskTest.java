@@ -83,6 +83,20 @@ class HungDiskTest extends LaptopTest {
     assertThat(afterCrash(file(), view -> showsThePresent(view, X))).isTrue();
   }
 
+  @Test
+  void aSmallFileIsLeftToTheBackgroundAfterHalfOfTheTimeout() {
+    try (Database first = connect()) {
+      read(first, X);
+    }
+    cluster.diskDelay = TIMEOUT.minusSeconds(1);
+    Database laptop = connect();
+    cluster.diskDelay = Duration.ZERO;
+
+    // Only a page that is still to be loaded needs the disk.
+    assertGivesUp(() -> laptop.offline().get(X));
+    assertThat(value(laptop.offline(), X)).isZero();
+  }
+
   /** The next client loads it in the background. */
   private void saveALargeFile() {
     long[] meshes = LongStream.range(50, 55).map(page -> Ids.of(page, 0)).toArray();
