@@ -35,3 +35,12 @@ The same commits now take 1.1 s and 17 ms. A flat limit of a second was not chos
 **Cost.** While new connections stall, the first large call under a lock still waits up to 5 s. If a connection takes longer than the wait plus the lease of 7 s, and the upload outlasts the lease, the lock ends and the commit is refused.
 
 **Tests.** `LockKeepAliveTest.uploadsWaitBrieflyAndOnceForAConnectionThatStalls` and `anUploadWaitsAgainOnceAStallIsOver`.
+
+## Still open
+
+The same tester found that an election during a download of 18 s ends the lock, if no new connection opens either. A colleague wrote the object after 8.9 s, and `isHeld` was false. Nothing wrong was committed. It was so before these fixes too.
+The client moves on a stamp of the old leader, which counts for no later than the new term's start, and the new leader's stamps wait behind the download.
+
+No fix was built. Counting the old stamp in full could keep a dead client's lock for over 10 s, since the old leader's clock may have been ahead. Letting stamps overtake a large answer needs that answer to be sent in parts.
+
+`LockKeepAliveTest.behindADownloadAndThroughAnElectionWhileNoConnectionOpens` is expected to fail. It runs the real client against a model of the leader's rule.

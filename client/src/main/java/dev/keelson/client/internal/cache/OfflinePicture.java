@@ -136,6 +136,11 @@ public final class OfflinePicture {
     return isKept ? ownCommit : 0;
   }
 
+  /** The last own commit that is known, even if an earlier run could not save it. */
+  public long lastOwnCommit() {
+    return Math.max(earliestView(), lostCommit);
+  }
+
   /** The earliest commit as of which any view may show this object. */
   public long earliestViewOf(long id) {
     return lostWrites.contains(id) ? lostCommit : 0;

@@ -268,7 +268,7 @@ public final class CacheFile implements Session.Participant {
               () ->
                   new OwnCommitNote.Commits(
                       cache.identity(),
-                      cache == saving ? cache.picture.earliestView() : OwnCommitNote.OTHER_HISTORY,
+                      cache == saving ? cache.picture.lastOwnCommit() : OwnCommitNote.OTHER_HISTORY,
                       unsaved.lastSaved(),
                       unsaved.objects())));
     }

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that can reach any sound node renews its locks within their lease. */
 class LockKeepAliveTest {
@@ -143,6 +144,21 @@ class LockKeepAliveTest {
   }
 
   @Test
+  void behindADownloadWhileNoConnectionOpens() {
+    download(Long.MAX_VALUE);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new leader's stamps wait behind the download",
+      withExceptions = AssertionError.class)
+  void behindADownloadAndThroughAnElectionWhileNoConnectionOpens() {
+    download(platform.nanoTime() + 2 * SECOND);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
   void aStampMovesOnWhileBytesArriveAndNotInSilence() {
     Leases leases = new Leases();
     leases.onStamp(new Reply.Stamp(1, 1000), 0, 0);
@@ -184,6 +200,26 @@ class LockKeepAliveTest {
     run(10 * SECOND);
     session.close();
     assertThat(platform.links).allMatch(link -> link.closed().get());
+  }
+
+  /**
+   * For 18 s heartbeats arrive and their answers wait. As on a real leader, a stamp from before an
+   * election counts for no later than that.
+   */
+  private void download(long electionNanos) {
+    ManualLink link = platform.links.getFirst();
+    for (long passed = 0; passed < 18 * SECOND; passed += TICK_NANOS) {
+      platform.advance(TICK_NANOS);
+      link.listener().onProgress();
+      longestGapNanos = Math.max(longestGapNanos, platform.nanoTime() - renewedNanos);
+      for (Call call : link.calls()) {
+        if (call.request() instanceof Request.Heartbeat heartbeat) {
+          long latest = heartbeat.stamp().sequencer() == 1 ? electionNanos : platform.nanoTime();
+          long stamped = heartbeat.stamp().logMillis() * MILLISECOND;
+          renewedNanos = Math.max(renewedNanos, Math.min(stamped, latest));
+        }
+      }
+    }
   }
 
   private void setAll(State state) {

@@ -11,6 +11,7 @@ import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -213,6 +214,34 @@ class CrashAfterCommitTest extends LaptopTest {
     cluster.threadsToHang.set(1);
     laptop.resolve(id);
     return afterCrash(unsaved, Files.readAllBytes(folder.resolve("ship.commit")), check);
+  }
+
+  @Test
+  void resolvingAnOlderDoubtBetweenTwoCrashesHidesNoCommit() throws IOException {
+    Database first = returningLaptop();
+    String id = inDoubt(() -> increment(first, Y));
+    first.close();
+    cluster.connect(options()).close();
+    byte[] unsaved = file();
+    Path note = folder.resolve("ship.commit");
+    byte[] firstNote;
+    try (Database second = cluster.connect(options())) {
+      cluster.threadsToHang.set(1);
+      second.write(tx -> tx.put(X, new byte[LARGE]));
+      firstNote = Files.readAllBytes(note);
+    }
+    Files.write(folder.resolve("ship"), unsaved);
+    Files.write(note, firstNote);
+
+    // The third run never gets the lost commit's value.
+    cluster.always(Request.Fetch.class, _ -> true);
+    Database third = cluster.connect(options());
+    cluster.threadsToHang.set(1);
+    third.resolve(id);
+
+    byte[] secondNote = Files.readAllBytes(note);
+    assertThat(secondNote).isNotEqualTo(firstNote);
+    assertThat(afterCrash(unsaved, secondNote, view -> view.get(X).length != LARGE)).isFalse();
   }
 
   @Test
