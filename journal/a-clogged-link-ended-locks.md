@@ -44,3 +44,5 @@ The client moves on a stamp of the old leader, which counts for no later than th
 No fix was built. Counting the old stamp in full could keep a dead client's lock for over 10 s, since the old leader's clock may have been ahead. Letting stamps overtake a large answer needs that answer to be sent in parts.
 
 `LockKeepAliveTest.behindADownloadAndThroughAnElectionWhileNoConnectionOpens` is expected to fail. It runs the real client against a model of the leader's rule.
+
+An upload that outlasts the lease also ends the lock if no second connection opens at all. The tester saw that once, and `behindAnUploadWhileNoConnectionOpens` is expected to fail. Heartbeats would have to travel between the parts of an upload.

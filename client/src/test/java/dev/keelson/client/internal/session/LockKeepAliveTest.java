@@ -144,6 +144,20 @@ class LockKeepAliveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Heartbeats wait behind the upload",
+      withExceptions = AssertionError.class)
+  void behindAnUploadWhileNoConnectionOpens() {
+    connectingNanos = 600 * SECOND;
+    new Caller(session, 60 * SECOND).prepareUpload(2 << 20);
+    run(5 * SECOND);
+    uploadEndNanos = platform.nanoTime() + 18 * SECOND;
+    run(18 * SECOND);
+
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
   void behindADownloadWhileNoConnectionOpens() {
     download(Long.MAX_VALUE);
     assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
