@@ -18,8 +18,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that can reach any sound node renews its locks within their lease. */
 class LockKeepAliveTest {
@@ -118,6 +120,58 @@ class LockKeepAliveTest {
     assertThat(platform.links).filteredOn(link -> !link.closed().get()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40000, 1", "600000, 3", "50000000, 5"})
+  void uploadsWaitBrieflyAndOnceForAConnectionThatStalls(long bytes, int seconds) {
+    connectingNanos = 600 * SECOND;
+    for (int uploads = 0; uploads < 10; uploads++) {
+      new Caller(session, 30 * SECOND).prepareUpload(bytes);
+      run(6 * SECOND);
+    }
+
+    assertThat(platform.awaitedNanos).isEqualTo(seconds * SECOND);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
+  void anUploadWaitsAgainOnceAStallIsOver() {
+    connectingNanos = 5 * SECOND;
+    new Caller(session, 30 * SECOND).prepareUpload(40_000);
+    run(30 * SECOND);
+    new Caller(session, 30 * SECOND).prepareUpload(40_000);
+
+    assertThat(platform.awaitedNanos).isEqualTo(2 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Heartbeats wait behind the upload",
+      withExceptions = AssertionError.class)
+  void behindAnUploadWhileNoConnectionOpens() {
+    connectingNanos = 600 * SECOND;
+    new Caller(session, 60 * SECOND).prepareUpload(2 << 20);
+    run(5 * SECOND);
+    uploadEndNanos = platform.nanoTime() + 18 * SECOND;
+    run(18 * SECOND);
+
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
+  void behindADownloadWhileNoConnectionOpens() {
+    download(Long.MAX_VALUE);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new leader's stamps wait behind the download",
+      withExceptions = AssertionError.class)
+  void behindADownloadAndThroughAnElectionWhileNoConnectionOpens() {
+    download(platform.nanoTime() + 2 * SECOND);
+    assertThat(longestGapNanos).isLessThan(WELL_WITHIN_THE_LEASE);
+  }
+
   @Test
   void aStampMovesOnWhileBytesArriveAndNotInSilence() {
     Leases leases = new Leases();
@@ -160,6 +214,26 @@ class LockKeepAliveTest {
     run(10 * SECOND);
     session.close();
     assertThat(platform.links).allMatch(link -> link.closed().get());
+  }
+
+  /**
+   * For 18 s heartbeats arrive and their answers wait. As on a real leader, a stamp from before an
+   * election counts for no later than that.
+   */
+  private void download(long electionNanos) {
+    ManualLink link = platform.links.getFirst();
+    for (long passed = 0; passed < 18 * SECOND; passed += TICK_NANOS) {
+      platform.advance(TICK_NANOS);
+      link.listener().onProgress();
+      longestGapNanos = Math.max(longestGapNanos, platform.nanoTime() - renewedNanos);
+      for (Call call : link.calls()) {
+        if (call.request() instanceof Request.Heartbeat heartbeat) {
+          long latest = heartbeat.stamp().sequencer() == 1 ? electionNanos : platform.nanoTime();
+          long stamped = heartbeat.stamp().logMillis() * MILLISECOND;
+          renewedNanos = Math.max(renewedNanos, Math.min(stamped, latest));
+        }
+      }
+    }
   }
 
   private void setAll(State state) {
