@@ -15,7 +15,9 @@ An element of a set has no place, so it must be unchanged. A record's children o
 - Pairing unchanged records first, and only so. Adding 1 to the values 1, 2 and 3 looks like a shift, and would be refused by chance. Pairing by place is tried too.
 
 **What failed.** A merge was checked as one `put` over the colleague's value, so what a session had made by two edits could not be merged, as an independent model tester showed.
-A record that the session's value has is now refused only if unknown fields of the colleague's vanish altogether (`aMergeTakesWhatTwoEditsMadeButDropsNoneOfAColleagues`).
+The first repair only counted equal unknown fields, and another such tester's merge lost a rating that a colleague had added: the session's writes had been checked against the base, not against that.
+A merge is now spared the check only where those writes have passed it: each of the colleague's records with unknown fields is the base's, in the same place, the merge keeps all of the session's, and each new record is the session's.
+Otherwise it is judged as a `put`, so it may be refused once the colleague has changed or moved such a record. Tests: the three `aMerge…` in `UnknownFieldsTest`.
 
 **What no rule can tell.** A write that also puts the changed copy at the old index gives the value of a plain change of that element. It passes, and the fields are where the program put them.
 

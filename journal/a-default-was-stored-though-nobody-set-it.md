@@ -29,6 +29,11 @@ An independent model tester then broke the first commit in three ways, each of w
 It counts last, for a written and a stored record that nothing else has paired, and only if one record alone passes it on. So a changed copy beside its source, or two copies, are new and store everything.
 An independent model tester changed two records as they swapped fields, and the one with a stored default took over the other's absence. A record whose `UnknownFields` have gone elsewhere now passes no absence to the one in its place.
 The other record still stores its default, since it replaces a stored field.
+That was half of it. Another such tester lost a stored default by moving one rebuilt record over one that lacked the field, and by a merge, which knew only the colleague's value.
+The rule is now that a stored default is never dropped: a record that does not say where it was read stores each default that a changed or removed record of its type had stored, or in a merge, any of the session's.
+One that was read from the session's value lacks only what both sides lack. Tracing the `UnknownFields` of every record was turned down: it costs each read, and does nothing for types without them.
+The price is a needless default in an object where some records store it and others do not, and for a record that a merged edit has moved. `AbsentFieldsTest` has both as expected failures.
+Tests: `aStoredDefaultStaysWhenItsRebuiltRecordReplacesOneWithout` and its Python twin, `aMergeDropsNoDefaultThatEitherSideStores`, `aMergeKeepsADefaultThatOnlyTheSessionStores`.
 Handing out a marked copy of each constant default was turned down on paper: it fails for flags, enums and small numbers, and breaks a `__post_init__` that tests its placeholder with `is`.
 
 **Still open, and why no rule can close it.** In each row, two programs give the library values that nothing tells apart. One wants the field absent, and the other has set it.

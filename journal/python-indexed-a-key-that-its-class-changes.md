@@ -14,6 +14,7 @@
 
 **What failed.** The first `add` forced a `put` of whatever the class had read whole. An independent model tester's `__post_init__` also rebuilt nested records and rounded a decimal, and `add` discarded what a plain `put` refuses to.
 Java's `put` takes a constructor's changes for the program's edit, and Python's does not, so Python's `add` may change only the keys.
+That comparison did not enter sets, so another such tester's key in a set of records was refused. Both values are now compared without their keys (`test_joining_stores_a_key_that_is_in_a_set_of_records`).
 The same tester ran `add_index` out of memory with large members, since it fetched all 4,096 before it looked at one. It now holds one answer of the bridge at a time.
 
 **A trap.** Comparing everything that a read gives would count a `default_factory`'s value as a changed key. No `put` stores it, so the index could never be built.

@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 from ._codec import Json, marked, unescape
 from ._handles import Ref
-from ._records import Fields, content
+from ._records import content
 from ._replacement import Original
 
 FORCED_PUT = "tx.put(member, tx.get(member), force=True)"
@@ -29,19 +29,19 @@ class Misfit(NamedTuple):
     """The fields of the indexes in which its keys differ."""
 
     def differs_only_in_keys(self) -> bool:
-        return self._is_same_beside_keys(self.stored, self.read["value"], ())
+        stored, read = (self._without_keys(it, ()) for it in (self.stored, self.read["value"]))
+        return content(stored) == content(read)
 
-    def _is_same_beside_keys(self, stored: Json, read: Json, path: tuple[str, ...]) -> bool:
-        if ".".join(path) in self.paths or content(stored) == content(read):
-            return True
-        if isinstance(read, Fields) and isinstance(stored, dict) and not marked(stored)[0]:
-            return stored.keys() <= read.keys() and all(
-                self._is_same_beside_keys(stored.get(key), part, (*path, unescape(key)))
-                for key, part in read.items()
-            )
-        return (
-            isinstance(stored, list)
-            and isinstance(read, list)
-            and len(stored) == len(read)
-            and all(self._is_same_beside_keys(*two, path) for two in zip(stored, read, strict=True))
-        )
+    def _without_keys(self, value: Json, path: tuple[str, ...]) -> Json:
+        mark, inner = marked(value)
+        if mark == "$set":
+            return {mark: self._without_keys(inner, path)}
+        if isinstance(value, list):
+            return [self._without_keys(each, path) for each in value]
+        if mark or not isinstance(value, dict):
+            return value
+        return {
+            key: self._without_keys(part, below)
+            for key, part in value.items()
+            if ".".join(below := (*path, unescape(key))) not in self.paths
+        }

@@ -153,6 +153,14 @@ class RecordCodec(Codec):
         factory = self.factory_of(key)
         return factory is not dataclasses.MISSING and factory() not in ([], (), {}, set())
 
+    def has_fixed_default(self, key: str) -> bool:
+        """Whether the field may be absent, and then reads as the same value every time."""
+        name, codec = self._fields[key]
+        if self.factory_of(key) is not dataclasses.MISSING:
+            return not self.default_may_vary(key)
+        has_default = self._declared[name].default is not dataclasses.MISSING
+        return has_default or isinstance(codec, OptionalCodec)
+
     def encode_argument(self, key: str, stored: Json, reading: Reading) -> Json:
         """What the constructor is given for a stored field, encoded again."""
         codec = self._fields[key].codec

@@ -82,11 +82,30 @@ class Original(Reading):
         """Each written record that may be a stored one, with the fields of all that it may be."""
         pairs = self._certain_pairs(successor)
         kept = {id(each) for pair in pairs if len(set(map(content, pair))) == 1 for each in pair}
-        left = ((content(old), old) for old in _records(self._seen) if id(old) not in kept)
-        moved = {key: self._distinct_sources(old) for key, (_, old) in _grouped([], left).items()}
+        left = [old for old in _records(self._seen) if id(old) not in kept]
+        groups = _grouped([], ((content(old), old) for old in left))
+        moved = {key: self._distinct_sources(old) for key, (_, old) in groups.items()}
+        # A stored default is never dropped. A record that does not say where it was read may be
+        # any that has changed or gone.
+        defaults: dict[object, dict[str, Json]] = defaultdict(dict)
+        for old in left:
+            defaults[old.codec] |= self._stored_defaults(old)
         for new, old in pairs:
+            source = self._source(old)
             others = [] if id(new) in kept else moved.get(content(new), [])
-            yield new, [self._source(old), *others]
+            if new is not successor and all(
+                self._read_from(instance) is not source for instance in (new.record, new.rest)
+            ):
+                others = [*others, defaults[new.codec]]
+            yield new, [source, *others]
+
+    def _stored_defaults(self, old: Fields) -> dict[str, Json]:
+        codec, source = old.codec, self._source(old)
+        return {
+            key: source[key]
+            for key in codec.keys
+            if key in source and codec.has_fixed_default(key) and codec.is_default(key, old[key])
+        }
 
     def _certain_pairs(self, successor: Fields) -> list[tuple[Fields, Fields]]:
         """Written and stored records. An instance that is passed on overrules places and values."""

@@ -2,8 +2,9 @@
 
 import tracemalloc
 import unittest
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, make_dataclass
 from decimal import Decimal
+from itertools import starmap
 from uuid import UUID, uuid4
 
 from keelson import ConstraintError, Document, KeyIndex, Ref, Table, UnknownFields, WrongTypeError
@@ -148,3 +149,33 @@ class TableKeysTest(unittest.TestCase):
         ref = self.db.update(lambda tx: Table(Document, table.id).create(tx, LOWER_CASE))
         self.db.write(lambda tx: table.add(tx, Ref(Drawing, ref.id)))
         self.assertEqual(self.db.read(lambda view: view.get(ref)), LOWER_CASE)
+
+    def test_joining_stores_a_key_that_is_in_a_set_of_records(self):
+        @dataclass(frozen=True)
+        class Tag:
+            text: str
+            size: float
+
+            def __post_init__(self):
+                object.__setattr__(self, "text", self.text.upper())
+                object.__setattr__(self, "size", abs(self.size))
+
+        @dataclass
+        class Label:
+            tags: frozenset[Tag]
+
+        plain = make_dataclass("Tag", [("text", str), ("size", float)], frozen=True)
+        stored = make_dataclass("Label", [("tags", frozenset[plain])])
+        table = self.db.update(lambda tx: tx.create_table(Label, KeyIndex({"tags.text": str})))
+
+        def after_adding(*tags):
+            ref = self.db.update(lambda tx: tx.create(stored(frozenset(starmap(plain, tags)))))
+            self.db.write(lambda tx: table.add(tx, Ref(Label, ref.id)))
+            return {(tag.text, tag.size) for tag in self.db.read(lambda view: view.get(ref)).tags}
+
+        tags = [(text, float(size)) for size, text in enumerate("aBcDeF")]
+        self.assertEqual(after_adding(*tags), {(text.upper(), size) for text, size in tags})
+        with self.assertRaisesRegex(WrongTypeError, "other stored fields"):
+            after_adding(("a", -1.0))
+        with self.assertRaisesRegex(WrongTypeError, "other stored fields"):
+            after_adding(("a", 1.0), ("A", 1.0))

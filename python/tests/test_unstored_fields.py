@@ -215,6 +215,16 @@ class UnstoredFieldsTest(unittest.TestCase):
 
         self.assertEqual(self.stored_after(ref, swapped)["inlet"], {"bolts": 7, "grade": "A"})
 
+    def test_a_stored_default_stays_when_its_rebuilt_record_replaces_one_without(self):
+        for flange in (Flange, FlangeWithRest):
+            for bolts in (4, 7):
+                declared = [("fitted", flange), ("spare", flange | None)]
+                ref = self.store(declared, fitted={"bolts": 4}, spare={"bolts": 6, "grade": "A"})
+                stored = self.stored_after(
+                    ref, lambda old, bolts=bolts: type(old)(replace(old.spare, bolts=bolts), None)
+                )
+                self.assertEqual(stored["fitted"], {"bolts": bolts, "grade": "A"})
+
     def assert_doubles_the_bolts(self, change):
         parts = self.stored_after(self.mixed(Flange), change)["parts"]
         self.assertEqual(parts, ({"bolts": 8, "grade": "A"}, {"bolts": 8}, {"bolts": 12}))

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keelson invents no value for a field that was never stored. */
 @SuppressWarnings("UnusedMethod") // Reads call the constructors.
@@ -212,5 +214,76 @@ class AbsentFieldsTest extends SharedObjects {
     modify(trial.as(Lenient.class), t -> new Lenient("put off", t.bar()));
     assertThat(json(trial)).isEqualTo("{'name':'put off','bar':null}");
     assertThat(read(trial, Lenient.class).bar()).isZero();
+  }
+
+  @Test
+  void aStoredDefaultStaysWhenItsRebuiltRecordReplacesOneWithout() {
+    String named = "'named':{'a':{'x':1}}}";
+    for (float x : new float[] {1, 3}) {
+      Ref<Web> web = imported(Web.class, "{'holes':[{'x':2,'z':0}]," + named);
+      modify(web, old -> new Web(List.of(), Map.of("a", old.holes().getFirst().at(x))));
+      Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':2,'z':0}]," + named);
+      modify(
+          plate, old -> new Plate(List.of(), Map.of("a", new Mark(x, old.marks().getFirst().z()))));
+      assertThat(List.of(json(web), json(plate))).allMatch(stored -> stored.contains("'z':0"));
+    }
+  }
+
+  /** The named holes after an edit, and a merge with a colleague who removes the listed ones. */
+  private String merged(String named, UnaryOperator<Map<String, Hole>> edit) {
+    Ref<Web> web = imported(Web.class, "{'holes':[{'x':9,'z':9}],'named':" + named + "}");
+    try (var session = db.edit()) {
+      session.write(
+          "edit", tx -> tx.modify(web, old -> new Web(old.holes(), edit.apply(old.named()))));
+      modify(web, old -> new Web(List.of(), old.named()));
+      session.resolve(
+          session.clashes().getFirst(),
+          Web.class,
+          (base, mine, theirs) -> new Web(theirs.holes(), mine.named()));
+      session.save();
+    }
+    return json(web);
+  }
+
+  @Test
+  void aMergeDropsNoDefaultThatEitherSideStores() {
+    String mixed = "{'a':{'x':1},'b':{'x':2,'z':0}}";
+    assertThat(merged(mixed, old -> Map.of("a", old.get("b").at(3), "b", old.get("a").at(4))))
+        .contains("'a':{'x':3.0,'z':0}");
+    assertThat(merged(mixed, old -> Map.of("a", old.get("a").at(3), "b", old.get("b").at(4))))
+        .contains("'a':{'x':3.0}", "'b':{'x':4.0,'z':0}");
+  }
+
+  @Test
+  void aMergeKeepsADefaultThatOnlyTheSessionStores() {
+    Ref<Web> web = imported(Web.class, "{'holes':[{'x':9}],'named':{'a':{'x':1}}}");
+    try (var session = db.edit()) {
+      session.write("store", tx -> tx.forcePut(web, tx.get(web)));
+      modify(web, old -> new Web(List.of(), old.named()));
+      session.resolve(
+          session.clashes().getFirst(),
+          Web.class,
+          (base, mine, theirs) -> new Web(theirs.holes(), mine.named()));
+      session.save();
+    }
+    assertThat(json(web)).contains("'z':0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the colleague's value tells which fields may stay absent",
+      withExceptions = AssertionError.class)
+  void aMergeStoresNoDefaultInARecordThatTheSessionHasMoved() {
+    assertThat(merged("{'a':{'x':1}}", old -> Map.of("b", old.get("a")))).doesNotContain("'z'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rebuilt record may be the other one, whose default is stored",
+      withExceptions = AssertionError.class)
+  void aRebuiltRecordStoresNoDefaultWhileOneThatHasItIsRemoved() {
+    Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':2,'z':0}],'named':{'a':{'x':1}}}");
+    modify(plate, old -> new Plate(List.of(), Map.of("a", new Mark(3, old.named().get("a").z()))));
+    assertThat(json(plate)).doesNotContain("'z'");
   }
 }

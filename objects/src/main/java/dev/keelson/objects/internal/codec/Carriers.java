@@ -2,6 +2,7 @@ package dev.keelson.objects.internal.codec;
 
 import dev.keelson.objects.WrongTypeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,11 @@ final class Carriers {
     }
   }
 
+  /** The step to a set's element or a map's key. It equals no other. */
+  private static final class Unplaced {
+    long fingerprint;
+  }
+
   private final Map<Declared, List<Carrier>> byType = new LinkedHashMap<>();
 
   /** The fields, map keys and list indexes that lead to what is being read. */
@@ -68,34 +75,53 @@ final class Carriers {
   /**
    * Refuses a written value that may have lost the unknown fields of a stored record.
    *
-   * @param edited in a merge, the session's value. Its records came by writes that have passed this
-   *     check, so beside those it is enough that no unknown fields vanish
+   * @param base in a merge, the value that the session edited. The stored one is the colleague's
+   * @param edited in a merge, the session's value, which came of the base by checked writes
    */
   static void checkKept(
-      RecordBinding record, Decoding stored, Decoding written, @Nullable Decoding edited) {
+      RecordBinding record,
+      Decoding stored,
+      Decoding written,
+      @Nullable Decoding base,
+      @Nullable Decoding edited) {
     Carriers before = new Carriers(record, stored, new HashSet<>());
     Carriers after = new Carriers(record, written, before.recursive);
-    Map<Declared, List<Carrier>> checked =
+    Map<Declared, List<Carrier>> ofBase =
+        base == null ? Map.of() : new Carriers(record, base, before.recursive).byType;
+    Map<Declared, List<Carrier>> ofEdit =
         edited == null ? Map.of() : new Carriers(record, edited, before.recursive).byType;
     after.byType.forEach(
         (type, records) ->
             after.checkKept(
                 before.byType.getOrDefault(type, List.of()),
                 records,
-                checked.getOrDefault(type, List.of())));
+                ofBase.getOrDefault(type, List.of()),
+                ofEdit.getOrDefault(type, List.of())));
   }
 
-  private void checkKept(List<Carrier> before, List<Carrier> after, List<Carrier> checked) {
+  private void checkKept(
+      List<Carrier> before, List<Carrier> after, List<Carrier> base, List<Carrier> edited) {
     Set<String> names = unknownNames(before);
     if (after.stream().allMatch(each -> each.unknown.names().containsAll(names))) {
       return;
     }
     List<Carrier> appeared = appeared(before, after);
-    checkNoneOmits(appeared, unmatched(before, after, Carrier::unknown));
-    List<Carrier> unchecked = unmatched(appeared, checked, this::ownContent);
-    if (!unchecked.isEmpty()) {
-      checkNoneOmits(unchecked, gone(withUnknownFields(before), withUnknownFields(after)));
+    // The session's writes have been checked against these very records, and a merge keeps the
+    // result.
+    boolean isChecked =
+        unmatched(withUnknownFields(before), base, this::exactly).isEmpty()
+            && unmatched(appeared, edited, this::ownContent).isEmpty()
+            && gone(edited, after).isEmpty();
+    if (!appeared.isEmpty() && !isChecked) {
+      checkNoneOmits(appeared, gone(before, after));
     }
+  }
+
+  /** Equal only for the same record in the same place, or in a set's unchanged element. */
+  private Object exactly(Carrier carrier) {
+    Stream<Object> steps =
+        carrier.place.stream().map(step -> step instanceof Unplaced it ? it.fingerprint : step);
+    return List.of(steps.toList(), carrier.unknown, ownContent(carrier));
   }
 
   /** Constructs the record whose fields come next, and takes note of it. */
@@ -123,9 +149,12 @@ final class Carriers {
   /** Reads what is under a map's key or a list's index, or given null, what has no place. */
   static @Nullable Object readUnder(@Nullable Object key, Binding binding, Decoding in) {
     List<Object> place = Objects.requireNonNull(in.carriers).place;
-    place.add(key == null ? new Object() : key);
+    int start = in.at;
+    place.add(key == null ? new Unplaced() : key);
     Object value = Items.read(binding, in);
-    place.removeLast();
+    if (place.removeLast() instanceof Unplaced element) {
+      element.fingerprint = Gaps.originOf(Arrays.copyOfRange(in.bytes, start, in.at));
+    }
     return value;
   }
 
@@ -141,10 +170,13 @@ final class Carriers {
   }
 
   /**
-   * The old records that no new one stands for. A changed record may happen to equal its old
-   * neighbour, and a moved one to take its neighbour's place, so both ways of pairing are tried.
+   * The old records with unknown fields that no new one stands for. A changed record may happen to
+   * equal its old neighbour, and a moved one to take its neighbour's place, so both ways of pairing
+   * are tried.
    */
-  private List<Carrier> gone(List<Carrier> before, List<Carrier> after) {
+  private List<Carrier> gone(List<Carrier> allBefore, List<Carrier> allAfter) {
+    List<Carrier> before = withUnknownFields(allBefore);
+    List<Carrier> after = withUnknownFields(allAfter);
     List<Carrier> ifStayed =
         unpaired(before, after, List.of(Carrier::unknownInPlace, this::ownContent));
     if (ifStayed.isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the fields of nested records that a write leaves absent: those that every stored record
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
  * unchanged element says which record is replaced, or else the {@code UnknownFields} that only one
  * record passes on. A changed record may also be an equal one that left another place. Any other
  * record may be new, and stores every field.
+ *
+ * <p>A stored default is never dropped. A record that does not say where it was read may be any
+ * that has changed or gone, or in a merge any of the session's, and stores the defaults of those.
  */
 final class NestedAbsences {
   /** A record or a collection in some bytes. */
@@ -29,6 +33,20 @@ final class NestedAbsences {
 
     private Object content() {
       return Content.ofValue(binding, binding.read(reader()));
+    }
+  }
+
+  /**
+   * An earlier value of the object. Only records that lack a field are traced to it.
+   *
+   * @param readFrom by their offsets in the write, where in this value instances were read
+   * @param restFrom likewise, where a record's {@code UnknownFields} were read
+   */
+  record Version(Item object, Map<Integer, Integer> readFrom, Map<Integer, Integer> restFrom) {
+    private @Nullable Item sourceOf(Item record) {
+      Integer at =
+          readFrom.containsKey(record.at) ? readFrom.get(record.at) : restFrom.get(record.at);
+      return at == null ? null : new Item(record.binding, object.bytes, at);
     }
   }
 
@@ -59,16 +77,17 @@ final class NestedAbsences {
   /**
    * The fields that may stay absent, by the offsets of their records in the write.
    *
-   * @param readFrom by the same offsets, where in the stored value an instance was read
-   * @param restFrom likewise, where a record's {@code UnknownFields} were read
+   * @param edited in a merge, the session's value
    */
-  static Map<Integer, List<Absence>> find(
-      Item written, Item stored, Map<Integer, Integer> readFrom, Map<Integer, Integer> restFrom) {
-    return new NestedAbsences().compare(written, stored, readFrom, restFrom);
+  static Map<Integer, List<Absence>> find(Item written, Version stored, @Nullable Version edited) {
+    return new NestedAbsences().compare(written, stored, edited);
   }
 
   private Map<Integer, List<Absence>> compare(
-      Item written, Item stored, Map<Integer, Integer> readFrom, Map<Integer, Integer> restFrom) {
+      Item written, Version replaced, @Nullable Version edited) {
+    Item stored = replaced.object;
+    Map<Integer, Integer> readFrom = replaced.readFrom;
+    Map<Integer, Integer> restFrom = replaced.restFrom;
     fitParts(written, stored);
     Set<Item> before = new HashSet<>();
     forEachRecord(stored, before::add);
@@ -110,8 +129,13 @@ final class NestedAbsences {
 
     Set<Item> unchanged = unchanged();
     Map<Object, List<Absence>> ofMoved = new HashMap<>();
+    Set<RecordField> atRisk = new HashSet<>();
+    if (edited != null) {
+      forEachRecord(edited.object, mine -> atRisk.addAll(storedDefaults(mine)));
+    }
     for (Item old : before) {
       if (!unchanged.contains(old)) {
+        atRisk.addAll(storedDefaults(old));
         ofMoved.merge(old.content(), absencesOf(old), NestedAbsences::common);
       }
     }
@@ -121,6 +145,11 @@ final class NestedAbsences {
           List<Absence> absences = absencesOf(old);
           if (!absences.isEmpty() && !unchanged.contains(record)) {
             absences = common(absences, ofMoved.getOrDefault(record.content(), absences));
+          }
+          if (edited != null && edited.sourceOf(record) instanceof Item mine) {
+            absences = common(absences, absencesOf(mine));
+          } else if (!old.equals(replaced.sourceOf(record))) {
+            absences = absences.stream().filter(each -> !atRisk.contains(each.field())).toList();
           }
           if (!absences.isEmpty()) {
             found.put(record.at, absences);
@@ -228,6 +257,20 @@ final class NestedAbsences {
       }
     }
     return absences;
+  }
+
+  /** The fields that could be absent, but are stored with their defaults. */
+  private static List<RecordField> storedDefaults(Item item) {
+    List<RecordField> fields = new ArrayList<>();
+    Map<String, Integer> offsets = fieldOffsets(item);
+    for (RecordField field : ((RecordBinding) item.binding).fields()) {
+      if (field.mayBeAbsent()
+          && offsets.get(field.name()) instanceof Integer at
+          && field.storesDefault(Decoding.from(item.bytes, at))) {
+        fields.add(field);
+      }
+    }
+    return fields;
   }
 
   private static Map<String, Integer> fieldOffsets(Item record) {

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * the rule for writes: a program changes only what it reads whole, and no value is invented.
  */
 public final class Written {
+  /**
+   * Readings of the value that a session edited and of its result, and the result's fingerprint.
+   */
+  record Merge(@Nullable Decoding base, Decoding edited, long origin) {}
+
   private final RecordBinding record;
   private final byte[] bytes;
   private final Encoding notes;
@@ -36,15 +41,11 @@ public final class Written {
 
   /** The bytes of a new object. */
   byte[] asNew() {
-    return portable(checked(notes.parts, null, 0));
+    return portable(checked(notes.parts, null, 0, null));
   }
 
-  /**
-   * The bytes that replace an object, of which these are a reading and the fingerprint.
-   *
-   * @param edited in a merge, a reading of the session's value
-   */
-  byte[] over(Decoding stored, long origin, @Nullable Decoding edited) {
+  /** The bytes that replace an object, of which these are a reading and the fingerprint. */
+  byte[] over(Decoding stored, long origin, @Nullable Merge merge) {
     if (stored.loss != null) {
       throw new WrongTypeException(stored.loss.explain() + ". To discard it, use forcePut");
     }
@@ -63,9 +64,10 @@ public final class Written {
           record,
           stored.again(),
           Decoding.from(bytes, objectStart()),
-          edited == null ? null : edited.again());
+          merge == null || merge.base == null ? null : merge.base.again(),
+          merge == null ? null : merge.edited.again());
     }
-    byte[] next = checked(notes.parts, stored, origin);
+    byte[] next = checked(notes.parts, stored, origin, merge);
     if (widest(next) > Limits.OBJECT_BYTES && stored.bareArray == ArrayKind.UNSTATED) {
       // The tags of sets must not make an object of an earlier format too large to write.
       Document document = Document.decode(next);
@@ -80,7 +82,7 @@ public final class Written {
     long origin = Gaps.originOf(stored);
     List<Encoding.Part> fromElsewhere =
         notes.parts.stream().filter(part -> part.gaps().origin() != origin).toList();
-    return portable(checked(fromElsewhere, null, 0));
+    return portable(checked(fromElsewhere, null, 0, null));
   }
 
   private int widest(byte[] object) {
@@ -101,7 +103,8 @@ public final class Written {
             .formatted(type, widestBytes, Limits.OBJECT_BYTES));
   }
 
-  private byte[] checked(List<Encoding.Part> parts, @Nullable Decoding stored, long origin) {
+  private byte[] checked(
+      List<Encoding.Part> parts, @Nullable Decoding stored, long origin, @Nullable Merge merge) {
     for (Encoding.Part part : parts) {
       if (part.gaps().loss() instanceof Loss loss) {
         throw new WrongTypeException(
@@ -116,18 +119,18 @@ public final class Written {
     }
     if (!parts.isEmpty()
         || (stored != null && (stored.hasNestedAbsences || !stored.gaps.equals(Gaps.NONE)))) {
-      return DocumentFormat.stamp(withGaps(parts, stored, origin));
+      return DocumentFormat.stamp(withGaps(parts, stored, origin, merge));
     }
     return notes.hasArray ? bytes : DocumentFormat.stamp(bytes);
   }
 
   /** The bytes, with what the values that were read do not say left as it was stored. */
-  private byte[] withGaps(List<Encoding.Part> parts, @Nullable Decoding stored, long origin) {
+  private byte[] withGaps(
+      List<Encoding.Part> parts, @Nullable Decoding stored, long origin, @Nullable Merge merge) {
     byte[] next = bytes.clone();
     OldSets oldSets = new OldSets(next, notes.sets);
     Spellings spellings = new Spellings(bytes);
     List<Absence> absences = new ArrayList<>();
-    Map<Integer, Integer> passedOn = new HashMap<>();
     List<Encoding.Part> all = new ArrayList<>(parts);
     if (stored != null) {
       all.add(new Encoding.Part(stored.gaps, objectStart(), 0, notes.sets.size(), true));
@@ -140,31 +143,39 @@ public final class Written {
       }
       if (part.isObjectItself()) {
         absences.addAll(gaps.absences());
-      } else if (gaps.lackingAt() != 0 && gaps.origin() == origin) {
-        passedOn.put(part.start(), gaps.lackingAt());
       }
     }
     byte[] spelled = spellings.applyTo(next);
+    Map<Integer, List<Absence>> byRecord =
+        stored != null && stored.hasNestedAbsences
+            ? NestedAbsences.find(
+                new NestedAbsences.Item(record, spelled, objectStart()),
+                version(stored, origin, spellings),
+                merge == null ? null : version(merge.edited, merge.origin, spellings))
+            : new HashMap<>();
+    if (!absences.isEmpty()) {
+      byRecord.put(objectStart(), absences);
+    }
+    return byRecord.isEmpty() ? spelled : Absence.restore(spelled, byRecord);
+  }
+
+  private NestedAbsences.Version version(Decoding value, long origin, Spellings spellings) {
     Map<Integer, Integer> readFrom = new HashMap<>();
-    passedOn.forEach((start, source) -> readFrom.put(spellings.shifted(start), source));
+    for (Encoding.Part part : notes.parts) {
+      if (!part.isObjectItself()
+          && part.gaps().lackingAt() != 0
+          && part.gaps().origin() == origin) {
+        readFrom.put(spellings.shifted(part.start()), part.gaps().lackingAt());
+      }
+    }
     Map<Integer, Integer> restFrom = new HashMap<>();
     for (Encoding.Heir heir : notes.heirs) {
       if (heir.source().origin() == origin) {
         restFrom.put(spellings.shifted(heir.start()), heir.source().at());
       }
     }
-    Map<Integer, List<Absence>> byRecord =
-        stored != null && stored.hasNestedAbsences
-            ? NestedAbsences.find(
-                new NestedAbsences.Item(record, spelled, objectStart()),
-                new NestedAbsences.Item(record, stored.bytes, stored.objectStart),
-                readFrom,
-                restFrom)
-            : new HashMap<>();
-    if (!absences.isEmpty()) {
-      byRecord.put(objectStart(), absences);
-    }
-    return byRecord.isEmpty() ? spelled : Absence.restore(spelled, byRecord);
+    return new NestedAbsences.Version(
+        new NestedAbsences.Item(record, value.bytes, value.objectStart), readFrom, restFrom);
   }
 
   private int objectStart() {
