@@ -20,8 +20,18 @@ Only the original, or a live database that has replaced it, answers. The gateway
 
 ## What no design can close
 
-A node that reaches nobody who knows cannot tell a run with the revocation from one without it, since it gets the same messages in both. In the one without, it must answer: a rehearsal exists for the time when its original is lost,
-and a cut-off node's status is how an operator finds out what is wrong. So it answers in both. An original that runs 0.5.0, or has left all the addresses in the backup, is out of reach in this sense.
-A restarted rehearsal forgets what it has heard. `credentials revoke` still writes the name into the rehearsals that it reaches, and `promote` takes over the folder's list.
+A node that has never reached anybody who knows cannot tell a run with the revocation from one without it, since it gets the same messages in both. In the one without, it must answer: a rehearsal exists for the time when its original is lost,
+and a cut-off node's status is how an operator finds out what is wrong. So it answers in both. An original that has left all the addresses in the backup is out of reach in this sense.
+
+## What that argument does not cover
+
+An independent model tester, as second reader, showed that it holds for no other node. These gaps are choices, and could be closed.
+
+- **An original at cluster version 0.5**, whichever release its nodes run, does not take the request. But it does give the names to the rehearsal's node key, in a session. Asking that way was not built: it needs a client's sessions within the node.
+- **A restarted rehearsal forgets what it has heard.** It could keep the names on its disk. The first row of the table is why it does not.
+- **An original that is put back into service** is not told what its promoted restore revoked, though the cluster's folder may list the names. The manual has the operator revoke them again. No fix was tried.
+
+`credentials revoke` still writes the name into the rehearsals that it reaches, and `promote` takes over the folder's list.
 
 **Tests.** `RestoreTest.aNodeThatWasRevokedWhileDown...`, and in `PromotionTest`: `aNameThatIsRevokedWhileARehearsalIsDown...`, `aNameThatIsRevokedWithoutTheFolder...`, `aRehearsalTakesRevocationsFrom...`, and `aRehearsalThatReachesNoOriginal...`, which is expected to fail.
+So are `RevocationWatchTest.aRehearsalHearsFromAnOriginalWhoseUpgrade...` and `aNameThatAPromotedRestoreRevoked...`, for the first and the last gap.

@@ -90,7 +90,9 @@ class ReturningOriginalTest extends RestoreFixture {
     old.stop();
     Cluster later = rehearsal(old, file);
     interruptPromotion(later);
+    later.stop();
     restored(old, file);
+    restart(later);
     keelson("promote", GONE, ABANDON, later.at()).succeeds();
     try (AdminClient admin = AdminClient.connect(later.options())) {
       assertThat(Original.promotionNotesIn(admin.describe().source()).gone())
@@ -99,7 +101,7 @@ class ReturningOriginalTest extends RestoreFixture {
   }
 
   @Test
-  void aNodeIsRetiredAtAnAddressThatItsSuccessorHasToo() throws IOException {
+  void aNodeIsRetiredAtAnAddressThatItsSuccessorHasToo() throws Exception {
     Cluster old = cluster(1);
     Path file = backup(old);
     old.stop();
@@ -107,8 +109,12 @@ class ReturningOriginalTest extends RestoreFixture {
     Cluster live =
         successor(old, List.of(others.get(0), others.get(1), old.addresses().getFirst()));
     keelson("restore", "--promote", GONE, file, live.at()).succeeds();
+    keelson("status", "--wait", live.at()).succeeds();
     live.nodes().getLast().close();
-    assertIsRetiredOnReturn(old, 1);
+    Thread.sleep(Duration.ofSeconds(1)); // As long as a process takes to start.
+    assertTakesNoCommitOnReturn(old);
+    assertThat(old.nodes().getLast().awaitStop().orElseThrow()).hasMessageContaining("retired");
+    assertThatThrownBy(() -> restart(old)).hasMessageContaining("is retired");
   }
 
   @Test
@@ -249,6 +255,21 @@ class ReturningOriginalTest extends RestoreFixture {
     restart(earlier);
     keelson("promote", GONE, rehearsal(old, file).at())
         .failsWith("database %016x".formatted(later.folder().database()));
+  }
+
+  @Test
+  void aRestoreWhosePromotionFailedNeedsNoWordOnceAllItsNodesSaySo() throws IOException {
+    Cluster old = cluster(1);
+    Path file = backup(old);
+    Cluster failed = successor(old, addresses(3));
+    keelson("restore", file, failed.at()).succeeds();
+    interruptPromotion(failed);
+    Cluster next = rehearsal(old, file);
+    failed.nodes().getLast().close();
+    keelson("promote", next.at()).failsWith("database %016x".formatted(failed.folder().database()));
+    restart(failed);
+    keelson("promote", next.at()).succeeds();
+    keelson("promote", GONE, failed.at()).failsWith(next.addresses().getFirst());
   }
 
   @Test

@@ -87,7 +87,11 @@ final class LocalAdmin {
     toldRevoked = true;
   }
 
-  /** A node that has a leader is not revoked, whatever a peer has said. */
+  void tick() {
+    toldRevoked = isRevokedByPeers();
+  }
+
+  /** A node that has had a leader since is not revoked, whatever a peer has said. */
   private boolean isRevokedByPeers() {
     return toldRevoked && raft.leader() == 0;
   }

@@ -376,13 +376,12 @@ public final class NodeCore implements NodeLogic {
         || !raft.voters().contains(context.node())) {
       return Predecessors.NONE;
     }
-    List<Integer> unheard = reachability.unheard();
     return new Predecessors(
         ledger.identity(),
         RestoreSource.declaredGoneIn(ledger.source()),
         RestoreSource.addressesIn(ledger.source()),
         ledger.topology().nodes().stream()
-            .filter(node -> !unheard.contains(node.id()))
+            .filter(node -> !reachability.isOverdue(node.id()))
             .map(Topology.Node::address)
             .toList());
   }
@@ -485,6 +484,7 @@ public final class NodeCore implements NodeLogic {
     context.steadyClock.tick();
     raft.tick();
 
+    localAdmin.tick();
     readmission.tick();
     reachability.tick();
     homes.tick(isLeader());

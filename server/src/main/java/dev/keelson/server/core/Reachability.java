@@ -19,6 +19,9 @@ final class Reachability {
   private static final long PERIOD_MICROS = 1_000_000;
   private static final long SILENT_MICROS = 5_000_000;
 
+  /** Short enough for a promoted database to call a node that starts in the silent one's place. */
+  private static final long OVERDUE_MICROS = PERIOD_MICROS * 5 / 4;
+
   private final CoreContext context;
   private final LedgerView feed;
   private final Consumer<ToGateway> gateways;
@@ -55,11 +58,20 @@ final class Reachability {
         .toList();
   }
 
+  /** Whether its greeting is late, so that it may have stopped. */
+  boolean isOverdue(int node) {
+    return node != context.node() && !isHeardWithin(OVERDUE_MICROS, node);
+  }
+
   private void greet(int node) {
     context.send(node, new PeerMessage.Here(feed.identity(), isHeard(node)));
   }
 
   private boolean isHeard(int node) {
-    return heardMicros.get(node) instanceof Long micros && context.now() - micros < SILENT_MICROS;
+    return isHeardWithin(SILENT_MICROS, node);
+  }
+
+  private boolean isHeardWithin(long micros, int node) {
+    return heardMicros.get(node) instanceof Long last && context.now() - last < micros;
   }
 }

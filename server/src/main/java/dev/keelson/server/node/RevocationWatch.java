@@ -10,9 +10,13 @@ import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,6 +24,12 @@ import java.util.function.Consumer;
 final class RevocationWatch {
   /** The time between two rounds, and how long a round waits. */
   private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /** The longest backoff, in rounds. A power of two. */
+  private static final int MOST_ROUNDS = 256;
+
+  /** By address, for how many rounds it has shown a certificate that this node does not trust. */
+  private final Map<String, Integer> untrusted = new ConcurrentHashMap<>();
 
   private final Network.Settings port;
   private final AgentRunner core;
@@ -62,6 +72,12 @@ final class RevocationWatch {
         ask(sources.originals(), logic::onRevokedByOriginal));
   }
 
+  /** Backs off from a node of another authority, which logs a warning for each call. */
+  private boolean isDue(String address) {
+    Integer rounds = untrusted.computeIfPresent(address, (_, before) -> before + 1);
+    return rounds == null || Integer.bitCount(rounds) == 1 || rounds % MOST_ROUNDS == 0;
+  }
+
   private CompletableFuture<Void> ask(
       RevocationSources.Source source, Consumer<List<String>> then) {
     var request = new Request.Admin.RevokedNames(source.databases());
@@ -70,6 +86,7 @@ final class RevocationWatch {
         source.addresses().stream()
             .filter(Addresses::isValid)
             .distinct()
+            .filter(this::isDue)
             .map(
                 address ->
                     CompletableFuture.runAsync(
@@ -79,10 +96,15 @@ final class RevocationWatch {
                                 StatusCall.ask(
                                         port, address, request, Reply.RevokedNames.class, PERIOD)
                                     .names();
+                            untrusted.remove(address);
                             core.submit(() -> then.accept(names));
                             done.complete(null);
-                          } catch (IOException nobodyKnows) {
-                            // The next round asks again.
+                          } catch (IOException e) {
+                            if (e.getCause() instanceof CertificateException) {
+                              untrusted.putIfAbsent(address, 1);
+                            } else if (e instanceof ConnectException) {
+                              untrusted.remove(address);
+                            }
                           }
                         },
                         Thread::startVirtualThread))

@@ -341,7 +341,8 @@ final class Rivals {
   }
 
   /**
-   * Whether a node of this database was reached, or one of a live database that has replaced it.
+   * Whether a node of this database was reached, or one of a live database that has replaced it. A
+   * rehearsal needs all its nodes, since some may not have heard of its promotion.
    *
    * @param finished whether it is known to have been promoted. If the live one saw that promotion
    *     unfinished, this database may be the later of the two
@@ -350,12 +351,26 @@ final class Rivals {
     Pattern name =
         Pattern.compile(
             (finished ? "(?<!unfinished )" : "") + "database %016x".formatted(database));
-    return rivals.stream()
-        .map(Reached::log)
-        .anyMatch(
-            log ->
-                log.identity() == database
-                    || (!log.rehearsal() && name.matcher(log.source()).find()));
+    return (!finished && isReachedWhole(database))
+        || rivals.stream()
+            .map(Reached::log)
+            .anyMatch(
+                log ->
+                    log.identity() == database
+                        || (!log.rehearsal() && name.matcher(log.source()).find()));
+  }
+
+  private boolean isReachedWhole(long database) {
+    List<Reply.OwnLog> logs =
+        findings.values().stream()
+            .flatMap(one -> one instanceof Reached node ? Stream.of(node.log()) : Stream.empty())
+            .filter(log -> log.identity() == database)
+            .toList();
+    List<Integer> nodes = logs.stream().map(Reply.OwnLog::node).toList();
+    return !logs.isEmpty()
+        && logs.stream()
+            .flatMap(log -> log.members().stream())
+            .allMatch(member -> nodes.contains(member.node()));
   }
 
   /** The nodes that were not reached, in words. */

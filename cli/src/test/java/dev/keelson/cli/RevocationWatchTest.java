@@ -1,0 +1,137 @@
+package dev.keelson.cli;
+
+import static dev.keelson.cli.Run.keelson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.cli.console.Waiting;
+import dev.keelson.cli.deploy.ClusterFolder;
+import dev.keelson.client.AccessDeniedException;
+import dev.keelson.client.Admin;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.internal.AdminClient;
+import dev.keelson.protocol.FormatVersion;
+import dev.keelson.server.host.HostCounter;
+import dev.keelson.server.host.Tuning;
+import dev.keelson.server.node.Node;
+import dev.keelson.server.wire.Command;
+import dev.keelson.server.wire.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What nodes learn of the revocations in another database, and what their asking costs. */
+@Timeout(180)
+class RevocationWatchTest extends RestoreFixture {
+  @Test
+  void aNodeThatHasHadALeaderSinceForgetsThatItWasCalledRevoked() throws IOException {
+    Cluster old = cluster(3);
+    Path file = backup(old);
+    old.stop();
+    Cluster mistake = successor(old, old.addresses().subList(1, 2));
+    keelson("restore", file, mistake.at()).succeeds();
+    // Unlike the command, this leaves no note that would have the old nodes retired.
+    try (AdminClient admin = AdminClient.connect(mistake.options()).ofEitherKind()) {
+      admin.revoke("node-1");
+      admin.promote(admin.describe().restoredAt(), false, admin.describe().source());
+    }
+    String address = old.addresses().getFirst();
+    old.nodes().add(Node.start(old.folder().config(1), Tuning.forHeap(256 << 20)));
+    ClientOptions options = ClientOptions.of(address).withCredentials(old.folder().admin());
+    try (AdminClient admin = AdminClient.connect(options)) {
+      assertThat(
+              Waiting.until(
+                  Clusters.PATIENCE,
+                  () ->
+                      Objects.requireNonNull(admin.describe(address, () -> {}).details())
+                          .revoked()
+                          .contains("node-1")))
+          .isTrue();
+      mistake.stop();
+      List<Node> peers =
+          Stream.of(2, 3)
+              .map(node -> Node.start(old.folder().config(node), Tuning.forHeap(256 << 20)))
+              .toList();
+      old.nodes().addAll(peers);
+      connect(options).write(tx -> tx.create(VALUE));
+      peers.forEach(Node::close);
+      assertThat(Waiting.until(Clusters.PATIENCE, () -> admin.status(address).leader() == 0))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void aRehearsalUnderAnotherAuthorityLeavesItsOriginalInPeace() throws IOException {
+    Cluster old = cluster(1);
+    keelson("restore", backup(old), cluster(1).at()).succeeds();
+    try (AdminClient admin = AdminClient.connect(old.options())) {
+      assertThat(Waiting.until(Clusters.PATIENCE, () -> faultsAt(old, admin) > 0)).isTrue();
+      Duration twoRounds = Duration.ofSeconds(5);
+      assertThat(
+              Waiting.until(
+                  Duration.ofMinutes(1),
+                  () -> {
+                    long before = faultsAt(old, admin);
+                    return !Waiting.until(twoRounds, () -> faultsAt(old, admin) > before);
+                  }))
+          .isTrue();
+    }
+  }
+
+  /** How many connections its node has closed with a warning. */
+  private static long faultsAt(Cluster cluster, AdminClient admin) {
+    String name = HostCounter.CONNECTIONS_DROPPED.of(0).name();
+    return admin.status(cluster.addresses().getFirst()).counters().stream()
+        .filter(counter -> counter.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .value();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The request is not in the protocol of 0.5.0",
+      withExceptions = AssertionError.class)
+  void aRehearsalHearsFromAnOriginalWhoseUpgradeIsUnfinished() throws IOException {
+    var folder = new ClusterFolder(scratch.resolve("original"));
+    var old = new Cluster(folder, addresses(1), List.of());
+    keelson("init", "--folder", folder.path(), old.addresses()).succeeds();
+    Node.found(
+        folder.config(1),
+        List.of(new Topology.Node(1, old.addresses().getFirst(), "", false)),
+        1,
+        1,
+        new Command.Upgrade(FormatVersion.V0_5.folderFormat()));
+    try (var _ = Node.start(folder.config(1), Tuning.forHeap(256 << 20));
+        Admin admin = Admin.connect(old.options())) {
+      Path ann = issue(old, "ann", "ann");
+      Cluster standby = successor(old, addresses(1));
+      keelson("restore", backup(old), standby.at()).succeeds();
+      admin.revoke("ann");
+      restart(standby);
+      assertDenied(standby.options().withRehearsal(true).withCredentials(ann));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "Nobody tells the original", withExceptions = AssertionError.class)
+  void aNameThatAPromotedRestoreRevokedStaysOutOfTheOriginal() throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster mistake = restored(old, backup(old));
+    keelson("credentials", "revoke", "ann", mistake.at()).succeeds();
+    mistake.stop();
+    restart(old);
+    assertDenied(old.options().withCredentials(ann));
+  }
+
+  private void assertDenied(ClientOptions options) {
+    assertThatThrownBy(() -> connect(options)).isInstanceOf(AccessDeniedException.class);
+  }
+}
