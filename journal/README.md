@@ -846,6 +846,9 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Backup, promotion and security
 
+- [A good node said that it was revoked](a-good-node-said-that-it-was-revoked.md)
+- [A rehearsal filled its original's log](a-rehearsal-filled-its-originals-log.md)
+- [A refused promotion blocked the next](a-refused-promotion-blocked-the-next.md)
 - [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
 - [The successor's call came late](the-successors-call-came-late.md)
 - [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)
