@@ -7,7 +7,7 @@
 **Cause.** A node learnt of revocations only from its log, and nobody sends these two the entry.
 
 **Fix.** They ask (`RevocationWatch`), before they open their port and then every 2 s. A node without a leader asks its peers, and believes only that it is itself revoked. A rehearsal's node asks the addresses in its backup.
-Only the original, or a live database that has replaced it, answers. The gateways shut those names out for as long as the database is a rehearsal. An independent model tester showed that the promotion then let them in again, so `promote` now revokes what its gateway has heard.
+Only the original, or a live database that has replaced it, answers. The gateways shut those names out for as long as the database is a rehearsal. An independent model tester showed that the promotion then let them in again, so `promote` now revokes what [the rehearsal's nodes have heard](a-promotion-asked-only-one-gateway.md).
 
 | option | why not |
 |---|---|

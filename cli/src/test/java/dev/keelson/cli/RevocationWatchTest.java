@@ -24,6 +24,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes learn of the revocations in another database, and what their asking costs. */
@@ -82,6 +84,33 @@ class RevocationWatchTest extends RestoreFixture {
                   }))
           .isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPromotionRevokesWhatOnlyOtherNodesOfTheRehearsalHaveHeard(boolean oneIsDown)
+      throws IOException {
+    Cluster old = cluster(1);
+    Path ann = issue(old, "ann", "ann");
+    Cluster standby = successor(old, addresses(3));
+    keelson("restore", backup(old), standby.at()).succeeds();
+    try (Admin admin = Admin.connect(old.options())) {
+      admin.revoke("ann");
+    }
+    restart(standby); // Each node asks as it starts.
+    old.stop();
+    standby.nodes().getFirst().close();
+    int first = standby.folder().nodes().getFirst();
+    standby.nodes().set(0, Node.start(standby.folder().config(first), Tuning.forHeap(256 << 20)));
+    keelson("status", "--wait", standby.at()).succeeds();
+    if (oneIsDown) {
+      standby.nodes().get(1).close();
+    }
+
+    var forgetful = new Cluster(standby.folder(), standby.addresses().subList(0, 1), List.of());
+    keelson("promote", Clusters.GONE, forgetful.at()).succeeds();
+
+    assertDenied(forgetful.options().withCredentials(ann));
   }
 
   /** How many connections its node has closed with a warning. */

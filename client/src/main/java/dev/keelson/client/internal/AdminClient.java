@@ -393,6 +393,12 @@ public final class AdminClient implements Admin {
         .names();
   }
 
+  /** As {@link #refusedNames(long)}, from the node at this address. It needs no quorum. */
+  public List<String> refusedNames(String address, long database) {
+    Reply reply = ask(address, new Request.Admin.RevokedNames(List.of(database)));
+    return Caller.expect(reply, Reply.RevokedNames.class).names();
+  }
+
   /** Whether the cluster's version has {@link #amendSource}. */
   public boolean canAmendSource() {
     NodeStatus gateway = call(new Request.Admin.Status(), Reply.Status.class).status();

@@ -99,7 +99,7 @@ final class Retirement {
           check(rivals, siblings);
           checkWord(rivals);
         } while (suspendAny(rivals, patient));
-        shutOut(rivals, folder);
+        shutOut(rivals, folder, brief);
         siblings.followWith(rehearsal);
         Stream<Long> running = rivals.reached().stream().map(node -> node.log().identity());
         mark.noteReplaced(
@@ -257,7 +257,7 @@ final class Retirement {
   }
 
   /** Revokes what the rivals have revoked, as they or the rehearsal say, and their nodes. */
-  private void shutOut(Rivals rivals, ClusterFolder folder) throws IOException {
+  private void shutOut(Rivals rivals, ClusterFolder folder, AdminClient admin) throws IOException {
     Path own = cluster.credentials();
     if (own == null) {
       return;
@@ -265,6 +265,8 @@ final class Retirement {
     Set<String> names = new LinkedHashSet<>(rivals.revoked());
     if (rehearsal.canAmendSource()) {
       names.addAll(rehearsal.refusedNames(successor.identity()));
+      // Each node hears from the original by itself, and forgets when it restarts.
+      successor.gateways().forEach(address -> names.addAll(refusedAt(address, admin)));
     }
     NameClashes.toRevokeAmong(List.copyOf(names), successor, own).forEach(rehearsal::revoke);
     List<Integer> inFolder =
@@ -273,6 +275,18 @@ final class Retirement {
         .distinct()
         .filter(node -> !successor.nodes().contains(node))
         .forEach(node -> rehearsal.revoke(Credentials.Subject.ofNode(node).name()));
+  }
+
+  /** A promotion must not wait for a node that is down, which has forgotten these anyway. */
+  private List<String> refusedAt(String address, AdminClient admin) {
+    try {
+      return admin.refusedNames(address, successor.identity());
+    } catch (KeelsonException e) {
+      out.printf(
+          "The rehearsal's node at %s did not say which names it refuses. If only it had heard that one was revoked, revoke that again.%n",
+          Printable.printable(address));
+      return List.of();
+    }
   }
 
   private void retireAll(Rivals rivals, AdminClient admin) {
