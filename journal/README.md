@@ -648,6 +648,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [`close` and `connect` outlasted their timeout on a slow disk](close-outlasted-its-timeout.md)
 - [An offline view hid a commit that had been in doubt](a-resolved-commit-was-missing-from-the-note.md)
 - [A long transfer on a clogged link ended a live client's locks](a-clogged-link-ended-locks.md)
+- [A jump in the round trip ends a live client's lock](a-jump-in-the-round-trip-ends-a-lock.md)
 - [A cut-off client committed the rerun of a `read`](a-cut-off-rerun-committed.md)
 - [A crash left a large cache file unreadable offline](a-crash-spoilt-a-large-cache-file.md)
 - [A hot object's change waited for two long readers in turn](a-change-waited-for-two-long-readers.md)
@@ -849,6 +850,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 - [A good node said that it was revoked](a-good-node-said-that-it-was-revoked.md)
 - [A rehearsal filled its original's log](a-rehearsal-filled-its-originals-log.md)
 - [A refused promotion blocked the next](a-refused-promotion-blocked-the-next.md)
+- [A promotion asked only one gateway for revoked names](a-promotion-asked-only-one-gateway.md)
 - [Two promoted restores refused each other's calls](two-restores-refused-each-others-calls.md)
 - [The successor's call came late](the-successors-call-came-late.md)
 - [A second restore stopped the calls](a-second-restore-stopped-the-calls.md)

@@ -17,7 +17,7 @@ Safety is as before: a commit's locks are checked in the ledger.
 
 **Costs.**
 
-- A holder sends two heartbeats a second, and not one. A stamp is up to 1.75 s old, plus its way from the leader and back, before the next replaces it. So that way may take about 5 s, where a steady delay used not to count at all.
+- A holder sends two heartbeats a second, and not one. A stamp is up to 1.75 s old, plus its way from the leader and back, before the next replaces it. So that way may take about 5 s, where a steady delay used not to count at all. That holds only for a steady delay: [a sudden one counts twice](a-jump-in-the-round-trip-ends-a-lock.md).
 - A client that has had no heartbeat answered for 2.5 s asks its gateway for a stamp before it asks for a lock.
 - The second connection had to open within 4 s, which [cost live clients their locks](a-clogged-link-ended-locks.md). The bounds in round trips are computed.
 

@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client in contact keeps its locks, and they cause no error but a true one. */
 class LocksTest {
@@ -302,6 +303,34 @@ class LocksTest {
     scene.world.run(5 * SECONDS);
     scene.cluster.connections(ann.workstation.site()).getFirst().uploadSlowly(12 * SECONDS);
     assertKept(ann, checkout);
+  }
+
+  @Test
+  void aLockOutlastsARoundTripThatJumpsToTwoSeconds() {
+    checkThatALockOutlastsAnUplinkQueue(2 * SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lease must cover the new round trip twice",
+      withExceptions = AssertionError.class)
+  void aLockOutlastsARoundTripThatJumpsToUnderFiveSeconds() {
+    checkThatALockOutlastsAnUplinkQueue(3500 * MILLIS);
+  }
+
+  private void checkThatALockOutlastsAnUplinkQueue(long micros) {
+    Checkout checkout = ann.call(db -> db.lock(x));
+    scene.world.run(2 * SECONDS);
+    delayUplink(ann, micros);
+    scene.world.run(10 * SECONDS);
+    delayUplink(ann, 0);
+    assertKept(ann, checkout);
+  }
+
+  private void delayUplink(User user, long micros) {
+    for (Machine machine : scene.cluster.machines()) {
+      scene.cluster.network().delay(user.workstation.site(), machine.id(), micros);
+    }
   }
 
   @Test
