@@ -677,6 +677,7 @@ The journal has [decisions](#decisions), [bugs](#bugs), and [checks and measurem
 
 ### Typed objects
 
+- [A merge hid a lost field behind a shared one](a-merge-hid-a-lost-field-behind-a-shared-one.md)
 - [A copy in a list hid that a record had lost its unknown fields](a-copy-in-a-list-hid-a-lost-field.md)
 - [A deeper record lost its unknown fields](a-deeper-record-lost-its-unknown-fields.md)
 - [A default was stored though nobody set it](a-default-was-stored-though-nobody-set-it.md)

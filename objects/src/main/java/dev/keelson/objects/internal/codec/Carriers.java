@@ -105,7 +105,12 @@ final class Carriers {
     if (after.stream().allMatch(each -> each.unknown.names().containsAll(names))) {
       return;
     }
-    List<Carrier> appeared = appeared(before, after);
+    // In a merge, a changed record's unknown fields may be older than those of the stored one.
+    List<Carrier> appeared =
+        appeared(
+            before,
+            after,
+            edited.isEmpty() ? Carrier::identity : each -> List.of(each.unknown, ownContent(each)));
     // The session's writes have been checked against these very records, and a merge keeps the
     // result.
     boolean isChecked =
@@ -163,10 +168,11 @@ final class Carriers {
   }
 
   /** The new records that stand for no old one. An ancestor stays itself when it loses a child. */
-  private List<Carrier> appeared(List<Carrier> before, List<Carrier> after) {
-    List<Carrier> ancestors = unmatched(before, after, Carrier::identity);
+  private List<Carrier> appeared(
+      List<Carrier> before, List<Carrier> after, Function<Carrier, Object> identity) {
+    List<Carrier> ancestors = unmatched(before, after, identity);
     ancestors.removeIf(each -> !each.isAncestor);
-    return unmatched(unmatched(after, before, Carrier::identity), ancestors, this::ownContent);
+    return unmatched(unmatched(after, before, identity), ancestors, this::ownContent);
   }
 
   /**
