@@ -9,9 +9,11 @@ That holds for a `put`, whose records were read from the stored value. A merge's
 
 **Fix.** In a merge, a record is known by its unknown fields and its content together. Python has no merges.
 
-**Cost.** A merge is refused in more cases once the colleague has changed a record with unknown fields.
+**A new tester broke it** within minutes. My first version left out a record's children, so two nodes of a tree passed for each other. The tester's remedy keeps the earlier identity and only adds to it.
 
-**Test.** `UnknownFieldsTest.aMergeDropsNoFieldThatAColleagueAddedThoughAllRecordsShareAnother` fails without the fix.
+**Cost.** A merge is refused in more cases once the colleague has changed a record with unknown fields. In that tester's random merges, refusals rose from 1,121 to 1,163, and lost fields fell from 5 to 0.
+
+**Test.** `UnknownFieldsTest.aMergeDropsNoFieldThatAColleagueAddedThoughAllRecordsShareAnother` fails without the fix, and `aMergeDropsNoFieldOfATreesNode...` with its first version.
 
 ## Still open
 

@@ -16,21 +16,20 @@ What Keelson still lacks, and what the next change should know. Each entry in [t
 
 Correctness comes first:
 
-- Work through the known issues in their order, and give each row a test.
-- **A redo keeps ids in fewer cases than 0.5.0 promised,** and can still mislead a later edit. [Keeping them and guarding their use](a-later-edit-held-a-redone-id.md) saved wrong objects silently.
-- **Also narrower than 0.5.0:** [a default may be stored](a-default-was-stored-though-nobody-set-it.md) where the library cannot tell who set it, a merge has no base in more cases, and `addIndex` refuses a key that a constructor supplies.
-- Not yet attempted: the last three rows on security, an offline view beside a disk that takes no write, and Python's constructors that change keys.
-- [Starved nodes](starved-nodes-collapsed.md) still fail some calls, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. A client still loses its locks in a long upload, and large undos and imports are still refused.
+- Work through the known issues in their order.
+- **A redo keeps ids in fewer cases than 0.5.0 promised,** and can still mislead a later edit. [No rule ends both](no-rule-for-ids-suits-every-body.md), short of a key that the program gives each creation.
+- **Also narrower than 0.5.0:** [a default may be stored](a-default-was-stored-though-nobody-set-it.md) where the library cannot tell who set it, some nested records need two `put`s, a merge has no base in more cases, and `addIndex` refuses a key that a constructor supplies.
+- **Fixes that are left to try:** [two drops in a merge](a-merge-hid-a-lost-field-behind-a-shared-one.md#still-open), [a jump in the round trip](a-jump-in-the-round-trip-ends-a-lock.md), revocations that the authority signs, a rehearsal that asks 0.5.0 for revoked names, and a note of the last commit away from the cache's disk.
+- [Starved nodes](starved-nodes-collapsed.md) still fail some calls, and [a restarted node](a-restarted-node-never-caught-up.md) does not catch up under load. Large undos and imports are still refused.
 - [The testers' page](testers-of-0.6.0.md) lists the changes that nobody has tried to break, the programs that lack three passes, and the leads.
-- The checkers: [the remaining excuses](seventeen-excuses.md), and [scripts on other seeds](scripts-on-other-seeds.md). Ten new torture seeds, and every script on 50 seeds, are still to be run.
-- The fixes added far more code than they removed. Session files across copies and restores, `Bookkeeping`, `Counterparts`, `Carriers` and `Backfill` are where a simpler rule would gain most.
+- The checkers: [the remaining excuses](seventeen-excuses.md), and [the scripts and the torture seed that fail](scripts-on-other-seeds.md).
+- The fixes added far more code than they removed. Session files across copies and restores, `Bookkeeping`, `Counterparts`, `Carriers`, `NestedAbsences` and `Backfill` are where a simpler rule would gain most.
 
 Then speed:
 
-1. Measure [what the fixes cost](cost-of-the-fixes.md) again after the last one.
-2. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
-3. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
-4. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
+1. Spread workstations by their gateway's lag, and not only by their writes. One slow server sets the p99 of every run on virtual machines.
+2. Reserve later in `swarm`, and [cap a slow round](capped-site-holds.diff). Both tails are waits for reservations.
+3. Let a restarted node catch up ahead of new commits, and give the sequencer packed batches.
 
 ## Leads
 
@@ -38,7 +37,6 @@ Then speed:
 - **The simulation's seeds shift with every change to a client or node,** and about every other set of 4,000 has one that fails. Run all 4,000 well before a commit has to pass, and diagnose a seed at the commit where it failed.
 - **A scripted test has one seed.** `DeferredValuesTest` passed for an hour beside a fault that three seeds of twelve showed: a commit waited before staging for a deferred one.
   `SixServersTest` passes with some settings of the window and not with others, and `FullLinksAndDisksTest.theLinksBetweenNodesAreFull` has failed on some commits.
-  `DeckPlanTest.distantReadersGoInRounds` fails on three to five other seeds of ten, and `PeakUnderFaultsTest.aFrozenLeaderIsGotOverInTwoSeconds` on one of 17.
 - Three torture runs lost history after `small-disks`, before one node could no longer raise the horizon alone. Only one of their seeds was run again after that (959749; not 811).
   Several runs on overloaded cores had calls time out after 4 s. [Lack of CPU alone does that](calls-that-timed-out-in-torture.md), but not every case is traced.
 - Seed 83715 lost history to three faults at once, which is a known issue.

@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 Every commit shifts the simulation's schedules, so a script that fails on some seeds can fail on any commit. `-Dkeelson.seed` gives `Scene` another seed.
-Most scripts were run on about ten others, and those below on as many as it says. The rest have not been run on 50, nor the whole suite three times beside a load.
+All scripts were run on 50 others, and those below on as many as it says. The whole suite passed twice beside testers' loads, at `cdc14dac` and `cc1c8f8f`.
 
 ## Scripts
 
@@ -45,9 +45,9 @@ All scripts ran on these at `0f8fce2a`. None of the failures that were traced is
 
 | test | state |
 |---|---|
-| `SimulationTest` | Of 1,200 new seeds one failed, by [a mistake of the checker](the-clock-check-counted-a-node-that-had-left.md). Another 700 then passed. One cause is known to be open: [a batch on a tiny cache](a-bulk-load-behind-a-site-node-seemed-stuck.md). 10,000 new seeds have not been run |
+| `SimulationTest` | Of 1,200 new seeds one failed, by [a mistake of the checker](the-clock-check-counted-a-node-that-had-left.md). Later runs are [below](#ten-thousand-new-seeds) |
 | Torture runs whose calls time out on overloaded cores | **Open,** and [traced no further](calls-that-timed-out-in-torture.md). Those that queue for a hot object now [say so](queued-updates-timed-out-as-unavailable.md), and still count as errors |
-| Torture runs that lost history after `small-disks` | Not reproduced. Seed 811 with that fault passes on three nodes, and on four, where no disk became full. The options of the run that failed were not recorded |
+| Torture runs that lost history after `small-disks` | Seed 811 with that fault passes on three nodes, and on four, where no disk became full. The options of the run that failed were not recorded. [Seed 61002](#twelve-torture-seeds) failed in that way |
 | `ScrubTest` | Failed once on busy cores: it demanded a node that waits for nothing, while that was still mending its history. It now waits for that one state to end |
 | The audit on overloaded cores | Not looked at here |
 | `MovingGatewaysTest`, `FlowControlTest`, `ContainmentTest`, `CertificatesTest` | All but `ContainmentTest` were run once on four cores beside simulations, and passed. They are unchanged, and still assume that nothing stalls for seconds |
@@ -60,3 +60,14 @@ Seeds 700,001 to 710,000 ran at `2acd9ce1`. None gave a wrong answer or lost dat
 |---|---|
 | 701915 | Commit 70 is undated, though most clocks were heard to agree: [a brief agreement ended the wait](a-brief-agreement-ended-the-wait-for-clocks.md) |
 | 708435 | The recovery took over a minute. The last fault was a drain, and one client had a round trip of about 160 ms: [a view fetched for each read](a-view-fetched-for-each-read.md) |
+
+Of seeds 800,001 to 810,000 at `0f8fce2a`, one failed, by [a mistake of the checker](a-checker-forgot-an-edit-in-doubt.md). Seeds 900,001 to 910,000 all passed at `f276d737`, in one run.
+
+## Twelve torture seeds
+
+Seeds 61001 to 61007 and 61011 to 61015 ran once each, with all faults, on three to five nodes and 8 or 12 busy cores. The code was `73302873`. A thirteenth was stopped early to free its cores.
+They acknowledged 1.3 million transactions, lost no commit and gave no wrong answer. Eleven passed.
+
+**Seed 61002 failed with `HISTORY_LOST`.** After `small-disks`, the history began after commit 63,782, where the checker allows 63,466, by which the cargo had been deleted. That is about half a second of commits.
+The cargo had filled the history's share, so dropping was due. `Retention` drops whole spans, and the one with the last deletions most likely held those 316 commits too. That is by reading: the span was gone.
+The promise says when history may go, and not how much. But the checker cannot see where a span ends, and any margin would be a new excuse. So it is unchanged, the seed was not run again, and this is **open**.

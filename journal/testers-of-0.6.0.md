@@ -34,33 +34,54 @@ All worked on real processes. Each bug that was fixed has its own entry, and the
 | The fixes to typed objects, tables and Python | `cdc14dac` | 5, all regressions | 11,657 saves with 20,161 queries |
 | The fixes to locks, cache files and elections | `cdc14dac` | 3, two of them regressions | 15 holders that were cut off in a transfer, 54 crashes beside disk faults, and 15,425 recorded commits |
 | The fixes to promotion, revocation and export | `e1e36144` | 7, two of them regressions | 7,550 commits through faults and a promotion, and 370 exported alternatives |
+| The mends of typed objects and sessions | `ec330c5b` | 4, one a new loss | 4,000 redone bodies against 0.5.0, and 886 merges beside changed or deleted sides |
+| The mends of locks, cache files and promotion | `7909b285` | 3, none a regression | 143 offline views beside slow disks and kills |
+| The mends of merges and promotion | `cc1c8f8f` | 3, none a regression of those mends | 19,904 random puts, and all but 19 of 8,286 merges |
+| The last two fixes, for ten minutes | `f276d737` | 1, a regression | About 5,500 random merges, and two promotions |
 
 Every tester of the fixes found a new bug in them. The worst came from fixes that guess which old object or element a new one stands for.
 These fixes did more harm than their bugs, and were undone: slowing writers for a restarted node (twice), leaving a slow site node, guarding the ids that a redo keeps, and a table's list of records.
 
+## The last checks
+
+These ran at `9168d5fa`. The one fix after it, with its mend, changes only the check of a merge's unknown fields.
+
+| check | result |
+|---|---|
+| The record of clients' requests under 17 faults | Passed, with 11,841 commits. Its checker caught 22 planted faults |
+| Power cuts | Passed, with 19 cuts and 9,728 commits |
+| The rolling upgrade from the real 0.5.0 | Passed, with 10,416 commits, leaders of both releases, going back, and a kill during `upgrade finish` |
+| The programs for 0.5.0's known bugs | 86 of 88 passed, once each, and none failed. The other two, which wait out long absences, were still running when this was written |
+| `peak-a` on five nodes, with the leader killed | Every check passed at `f276d737`, at 2,600 a second. The worst wait was 194 ms, and the read p99 missed its limit on the shared cores |
+
+The [simulation's seeds and the torture runs](scripts-on-other-seeds.md) have their own page. `MergesUnderFaults` was changed: it now expects the `InDoubtException` that an alternative's unconfirmed edit throws since 0.6.0.
+
 ## Changes that nobody has tried to break
 
-- The fixes for the finds at `68cb9ab1`, `d33b3b64`, `18184dd3` and `57816494`, the guard of an alternative's large pieces, moving a taken id beside plain bytes, a bulk commit on a full node, the bound on a hung cache disk, and index nodes beyond their share.
-- The replay window (`KeepDecisions`), which no run on real processes is known to have opened, and a full leaver's baselines. Both were shown only in the simulation.
-- `getMany` on a tiny cache, the bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
-- `RedoIdsTest`, which asks less of a redo's ids. The other changed tests have had [a second reading](changed-tests-read-again.md).
+- Leaving a frozen gateway after slow answers, a voter's longer wait, the backoff of the watch for revocations, and a promotion after a refused one.
+- Exports of foreign CBOR, the note of the last commit across two crashes, and a large alternative on several nodes.
+- The bound on a hung cache disk with a file of gigabytes, index nodes beyond their share, and a full leaver's baselines.
+- The bridge's held lanes, dialling all addresses, the reservations for long readers, `SlowRounds`, `EditReserver` and `PeerLane`.
 
-Most programs for promotion passed only once or twice, as did those for two outages, for dropping a baseline, and four for tables.
+Most programs for promotion passed only once or twice on any one commit, as did those for two outages, for dropping a baseline, and four for tables.
 
 ## Leads
 
 - A restarted node that only interpreted refused connections after 66 s under load. Its log is gone.
-- A killed import by 0.5.0 with `@table` started afresh under 0.6.0, instead of resuming.
+- A bulk commit that a full cluster refuses often ends as `InDoubtException` instead of `OverloadedException`, on saturated cores.
+- `drain-node` once said "The cluster has no node 1" just as the drain ended. `finishLeaving` and `member` look at the cluster separately.
+- A few seconds of read errors end a node. A damaged index did not stop a running one, although the manual says so.
+- A rewrite of an alternative after a doubt must send all its edits within one timeout, which a slow link may never manage.
+- An inherited "gone" may retire a later promotion if the folders are separate copies. A `promote` that is killed just before its last note may let both sides retire.
+- A promotion skips a rehearsal's node that does not answer, and with it the revoked names that only that node has heard. It names the node, but by the code not one that is draining.
+- The calls to a successor's own addresses add about eight connections a second to a paused node's backlog.
+- A `put` of a tree 100 deep, with 10,000 records that lack a field, takes 2 s. 0.5.0 took 0.1 s.
+- Python's check of keys skips one that `__post_init__` supplies over a `default_factory`.
 - At 14 to 15 ms an event, a contended `write` sometimes throws `ConflictException` in the simulation.
-- A second restore may not ask again about plain bytes that were accepted after the first.
-- `MergesUnderFaults` failed once on overloaded cores, with an `InDoubtException` that it does not catch. It was not traced.
-- A reader can write a part of a backup, as it can a whole one.
 - Alternatives from 0.5.0 clash on buckets of roots after an undone merge. A 0.5.0 client that saves an alternative skips the check of a query's accepted members.
-- `backup begin`'s pin outlives its backup by up to 90 days.
 - A `keep` that has not returned can take effect twice around a colleague's drop.
-- `connect`, `close` and reads of a large cache file's unloaded pages wait for a hung disk without a bound.
 - A shard has one replay window at a time. A drain that only lowers the number of replicas trusts those that stay.
 - Small answers and pushes for paused workstations are bounded only per workstation on a site node.
 - A long burst of changes on a full link may send a whole office away from its site node, since a sync waits only 4 s.
 - Four conflicts of `begin` in the record were not traced.
-- Not run: power cuts of a laptop or during moves, floods, cuts between a relay and its group, and the new `promote` against live 0.5.0 nodes.
+- Not run: power cuts of a laptop, and cuts between a relay and its group.

@@ -110,7 +110,9 @@ final class Carriers {
         appeared(
             before,
             after,
-            edited.isEmpty() ? Carrier::identity : each -> List.of(each.unknown, ownContent(each)));
+            edited.isEmpty()
+                ? Carrier::identity
+                : each -> List.of(each.identity(), ownContent(each)));
     // The session's writes have been checked against these very records, and a merge keeps the
     // result.
     boolean isChecked =
