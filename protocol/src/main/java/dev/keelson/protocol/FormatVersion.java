@@ -13,7 +13,8 @@ public enum FormatVersion {
   V0_2("0.2.0", 4, 0, 0),
   V0_4("0.4.0", 5, 0, 0),
   V0_5("0.5.0", 6, 7, 7),
-  V0_6("0.6.0", 7, 8, 8);
+  V0_6("0.6.0", 7, 8, 8),
+  V0_7("0.7.0", 8, 9, 9);
 
   private static final FormatVersion[] ALL = values();
   public static final FormatVersion NEWEST = ALL[ALL.length - 1];
