@@ -117,7 +117,8 @@ final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     return cluster.isGiven()
         ? Site.given(cluster, serverOptions, workers.prefetch, cleanup)
-        : Site.start(store, serverOptions, serverCores, workers.prefetch, console, cleanup);
+        : Site.start(
+            store, serverOptions, serverCores, size.seed, workers.prefetch, console, cleanup);
   }
 
   private Report run(Cleanup cleanup) throws IOException, InterruptedException {
@@ -180,14 +181,18 @@ final class BenchCommand implements Callable<Integer> {
     Evidence evidence = Audit.check(driver, ship, traffic, roster.run(), conductor.evidence());
     var report = new Report(store.name(), roster, caches, fleet.size(), measurement, evidence);
     if (report.isCorrect()) {
+      report.add("round_trip_ms", serverOptions.roundTripMillis);
       report.add("server_cores", site.serverCores());
       report.add("load_objects_per_s", loadRate);
       report.add("cold_fill_mb_per_s", fillRate);
+      if (serverOptions.jitter) {
+        report.addJitter();
+      }
       if (floor != null) {
         report.addFloor(floor);
       }
       if (fault != null) {
-        report.addRecovery();
+        report.addRecovery(fault.slowdown() == null ? 0 : fault.length().toSeconds());
         conductor
             .secondsToRejoin()
             .ifPresent(seconds -> report.add("node_counts_again_s", seconds));

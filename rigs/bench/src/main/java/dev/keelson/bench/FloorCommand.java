@@ -66,7 +66,8 @@ final class FloorCommand implements Callable<Integer> {
     console.progress("Running the floor");
     try (var cleanup = new Cleanup(console::progress)) {
       List<String> listen = Stream.generate(LoopbackPorts::reserve).limit(options.nodes).toList();
-      List<String> nodes = listen.stream().map(options.wiring(cleanup)).toList();
+      List<String> nodes =
+          listen.stream().map(ServerOptions.wiring(options.wires(size.seed, cleanup))).toList();
       int processes = Math.min(LOCAL_PROCESSES, Runtime.getRuntime().availableProcessors());
       Plan plan = plan(nodes, size, traffic, processes, options.tls);
       Path folder = Files.createTempDirectory(options.folder, "keelson-floor");
@@ -119,6 +120,7 @@ final class FloorCommand implements Callable<Integer> {
             && !traffic.searches()
             && nodes.size() >= 3,
         "The floor runs peak-a and peak-b, at a given rate, on three nodes or more");
+    Require.that(!traffic.serial, "The floor does not go with --serial");
     return new Plan(
         nodes,
         size.workload == Workload.PEAK_B,

@@ -1,6 +1,9 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.link.EchoProbe;
+import dev.keelson.bench.link.Pinger;
+import dev.keelson.bench.link.Wires;
 import dev.keelson.bench.run.Machine;
 import dev.keelson.bench.run.ServerMeter;
 import dev.keelson.bench.store.Endpoint;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The servers of a run on this machine, and how the machine's cores are divided.
@@ -31,12 +35,15 @@ record Site(
     Require.that(
         options.store.equals(KeelsonStore.NAME) && options.fault() == null,
         "--cluster goes with neither a node's fault nor another --store");
+    Require.that(
+        options.roundTripMillis == 0 && options.nodeMbit == 0 && !options.jitter,
+        "--round-trip-ms, --jitter and --node-mbit need a cluster that bench starts");
     Endpoint endpoint = cluster.endpoint(prefetch);
     Servers servers = cleanup.add(KeelsonStore.given(endpoint));
     return new Site(
         servers,
         endpoint,
-        new ServerMeter(servers, null),
+        new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))),
         0,
         0,
         Runtime.getRuntime().availableProcessors());
@@ -59,11 +66,13 @@ record Site(
       Store store,
       ServerOptions options,
       List<Integer> serverCores,
+      long seed,
       boolean prefetch,
       Console console,
       Cleanup cleanup)
       throws IOException, InterruptedException {
-    ServerSpec spec = options.spec(serverCores, cleanup);
+    Optional<Wires> wires = options.wires(seed, cleanup);
+    ServerSpec spec = options.spec(serverCores, wires);
 
     Path folder = Files.createTempDirectory(options.folder, "keelson-bench");
     if (options.keep) {
@@ -79,7 +88,8 @@ record Site(
     return new Site(
         servers,
         new Endpoint(store.name(), servers.addresses(), credentials, spec.connections(), prefetch),
-        new ServerMeter(servers, folder),
+        new ServerMeter(
+            servers, folder, cleanup.add(wires.map(Wires::meter).orElseGet(EchoProbe::new))),
         spec.nodes(),
         serverCores.size(),
         Runtime.getRuntime().availableProcessors());

@@ -1,6 +1,7 @@
 package dev.keelson.bench;
 
 import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.link.Pinger;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Overload;
 import dev.keelson.bench.load.Step;
@@ -81,7 +82,7 @@ final class SliceRun {
             endpoint.isDistant(),
             fleet,
             servers,
-            new ServerMeter(servers, null),
+            new ServerMeter(servers, null, cleanup.add(new Pinger(endpoint.addresses()))),
             null,
             console::progress);
     return new Ready(conductor, roster, caches, fillRate);

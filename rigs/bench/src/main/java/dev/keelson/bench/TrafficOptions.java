@@ -198,7 +198,13 @@ final class TrafficOptions {
       names = "--lanes",
       paramLabel = "N",
       description = "Transactions that one workstation runs at once. Default: 4.")
-  int lanes = 4;
+  @Nullable Integer lanes;
+
+  @Option(
+      names = "--serial",
+      description =
+          "Everybody waits for one transaction before the next: one lane, the busiest tenth at 30 a second, and two writers of the deck plan.")
+  boolean serial;
 
   @Option(
       names = "--freeze-seconds",
@@ -263,6 +269,9 @@ final class TrafficOptions {
             + FarSite.LEAST_ROUND_TRIP_MILLIS
             + " or more");
     Require.that(!restart || watchers == 0, "--restart-workstations does not go with --watchers");
+    Require.that(
+        !serial || (lanes == null && !"saturate".equals(rate)),
+        "--serial goes with neither --lanes nor --rate saturate");
     Workload workload = size.workload;
     Require.that(
         !workload.isLinked() || reports == 0,
@@ -275,7 +284,8 @@ final class TrafficOptions {
     return new Traffic(
         workload,
         size.workstations(),
-        Require.within("--lanes", lanes, 1, 1000),
+        serial ? 1 : Require.within("--lanes", Objects.requireNonNullElse(lanes, 4), 1, 1000),
+        serial,
         Require.within("--burst", Objects.requireNonNullElse(burst, workload.burst()), 1, 1000),
         Require.within("--min-reads", least, 1, most),
         most,

@@ -150,6 +150,24 @@ class BenchTest {
   }
 
   @Test
+  void aSerialRunOnAnUnevenNetworkWithAStarvedLeaderGetsItsVerdicts() throws IOException {
+    JsonNode result =
+        keelson(
+                "bench --workload drift --seconds 3 --objects 8000 --load-small --server-cores 0 --server-heap-mb 256 --serial --round-trip-ms 2 --jitter --slow-node leader --slowdown steal --down-seconds 1 --json"
+                    + SMALL
+                    + " --folder",
+                folder.toString())
+            .json();
+
+    assertThat(result.get("correct").asBoolean()).isTrue();
+    assertThat(result.get("held_to").asText()).isEqualTo("keeps_up");
+    assertThat(result.get("bare_round_trip_p99_ms").asDouble()).isGreaterThan(4);
+    assertThat(result.fieldNames())
+        .toIterable()
+        .contains("keeps_up", "no_backlog", "read_p50_round_trips", "abnormal_seconds");
+  }
+
+  @Test
   void farEngineersStayBehindTheirLinkWhenTheyMoveToAnotherNode() throws IOException {
     JsonNode result =
         keelson(

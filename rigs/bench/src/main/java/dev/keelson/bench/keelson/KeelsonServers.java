@@ -30,9 +30,6 @@ final class KeelsonServers implements Servers {
   private final Network network;
   private final Admin admin;
 
-  /** Started by the first request for counters, if the servers are somebody else's. */
-  private @Nullable Pinger pinger;
-
   /** Those given, until a node has named all members. */
   private volatile List<String> members;
 
@@ -81,10 +78,7 @@ final class KeelsonServers implements Servers {
           counters.getOrDefault("core_thread_cpu_micros", 0L));
       nodes.put("node " + status.node(), counters);
     }
-    if (local == null) {
-      pinger = pinger == null ? new Pinger(members) : pinger;
-      nodes.put("this machine", pinger.counters());
-    }
+
     return nodes;
   }
 
@@ -124,9 +118,7 @@ final class KeelsonServers implements Servers {
   @Override
   public void close() {
     admin.close();
-    if (pinger != null) {
-      pinger.close();
-    }
+
     if (local != null) {
       local.stop();
     }

@@ -52,8 +52,8 @@ public final class LongLink implements AutoCloseable {
         }
 
         @Override
-        public long delayNanos() {
-          return oneWayNanos;
+        public long arrival(long departure) {
+          return departure + oneWayNanos;
         }
       };
 
@@ -71,8 +71,8 @@ public final class LongLink implements AutoCloseable {
     }
 
     @Override
-    public long delayNanos() {
-      return 0;
+    public long arrival(long departure) {
+      return departure;
     }
   }
 

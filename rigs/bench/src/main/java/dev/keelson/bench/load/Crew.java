@@ -92,7 +92,8 @@ public final class Crew implements AutoCloseable {
     engineers.addAll(List.of(connected));
     for (int i = 0; i < assignment.hotWriters(); i++) {
       Client client = driver.connect("planner-" + i, (1 << 20) + Caches.planBytes(ship));
-      hotWriters.add(new Workstation(i, client, 4, Role.scripted(scripts::hotWrite)));
+      hotWriters.add(
+          new Workstation(i, client, traffic.writerLanes(), Role.scripted(scripts::hotWrite)));
     }
     for (int i = 0; i < assignment.reports(); i++) {
       Client client = driver.connect("reporter-" + i, caches.bytes());
@@ -107,7 +108,7 @@ public final class Crew implements AutoCloseable {
           new Workstation(
               i,
               client,
-              4,
+              traffic.writerLanes(),
               Role.walking((walk, random) -> walks.reviewer(walk, seconds(), random))));
     }
     rehearseRecording();
@@ -127,10 +128,10 @@ public final class Crew implements AutoCloseable {
     var runner = new StepRunner(step, office.leastMillis(), this::newBlank, findings);
     origin = runner.start - step.leadInMillis() * 1_000_000 - loadNanos;
     loadNanos = runner.end - origin;
-    List<Workstation> working = weighted(step.working());
+    List<Workstation> working = weighted(step);
     double share =
         (double) working.size()
-            / IntStream.range(0, step.working()).map(traffic.workload()::weight).sum();
+            / IntStream.range(0, step.working()).map(number -> traffic.weight(number, step)).sum();
     boolean freezes = assignment.freezeMillis() > 0 && !step.trial();
     if (step.saturates()) {
       runner.closedLoop(working, (int) Math.ceil(share * step.concurrency()));
@@ -162,12 +163,24 @@ public final class Crew implements AutoCloseable {
     upheaval.join();
     findings.lasted(seconds());
     countFullCaches(runner.tally);
+    runner.countBehind(Count.WORKSTATIONS_BEHIND, engineers);
+    runner.countBehind(Count.WORKSTATIONS_BEHIND, reviewers);
+    runner.countBehind(Count.HOT_WRITERS_BEHIND, hotWriters);
     Result result = runner.tally.result(findings.evidence());
     if (!freezes) {
       return result;
     }
     Map<Count, Long> counts = new TreeMap<>(result.counts());
-    counts.keySet().removeAll(Set.of(Count.STARVED, Count.REFUSED, Count.UNSERVED));
+    counts
+        .keySet()
+        .removeAll(
+            Set.of(
+                Count.STARVED,
+                Count.REFUSED,
+                Count.UNSERVED,
+                Count.WORKSTATIONS_BEHIND,
+                Count.LANE_MICROS,
+                Count.LANE_TURNS));
     counts.put(Count.FROZEN_WORKSTATIONS, (long) engineers.size());
     counts.put(Count.FROZEN_HOLDERS, (long) frozenHolders);
     return new Result(counts, Map.of(), Map.of(), List.of(), result.failures(), result.evidence());
@@ -198,11 +211,11 @@ public final class Crew implements AutoCloseable {
   }
 
   /** The engineers that work, each as many times as its weight. */
-  private List<Workstation> weighted(int working) {
+  private List<Workstation> weighted(Step step) {
     List<Workstation> entries = new ArrayList<>();
     for (Workstation engineer : engineers) {
-      if (engineer.number < working) {
-        entries.addAll(Collections.nCopies(traffic.workload().weight(engineer.number), engineer));
+      if (engineer.number < step.working()) {
+        entries.addAll(Collections.nCopies(traffic.weight(engineer.number, step), engineer));
       }
     }
     if (traffic.workload().isLinked()) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -63,12 +64,25 @@ public record Result(
   /** The limits that were missed, in words; empty if they all held. */
   public List<String> missedLimits(boolean farReads) {
     List<String> missed = new ArrayList<>(slowKinds(latencies, farReads));
-    for (Count count : List.of(Count.STARVED, Count.REFUSED, Count.IN_DOUBT, Count.UNSERVED)) {
-      if (count(count) > 0) {
-        missed.add(count(count) + " " + words(count));
-      }
-    }
+    missed.addAll(uncarried());
     return missed;
+  }
+
+  /** What starved or did not commit, in words. */
+  public List<String> uncarried() {
+    return nonZero(Count.STARVED, Count.REFUSED, Count.IN_DOUBT, Count.UNSERVED);
+  }
+
+  /** Those of the counts that are above 0, in words. */
+  public List<String> nonZero(Count... some) {
+    return Stream.of(some)
+        .filter(count -> count(count) > 0)
+        .map(count -> count(count) + " " + words(count))
+        .toList();
+  }
+
+  public double meanMillis(Count micros, Count times) {
+    return count(micros) / 1e3 / Math.max(1, count(times));
   }
 
   /** The kinds whose 99th percentile is over its limit, in words. */
@@ -87,7 +101,7 @@ public record Result(
   }
 
   /** Adds each histogram that holds something to the sum of its kind. */
-  static void add(Map<Kind, Histogram> sums, Map<Kind, Histogram> more) {
+  public static void add(Map<Kind, Histogram> sums, Map<Kind, Histogram> more) {
     more.forEach(
         (kind, histogram) -> {
           if (histogram.getTotalCount() > 0) {

@@ -118,6 +118,13 @@ final class StepRunner {
     }
   }
 
+  /** Counts those of the workstations that fell behind. Call after {@link #finish}. */
+  void countBehind(Count count, List<Workstation> workstations) {
+    for (Workstation workstation : workstations) {
+      tally.add(count, workstation.tookLongerThan(end - start) ? 1 : 0);
+    }
+  }
+
   /** The load rises through the first half of the lead-in, or cold code would leave a backlog. */
   private double shareAt(long nanos) {
     return start == leadIn
@@ -138,11 +145,12 @@ final class StepRunner {
     Job transaction = workstation.role.draw(blank);
     Kind kind = transaction.kind();
     boolean readsPlan = transaction.readsPlan();
+    long began = System.nanoTime();
+    boolean served = began - cutOff <= 0;
     try {
-      if (System.nanoTime() - cutOff > 0) {
+      if (!served) {
         tally.unserved(kind, readsPlan, scheduled);
       } else {
-        long began = System.nanoTime();
         transaction.execute(workstation.client);
         if (System.nanoTime() - began < linkRoundTripNanos) {
           findings.violation(
@@ -160,6 +168,11 @@ final class StepRunner {
     } catch (RuntimeException | Error e) {
       var where = Arrays.stream(e.getStackTrace()).limit(4).toList();
       findings.violation("A transaction ended with " + e + " at " + where);
+    }
+    if (served && tally.isMeasuring(scheduled)) {
+      long nanos = System.nanoTime() - began;
+      workstation.laneNanos.add(nanos);
+      tally.heldLane(kind, nanos);
     }
     spare.addFirst(blank);
   }

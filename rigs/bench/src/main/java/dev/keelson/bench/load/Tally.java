@@ -89,6 +89,14 @@ final class Tally {
     }
   }
 
+  /** Records how long a transaction kept the next one from its lane. */
+  void heldLane(Kind kind, long nanos) {
+    if (kind != Kind.REVIEW && kind != Kind.REPORT && !far) {
+      add(kind == Kind.HOT_WRITE ? Count.HOT_LANE_TURNS : Count.LANE_TURNS, 1);
+      add(kind == Kind.HOT_WRITE ? Count.HOT_LANE_MICROS : Count.LANE_MICROS, nanos / 1000);
+    }
+  }
+
   void readPlan(Kind kind, PlanLosses losses) {
     if (kind == Kind.UPDATE && losses.readPlan() && isMeasuring(System.nanoTime())) {
       add(Count.PLAN_READERS, 1);
@@ -126,7 +134,7 @@ final class Tally {
     return Result.merge(List.of(live));
   }
 
-  private boolean isMeasuring(long time) {
+  boolean isMeasuring(long time) {
     return time - start >= 0 && time - end < 0;
   }
 

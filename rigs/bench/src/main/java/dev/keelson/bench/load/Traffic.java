@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
  * What the workstations do, whatever the rate.
  *
  * @param lanes the most transactions that one workstation runs at once; further arrivals queue
+ * @param serial whether everybody has one lane, and the deck plan only two writers
  * @param burst the mean number of transactions that arrive together at a workstation
  * @param perAssembly how many of an assembly's 64 objects a visit reads
  * @param strayShare the share of transactions with one more visit, to anywhere in the ship
@@ -24,6 +25,7 @@ public record Traffic(
     Workload workload,
     int workstations,
     int lanes,
+    boolean serial,
     double burst,
     int minReads,
     int maxReads,
@@ -47,6 +49,34 @@ public record Traffic(
     int reportObjects,
     FarOffice farOffice,
     Upheaval upheaval) {
+  /** The transactions a second of the busiest workstations in a serial run. */
+  private static final double SERIAL_BUSY_RATE = 30;
+
+  /** How many further workstations change the deck plan. */
+  public int hotWriters() {
+    return serial ? 2 : 16;
+  }
+
+  /** The lanes of each of those, and of each reviewer. */
+  int writerLanes() {
+    return serial ? 1 : 4;
+  }
+
+  /**
+   * A workstation's part of a step's load, against the others'. On a linked ship the busy tenth
+   * offer a third. In any serial run they offer 30 a second each, unless that is over a third or
+   * under the average, and the others offer the rest.
+   */
+  int weight(int workstation, Step step) {
+    boolean busy = Workload.isBusy(workstation);
+    if (serial && !step.saturates()) {
+      double busyShare =
+          Math.clamp(SERIAL_BUSY_RATE * step.working() / 10 / step.rate(), 0.1, 1 / 3.0);
+      return busy ? (int) Math.round(100 * 9 * busyShare / (1 - busyShare)) : 100;
+    }
+    return !workload.isLinked() ? 1 : busy ? 9 : 2;
+  }
+
   public int working() {
     return workload.working(workstations);
   }

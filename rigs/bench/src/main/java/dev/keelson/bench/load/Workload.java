@@ -90,15 +90,9 @@ public enum Workload {
     return layout() != Layout.FLAT;
   }
 
-  /**
-   * A workstation's part of the load, against the others'. On a linked ship one in each ten is
-   * busy, and they offer a third. Its place among the ten varies, so that processes get alike.
-   */
-  int weight(int workstation) {
-    if (!isLinked()) {
-      return 1;
-    }
-    return workstation % 10 == Math.floorMod(Part.weight(workstation / 10) >> 32, 10) ? 9 : 2;
+  /** One workstation in each ten is. Its place among them varies, so that processes get alike. */
+  static boolean isBusy(int workstation) {
+    return workstation % 10 == Math.floorMod(Part.weight(workstation / 10) >> 32, 10);
   }
 
   /** How many of the workstations run transactions. They are those with the lowest numbers. */

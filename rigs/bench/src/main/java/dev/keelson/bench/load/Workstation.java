@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.store.Client;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,11 @@ final class Workstation {
   final @Nullable Holdings holdings;
 
   private final ArrayDeque<Long> waiting = new ArrayDeque<>();
+  private final int lanes;
   private int freeLanes;
+
+  /** The time in a lane of what was scheduled while measuring. */
+  final LongAdder laneNanos = new LongAdder();
 
   Workstation(int number, Client client, int lanes, Role role) {
     this(number, client, lanes, role, null);
@@ -46,7 +51,13 @@ final class Workstation {
     this.number = number;
     this.client = client;
     this.role = role;
+    this.lanes = lanes;
     freeLanes = lanes;
+  }
+
+  /** Whether its lanes took longer than so long for their work. It then counts afresh. */
+  boolean tookLongerThan(long nanos) {
+    return laneNanos.sumThenReset() > lanes * nanos;
   }
 
   /** Takes a lane for an arrival, or else queues it and returns false. */

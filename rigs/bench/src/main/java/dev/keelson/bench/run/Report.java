@@ -20,6 +20,7 @@ import static dev.keelson.bench.load.Count.STARVED;
 import static dev.keelson.bench.load.Count.UNSERVED;
 
 import dev.keelson.bench.floor.Outcome;
+import dev.keelson.bench.link.LinkUse;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
@@ -50,13 +51,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A run's figures, as JSON and for people. A run with a wrong answer has none. */
 public final class Report implements Figures {
-  /** After a fault, the limits hold again once they have for this many seconds in a row. */
-  private static final int STEADY_SECONDS = 3;
+  /** The kinds whose latencies are also given in bare round trips, and about a fault. */
+  private static final List<Kind> MAIN_KINDS = List.of(Kind.READ, Kind.UPDATE, Kind.HOT_WRITE);
 
   private final Measurement run;
   private final Result result;
   private final Evidence evidence;
   private final Map<String, Object> fields = new LinkedHashMap<>();
+  private final Map<String, String> verdicts = new LinkedHashMap<>();
   private @Nullable Outcome floor;
 
   /** The evidence is that of the whole run, the audit's included. */
@@ -80,6 +82,8 @@ public final class Report implements Figures {
       addThroughput();
       addLatencies();
       addCosts();
+      addLinks();
+      addVerdicts(roster.traffic().serial());
       if (!caches.full().isEmpty()) {
         add(
             "full_cache_mb",
@@ -93,7 +97,7 @@ public final class Report implements Figures {
       }
       if (!roster.traffic().upheaval().equals(Upheaval.NONE)
           || run.step().overload().seconds() > 0) {
-        addRecovery();
+        addRecovery(0);
       }
     }
   }
@@ -118,20 +122,42 @@ public final class Report implements Figures {
             ratio(1e6 * run.serverCores(), run.committedPerSecond()),
             floor.figures().getOrDefault("server_cpu_us_per_tx", 0.0)));
     this.floor = floor;
+    if (run.distant() && floor.carried()) {
+      addVerdict("near_floor", Verdicts.NEAR_FLOOR, Verdicts.aboveFloor(run, floor));
+      fields.put("held_to", "near_floor");
+    }
   }
 
-  /** Adds how the run got over its fault, counting from its start, or from an overload's end. */
-  public void addRecovery() {
-    int struck = run.step().faultSecond() + run.step().overload().seconds();
-    int from = struck;
-    for (int second = struck;
-        second < from + STEADY_SECONDS && second < result.timeline().size();
-        second++) {
-      from = isSlow(second) ? second + 1 : from;
+  /** Notes that the network was uneven. Realistic traffic is then held to the lesser mark. */
+  public void addJitter() {
+    fields.put("jitter", true);
+    if (run.workload().isLinked() && !verdicts.containsKey("keeps_up")) {
+      fields.put("held_to", "no_backlog");
     }
+  }
+
+  /**
+   * Adds how the run got over its fault, counting from its start, or from an overload's end.
+   *
+   * @param slowSeconds how long a node stayed slow, or 0 for any other fault
+   */
+  public void addRecovery(long slowSeconds) {
+    int struck = run.step().faultSecond() + run.step().overload().seconds();
+    var recovery = new Recovery(result.timeline(), run.step().faultSecond());
     fields.put("fault_at_s", run.step().faultSecond());
-    if (from < result.timeline().size()) {
-      fields.put("limits_hold_again_s", from - struck);
+    recovery
+        .secondsUntilSteady(struck, this::isSlow)
+        .ifPresent(seconds -> fields.put("limits_hold_again_s", seconds));
+    recovery
+        .secondsUntilSteady(struck, recovery::isAbnormal)
+        .ifPresent(seconds -> fields.put("normal_again_s", seconds));
+    fields.put("abnormal_seconds", recovery.abnormalSeconds());
+    Map<Kind, Histogram> after = recovery.after(slowSeconds);
+    for (Kind kind : MAIN_KINDS) {
+      if (recovery.before().containsKey(kind) && after.containsKey(kind)) {
+        add(name(kind) + "_p99_before_ms", Result.millis(recovery.before(), kind, 99));
+        add(name(kind) + "_p99_after_ms", Result.millis(after, kind, 99));
+      }
     }
   }
 
@@ -172,10 +198,29 @@ public final class Report implements Figures {
         row(
             out,
             Result.words(kind),
-            "p50 {%1$s_p50_ms} ms, p99 {%1$s_p99_ms} ms, worst {%1$s_max_ms} ms"
+            ("p50 {%1$s_p50_ms} ms, p99 {%1$s_p99_ms} ms, worst {%1$s_max_ms} ms"
+                    + (fields.containsKey(name(kind) + "_p50_round_trips")
+                        ? "; {%1$s_p50_round_trips} and {%1$s_p99_round_trips} bare round trips"
+                        : ""))
                 .formatted(name(kind)));
       }
     }
+    if (fields.containsKey("bare_round_trip_p50_ms")) {
+      row(
+          out,
+          "bare round trip",
+          "p50 {bare_round_trip_p50_ms} ms, p99 {bare_round_trip_p99_ms} ms");
+    }
+    if (fields.containsKey("proxy_cores_used")) {
+      row(
+          out,
+          "proxies",
+          "{proxy_pieces_per_s} pieces/s on {proxy_cores_used} cores; late by p50 {proxy_late_p50_ms} ms, p99 {proxy_late_p99_ms} ms");
+    }
+    row(
+        out,
+        "time in a lane",
+        "{lane_mean_ms} ms on average, {hot_write_lane_mean_ms} for the deck plan; {workstations_behind} workstations fell behind");
     row(
         out,
         "deck plan",
@@ -217,10 +262,23 @@ public final class Report implements Figures {
       row(
           out,
           "fault",
-          "worst wait {worst_wait_ms} ms; the limits "
+          "worst wait {worst_wait_ms} ms; "
+              + (fields.containsKey("normal_again_s")
+                  ? "normal after {normal_again_s} s"
+                  : "not normal again")
+              + ", {abnormal_seconds} abnormal seconds; the limits "
               + (fields.containsKey("limits_hold_again_s")
                   ? "held again after {limits_hold_again_s} s"
                   : "did not hold again"));
+      for (Kind kind : MAIN_KINDS) {
+        if (fields.containsKey(name(kind) + "_p99_after_ms")) {
+          row(
+              out,
+              "fault: " + Result.words(kind),
+              "p99 {%1$s_p99_before_ms} ms before, {%1$s_p99_after_ms} ms from %2$d s after"
+                  .formatted(name(kind), Recovery.GRACE_SECONDS));
+        }
+      }
     }
     waits()
         .forEach(
@@ -231,7 +289,12 @@ public final class Report implements Figures {
     if (floor != null) {
       row(out, "floor", "the servers used {cpu_against_floor} times its CPU; " + floor.summary());
     }
-    row(out, "limits", limits());
+    if (run.step().saturates()) {
+      row(out, "limits", "not shown: this is a closed loop, at saturation");
+    } else {
+      verdicts.forEach((mark, text) -> row(out, mark.replace('_', ' '), text));
+      row(out, "held to", String.valueOf(fields.get("held_to")).replace('_', ' '));
+    }
     result.failures().forEach(failure -> out.println("    " + failure));
     row(
         out,
@@ -411,11 +474,49 @@ public final class Report implements Figures {
     return seconds.stream().map(second -> rounded(value.applyAsDouble(second))).toList();
   }
 
-  private String limits() {
-    if (run.step().saturates()) {
-      return "not shown: this is a closed loop, at saturation";
+  private void addLinks() {
+    LinkUse links = run.servers().links();
+    if (links.bareRoundTrips().getTotalCount() > 0) {
+      double median = links.bareRoundTrips().getValueAtPercentile(50) / 1e3;
+      add("bare_round_trip_p50_ms", median);
+      add("bare_round_trip_mean_ms", links.bareRoundTrips().getMean() / 1e3);
+      add("bare_round_trip_p99_ms", links.bareRoundTrips().getValueAtPercentile(99) / 1e3);
+      for (Kind kind : run.distant() ? MAIN_KINDS : List.<Kind>of()) {
+        add(name(kind) + "_p50_round_trips", ratio(millis(kind, 50), median));
+        add(name(kind) + "_p99_round_trips", ratio(millis(kind, 99), median));
+      }
     }
-    return run.withinLimits() ? "held" : "MISSED: " + String.join(", ", run.missedLimits());
+    if (links.lateness().getTotalCount() > 0) {
+      add("proxy_pieces_per_s", perSecond(links.lateness().getTotalCount()));
+      add("proxy_cores_used", perSecond(links.cpuMicros()) / 1e6);
+      add("proxy_late_p50_ms", links.lateness().getValueAtPercentile(50) / 1e3);
+      add("proxy_late_p99_ms", links.lateness().getValueAtPercentile(99) / 1e3);
+    }
+  }
+
+  private void addVerdicts(boolean serial) {
+    long readLimit = Kind.READ.limitMicros(run.hasFarReads()) / 1000;
+    fields.put("read_limit_ms", readLimit);
+    addVerdict(
+        "within_limits",
+        "p99 under " + readLimit + " ms for reads and 50 for updates",
+        run.missedLimits());
+    addVerdict("no_backlog", Verdicts.NO_BACKLOG, Verdicts.backlog(result));
+    add("lane_mean_ms", result.meanMillis(Count.LANE_MICROS, Count.LANE_TURNS));
+    add("hot_write_lane_mean_ms", result.meanMillis(Count.HOT_LANE_MICROS, Count.HOT_LANE_TURNS));
+    fields.put("workstations_behind", result.count(Count.WORKSTATIONS_BEHIND));
+    fields.put("serial", serial);
+    if (serial) {
+      addVerdict("keeps_up", Verdicts.KEEPING_UP, Verdicts.fallingBehind(result));
+    }
+    fields.put("held_to", serial ? "keeps_up" : "within_limits");
+  }
+
+  /** A closed loop has no schedule to be late for, so it meets no mark. */
+  private void addVerdict(String mark, String meaning, List<String> missed) {
+    boolean met = missed.isEmpty() && !run.step().saturates() && result.count(COMMITTED) > 0;
+    fields.put(mark, met);
+    verdicts.put(mark, (met ? "yes" : "NO: " + String.join(", ", missed)) + " (" + meaning + ")");
   }
 
   private boolean isSlow(int second) {

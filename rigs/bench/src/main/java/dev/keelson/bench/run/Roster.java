@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param freezeMillis how long a tenth of the workstations freeze, in processes of their own; or 0
  */
 public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long freezeMillis) {
-  private static final int HOT_WRITERS = 16;
+
   private static final int REVIEWERS = 8;
 
   /** The numbers of the slice's workstations: its share of those that work, then of the idle. */
@@ -53,14 +53,20 @@ public record Roster(int run, Ship ship, Traffic traffic, Slice slice, long free
     int steady =
         isAllFar ? 0 : Math.clamp(processes - freezing - distant, 1, Math.max(1, others.size()));
     // Every near slice has a writer of the deck plan, so that it checks its readers against one.
-    int writers = traffic.hotRate() == 0 ? 0 : Math.ceilDiv(HOT_WRITERS, nearSlices);
+    // A serial run has too few for that.
+    int writingSlices = traffic.serial() ? Math.min(traffic.hotWriters(), nearSlices) : nearSlices;
+    int writers =
+        traffic.hotRate() == 0 || slice.index() >= writingSlices
+            ? 0
+            : Math.ceilDiv(traffic.hotWriters(), writingSlices);
     int reviewers = traffic.reviewRate() == 0 ? 0 : Math.ceilDiv(REVIEWERS, nearSlices);
     int reports = (int) slice.of(0, traffic.reports()).count();
     List<Assignment> assignments = new ArrayList<>();
     for (int process = 0; process < steady; process++) {
       var share = new Slice(process, steady);
       int ownWriters = (int) share.of(0, writers).count();
-      double hotRate = ownWriters == 0 ? 0 : traffic.hotRate() / nearSlices * ownWriters / writers;
+      double hotRate =
+          ownWriters == 0 ? 0 : traffic.hotRate() / writingSlices * ownWriters / writers;
       int ownReviewers = (int) share.of(0, reviewers).count();
       double reviewRate =
           ownReviewers == 0 ? 0 : traffic.reviewRate() / nearSlices * ownReviewers / reviewers;

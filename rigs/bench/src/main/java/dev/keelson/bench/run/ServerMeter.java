@@ -1,5 +1,7 @@
 package dev.keelson.bench.run;
 
+import dev.keelson.bench.link.LinkMeter;
+import dev.keelson.bench.link.LinkUse;
 import dev.keelson.bench.load.Step;
 import dev.keelson.bench.store.Servers;
 import java.io.File;
@@ -45,9 +47,11 @@ public final class ServerMeter {
 
   private final Servers servers;
   private final @Nullable Path folder;
+  private final LinkMeter links;
 
   /** The folder holds the servers' files, if they run on this machine. */
-  public ServerMeter(Servers servers, @Nullable Path folder) {
+  public ServerMeter(Servers servers, @Nullable Path folder, LinkMeter links) {
+    this.links = links;
     this.servers = servers;
     this.folder = folder;
   }
@@ -60,12 +64,16 @@ public final class ServerMeter {
     List<Long> cpuMicros = new ArrayList<>();
     List<Long> residentBytes = new ArrayList<>();
     List<Long> diskBytes = new ArrayList<>();
+    LinkUse linkUse = LinkUse.unmeasured();
     if (folder == null) {
       // A first answer names the members that were not given.
       servers.counters();
     }
     for (int second = 0; second <= step.seconds(); second++) {
       sleepUntil(step.startMillis() + second * 1000L);
+      if (second == 0 || second == step.seconds()) {
+        linkUse = links.take();
+      }
       long cpuBefore = cpu.sum(NODE_CPU);
       List<ProcessHandle> running = servers.processes();
       processes.sample(cpuOf(running), true);
@@ -79,7 +87,12 @@ public final class ServerMeter {
     Map<String, Long> counters = new TreeMap<>();
     nodes.sums.keySet().forEach(name -> counters.put(name, nodes.sum(name)));
     return new ServerUse(
-        cpuMicros, residentBytes, diskBytes, counters, cpu.sums.getOrDefault(NODE_CPU, Map.of()));
+        cpuMicros,
+        residentBytes,
+        diskBytes,
+        counters,
+        cpu.sums.getOrDefault(NODE_CPU, Map.of()),
+        linkUse);
   }
 
   static void sleepUntil(long millis) throws InterruptedException {

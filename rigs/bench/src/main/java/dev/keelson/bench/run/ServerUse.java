@@ -1,5 +1,6 @@
 package dev.keelson.bench.run;
 
+import dev.keelson.bench.link.LinkUse;
 import java.util.List;
 import java.util.Map;
 
@@ -10,10 +11,12 @@ import java.util.Map;
  * @param residentBytes of their main processes, after each second; 0 for a given cluster
  * @param counters how much each of the nodes' counters rose, summed over the nodes
  * @param cpuMicrosByServer the same CPU time, by process or by node
+ * @param links the network in front of them
  */
 public record ServerUse(
     List<Long> cpuMicros,
     List<Long> residentBytes,
     List<Long> diskBytes,
     Map<String, Long> counters,
-    Map<String, Long> cpuMicrosByServer) {}
+    Map<String, Long> cpuMicrosByServer,
+    LinkUse links) {}

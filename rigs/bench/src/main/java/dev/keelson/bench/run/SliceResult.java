@@ -24,7 +24,7 @@ public record SliceResult(
     Step step,
     Result result,
     @Nullable ServerUse servers) {
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   public static SliceResult read(Path file) throws IOException {
     try {

@@ -2,7 +2,6 @@ package dev.keelson.bench.run;
 
 import dev.keelson.protocol.NodeStatus.Histogram;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,15 +20,6 @@ public final class Waits {
   public static void put(Histogram histogram, Map<String, Long> counters) {
     for (int bucket = 0; bucket < histogram.counts().size(); bucket++) {
       counters.put(key(histogram.name(), bucket), histogram.counts().get(bucket));
-    }
-  }
-
-  /** Counts one wait. */
-  public static void add(String name, long micros, Map<String, Long> counters) {
-    int found = Collections.binarySearch(BOUNDS, micros);
-    for (int bucket = 0; bucket <= BOUNDS.size(); bucket++) {
-      counters.merge(
-          key(name, bucket), bucket == (found < 0 ? ~found : found) ? 1L : 0L, Long::sum);
     }
   }
 

@@ -11,11 +11,25 @@ public final class Fixtures {
 
   public static Traffic traffic(
       Workload workload, int workstations, double updateShare, FarOffice farOffice) {
+    return traffic(workload, workstations, updateShare, farOffice, false);
+  }
+
+  public static Traffic serial(Workload workload, int workstations) {
+    return traffic(workload, workstations, workload.updateShare(), FarOffice.NONE, true);
+  }
+
+  private static Traffic traffic(
+      Workload workload,
+      int workstations,
+      double updateShare,
+      FarOffice farOffice,
+      boolean serial) {
     int least = workload.isSpiral() ? 2000 : 200;
     return new Traffic(
         workload,
         workstations,
-        4,
+        serial ? 1 : 4,
+        serial,
         workload.burst(),
         least,
         2000,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.bench.keelson.KeelsonStore;
+import dev.keelson.bench.link.LinkUse;
 import dev.keelson.bench.run.Json;
 import dev.keelson.bench.run.Load;
 import dev.keelson.bench.run.Measurement;
@@ -70,7 +71,8 @@ class ShippingTest {
             Count.BYTES_NEEDED,
             150L);
     var result = new Result(counts, Map.of(), Map.of(), List.of(), List.of(), Evidence.NONE);
-    var servers = new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of());
+    var servers =
+        new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of(), LinkUse.unmeasured());
     var run =
         new Measurement(
             Workload.DRIFT, Load.open(1, 10).at(0, 0, 1, false), result, servers, false);

@@ -38,6 +38,18 @@ class StepRunnerTest {
         .containsExactly(2L, 3L, 2L);
   }
 
+  @Test
+  void aWorkstationIsBehindIfItsWorkOutlastsTheStepInAllItsLanes() {
+    var workstation =
+        new Workstation(
+            0, new FakeStore(SHIP, FakeStore.Flaw.NONE).connect("near", 0), 2, Job.Blank::scripted);
+
+    workstation.laneNanos.add(201);
+    assertThat(workstation.tookLongerThan(100)).isTrue();
+    workstation.laneNanos.add(200);
+    assertThat(workstation.tookLongerThan(100)).isFalse();
+  }
+
   private Result run(Load load, int seconds, double linkRoundTripMillis) throws Exception {
     var ledger = new Ledger(Files.createTempFile(folder, "ledger", ""), SHIP);
     var random = new SplittableRandom(1);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.keelson.bench.run.Load;
 import dev.keelson.bench.ship.Graph;
 import dev.keelson.bench.ship.Layout;
 import dev.keelson.bench.ship.Ship;
@@ -102,7 +103,10 @@ class WalksTest {
 
   @Test
   void theBusiestTenthOfferAThird() {
-    int[] weights = IntStream.range(0, 200).map(Workload.DRIFT::weight).sorted().toArray();
+    Traffic traffic = Fixtures.traffic(Workload.DRIFT, 200, 0);
+    Step step = Load.open(200, 2600).at(0, 0, 1, false);
+    int[] weights =
+        IntStream.range(0, 200).map(number -> traffic.weight(number, step)).sorted().toArray();
     assertThat(3 * Arrays.stream(weights, 180, 200).sum()).isEqualTo(Arrays.stream(weights).sum());
   }
 

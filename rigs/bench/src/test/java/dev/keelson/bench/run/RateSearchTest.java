@@ -2,6 +2,7 @@ package dev.keelson.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.bench.link.LinkUse;
 import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
 import dev.keelson.bench.load.Kind;
@@ -63,7 +64,8 @@ class RateSearchTest {
                   List.of(),
                   List.of(),
                   Evidence.NONE),
-              new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of()),
+              new ServerUse(
+                  List.of(), List.of(), List.of(), Map.of(), Map.of(), LinkUse.unmeasured()),
               false);
         },
         Load.closed(10, 10),

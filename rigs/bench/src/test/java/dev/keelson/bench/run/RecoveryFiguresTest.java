@@ -3,6 +3,7 @@ package dev.keelson.bench.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.bench.link.LinkUse;
 import dev.keelson.bench.load.Caches;
 import dev.keelson.bench.load.Count;
 import dev.keelson.bench.load.Evidence;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,7 +41,8 @@ class RecoveryFiguresTest {
             timeline,
             List.of(),
             Evidence.NONE);
-    var servers = new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of());
+    var servers =
+        new ServerUse(List.of(), List.of(), List.of(), Map.of(), Map.of(), LinkUse.unmeasured());
     Step step = Load.open(1, 10).with(new Overload(40, 2)).at(0, 0, seconds.length(), false);
     var roster = new Roster(1, SHIP, Fixtures.traffic(Workload.PEAK_A, 1, 0), Slice.WHOLE, 0);
     var run = new Measurement(Workload.PEAK_A, step, result, servers, false);
@@ -52,6 +55,31 @@ class RecoveryFiguresTest {
 
     assertThat(json.path("limits_hold_again_s").asInt(-1)).isEqualTo(expected);
     assertThat(json.get("overload_committed_per_s").asInt()).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gggsssggggggg, 2, 2",
+    "ggggrggsggggg, 4, 2",
+    "ggggsssssssss, -1, 9",
+    "sssssssssssss, 0, 0"
+  })
+  void normalIsJudgedByTheSecondsBeforeTheFault(String seconds, int normalAfter, int abnormal) {
+    var recovery = new Recovery(seconds.chars().mapToObj(RecoveryFiguresTest::second).toList(), 4);
+
+    assertThat(recovery.secondsUntilSteady(4, recovery::isAbnormal).orElse(-1))
+        .isEqualTo(normalAfter);
+    assertThat(recovery.abnormalSeconds()).isEqualTo(abnormal);
+  }
+
+  @Test
+  void theTimeAfterAFaultEndsWithASlowdownThatOutlastsTheGrace() {
+    var recovery =
+        new Recovery("gggsssssssgggg".chars().mapToObj(RecoveryFiguresTest::second).toList(), 3);
+
+    assertThat(recovery.after(7).get(Kind.READ).getTotalCount()).isEqualTo(2);
+    assertThat(recovery.after(7).get(Kind.READ).getMinValue()).isGreaterThan(900_000);
+    assertThat(recovery.after(0).get(Kind.READ).getTotalCount()).isEqualTo(6);
   }
 
   private static Map<Kind, Histogram> second(int letter) {

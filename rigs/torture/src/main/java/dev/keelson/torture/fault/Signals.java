@@ -1,7 +1,11 @@
 package dev.keelson.torture.fault;
 
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** Sends signals to processes, through a shell since Java can only end them. */
@@ -21,6 +25,26 @@ final class Signals {
       Thread.sleep(millis);
     } finally {
       send("CONT", pid);
+    }
+  }
+
+  /** Stops a process for 1 to 15 ms at a time, and lets it run for twice as long in between. */
+  static void steal(long pid, long millis) throws IOException, InterruptedException {
+    // One shell sends them all, since starting a process takes as long as a burst.
+    String loop = "while read name; do kill -$name $0; done; kill -CONT $0";
+    Process shell = new ProcessBuilder("sh", "-c", loop, Long.toString(pid)).start();
+    var random = new SplittableRandom(1);
+    long end = System.nanoTime() + millis * 1_000_000;
+    try (Writer names = shell.outputWriter(StandardCharsets.US_ASCII)) {
+      while (System.nanoTime() - end < 0) {
+        long start = System.nanoTime();
+        names.append("STOP\n").flush();
+        Thread.sleep(random.nextInt(1, 16));
+        names.append("CONT\n").flush();
+        Thread.sleep(Duration.ofNanos(2 * (System.nanoTime() - start)));
+      }
+    } finally {
+      shell.onExit().join();
     }
   }
 

@@ -17,6 +17,10 @@ public enum Slowdown {
   LOSS,
   /** It runs for 10 ms in every 100. */
   CPU,
+  /**
+   * It loses a third of its time, in bursts of 1 to 15 ms, as a virtual machine does to its host.
+   */
+  STEAL,
   /** Its log's fsyncs take 100 ms longer. */
   FSYNC,
   /** Its log's fsync does not return. */
@@ -47,6 +51,7 @@ public enum Slowdown {
       case NETWORK -> delay(network, node, new Effect.Late(30, 100), millis);
       case LOSS -> delay(network, node, new Effect.Late(200, 2), millis);
       case CPU -> Signals.throttle(pid, millis);
+      case STEAL -> Signals.steal(pid, millis);
       case FSYNC -> brake(cluster, pid, 100, millis);
       case HUNG_DISK -> brake(cluster, pid, Long.MAX_VALUE, millis);
       case FREEZE -> Signals.freeze(pid, millis);
