@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -82,6 +83,44 @@ class ObjectPagesTest {
           .contains("<q>" + ESCAPED, "<dt>" + ESCAPED, ">9223372036854775807<", ">-0.050<", ">2.0<")
           .contains("set of 1", ">(deleted)<", "20.0 KiB", "<td>&lt;b&gt;ada</td>");
       assertThat(past.get()).contains("<q>first</q>", deletion + ", deleted", "<td>" + ESCAPED);
+    }
+  }
+
+  @Test
+  void invisibleCharactersAndLargeNumbersAreShownAsTheyAre() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect());
+      Map<String, Double> limits = Map.of("bore" + (char) 0x200B, 1.0, (char) 0x202E + "erob", 2.0);
+      var value =
+          new Pipe(
+              "P" + (char) 0xA0 + "1",
+              1,
+              new BigDecimal("-1.5e300"),
+              limits,
+              Set.of(),
+              Blob.of(new byte[65]));
+      long id = db.update(tx -> tx.create(value)).id();
+
+      assertThat(browse("http://" + cluster.addresses().getFirst() + "/objects?id=" + id))
+          .contains("bore<mark>U+200B</mark>", "<mark>U+202E</mark>erob", "P<mark>U+00A0</mark>1")
+          .contains(">-1.5e300<", "00 </code><button>Show more</button>");
+    }
+  }
+
+  @Test
+  void theFormTakesARootsNameOrAGroupedNumberAndSaysWhatElseItWants() throws Exception {
+    try (TestDatabase cluster = TestDatabase.start()) {
+      Keelson db = Keelson.of(cluster.connect());
+      Ref<Tank> tank = db.update(tx -> tx.create(new Tank("first")));
+      db.write(tx -> tx.setRoot(Root.of("fore peak", Tank.class), tank));
+      String page = "http://" + cluster.addresses().getFirst() + "/objects?id=";
+
+      assertThat(browse(page + "fore+peak")).contains("<q>first</q>");
+      assertThat(browse(page + String.format(Locale.ROOT, "%,d", tank.id())))
+          .contains("<q>first</q>");
+      assertThat(browse(page + "aft+peak")).contains("Give a root's name, or an object's id");
+      assertThat(browse(page + tank.id() + "&at=today")).contains("Give a commit's number");
+      assertThat(browse(page + 64)).contains("holds part of the list of roots");
     }
   }
 

@@ -1,7 +1,7 @@
 // Shows the roots, or one object with its history, now or as of a commit.
 
-import { byId, count, element, fillTable, quiet, size } from "./page.js";
-import { fetchHistory, fetchObjects, fetchRoots, fieldsOf, hex, objectLink, typeOf } from "./stored.js";
+import { byId, count, element, fillTable, quiet, size, visible } from "./page.js";
+import { fetchHistory, fetchObjects, fetchRoots, fieldsOf, hex, objectLink, ROOT_BUCKETS, typeOf } from "./stored.js";
 
 const BATCH = 100;
 const SHOWN_BYTES = 64;
@@ -10,9 +10,12 @@ const OPEN_DEPTH = 2;
 const OPEN_ENTRIES = 12;
 
 const query = new URLSearchParams(location.search);
-// A number may be pasted as the page prints it.
-const numberIn = (name) => query.get(name)?.replace(/^\s*#?|\s+$/g, "") ?? null;
-const [id, at] = [numberIn("id"), numberIn("at")];
+const typed = (name) => query.get(name)?.trim() ?? "";
+
+/** A number may be pasted as a page or a spreadsheet prints it. Null if the text is none. */
+const numberIn = (text) => (/^#?(\d+|\d{1,3}([,.'\s]\d{3})+)$/.test(text) ? text.replace(/\D/g, "") : null);
+
+const at = numberIn(typed("at"));
 
 function showProblem(error, where = "problem") {
   Object.assign(byId(where), { textContent: error.message, hidden: false });
@@ -33,7 +36,7 @@ async function addTypes() {
     // The links work without their types.
     const objects = await fetchObjects(batch.map(([target]) => target), at).catch(() => []);
     const types = new Map(objects.map((object) => [object.id, typeOf(object)]));
-    batch.forEach(([target, label]) => (label.textContent = types.get(target) ?? ""));
+    batch.forEach(([target, label]) => label.replaceChildren(visible(types.get(target) ?? "")));
   }
 }
 
@@ -53,8 +56,9 @@ function render(item, depth) {
     const open = depth <= OPEN_DEPTH && entries.length <= OPEN_ENTRIES;
     return entries.length === 0 ? summary : folded(summary, () => renderEntries(entries, depth), open);
   } else if (item.bytes) {
-    const more = item.bytes.length > SHOWN_BYTES ? " …" : "";
-    return element("span", quiet(`${size(item.bytes.length)}: `), element("code", hex(item.bytes.slice(0, SHOWN_BYTES), " ") + more));
+    const digits = element("code");
+    const more = inParts(item.bytes, SHOWN_BYTES, (part) => digits.append(`${hex(part, " ")} `));
+    return element("span", quiet(`${size(item.bytes.length)}: `), digits, more);
   } else if ("text" in item) {
     const whole = () => element("q", item.text);
     return item.text.length > SHOWN_CHARS ? folded(quiet(`text of ${count(item.text.length)} characters`), whole, false) : whole();
@@ -62,19 +66,23 @@ function render(item, depth) {
   return "reference" in item ? reference(item.reference) : element("code", String(item.literal));
 }
 
-function renderEntries(entries, depth) {
-  const list = element("dl");
+/** Shows the first items, and returns a button that doubles their number. */
+function inParts(items, first, show) {
   const more = element("button", "Show more");
   let shown = 0;
   const extend = () => {
-    for (const [key, item] of entries.slice(shown, (shown += Math.max(BATCH, shown)))) {
-      list.append(element("dt", String(key)), element("dd", render(item, depth + 1)));
-    }
-    more.hidden = shown >= entries.length;
+    show(items.slice(shown, (shown += Math.max(first, shown))));
+    more.hidden = shown >= items.length;
   };
   more.onclick = () => (extend(), addTypes());
   extend();
-  return element("div", list, more);
+  return more;
+}
+
+function renderEntries(entries, depth) {
+  const list = element("dl");
+  const show = ([key, item]) => list.append(element("dt", String(key)), element("dd", render(item, depth + 1)));
+  return element("div", list, inParts(entries, BATCH, (part) => part.forEach(show)));
 }
 
 async function showRoots() {
@@ -90,10 +98,11 @@ async function showRoots() {
   byId("roots-section").hidden = false;
 }
 
-async function showObject() {
+async function showObject(id) {
   const [object] = await fetchObjects([id], at, true);
   if (!object) throw new Error(`Object ${id} ${at ? `did not exist at commit ${at}` : "does not exist"}.`);
-  document.title = byId("title").textContent = `${typeOf(object)} #${object.id}`;
+  byId("title").append(visible(`${typeOf(object)} #${object.id}`));
+  document.title = byId("title").textContent;
   byId("version").append(`${object.deleted ? "Deleted" : "Written"} by commit ${object.commit}. `);
   if (at) byId("version").append(`This is the database as of commit ${at}. `, objectLink(object.id, null, "Show the newest"));
   if (object.bytes) {
@@ -122,8 +131,22 @@ async function showHistory(object, later, through) {
   byId("history-section").hidden = false;
 }
 
+async function idOfRoot(name) {
+  const root = (await fetchRoots(at)).find(([other]) => other === name);
+  if (!root) throw new Error(`No root is named “${name}”. Give a root's name, or an object's id such as 4160.`);
+  return root[1];
+}
+
+async function showPage() {
+  if (typed("at") && !at) throw new Error(`“${typed("at")}” is no commit. Give a commit's number, or nothing for the newest.`);
+  if (!typed("id")) return showRoots();
+  const id = numberIn(typed("id")) ?? (await idOfRoot(typed("id")));
+  if (ROOT_BUCKETS.includes(Number(id))) throw new Error(`Id ${id} is Keelson's own, and holds part of the list of roots.`);
+  return showObject(id);
+}
+
 // Also after Back, when the browser keeps what was typed last.
 addEventListener("pageshow", () => {
-  for (const input of byId("summary").querySelectorAll("input")) input.value = numberIn(input.name) ?? "";
+  for (const input of byId("summary").querySelectorAll("input")) input.value = typed(input.name);
 });
-(id ? showObject() : showRoots()).catch(showProblem);
+showPage().catch(showProblem);

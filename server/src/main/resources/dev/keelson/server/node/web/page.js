@@ -9,10 +9,21 @@ export function size(bytes) {
   return `${(bytes / 1024 ** power).toFixed(power === 0 ? 0 : 1)} ${units[power]}`;
 }
 
+/** Characters that have no shape, look like a space, or change the direction of others. */
+const INVISIBLE = /((?![ \n])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}])/u;
+
+/** The text with each invisible character's code in its place, so that different keys look different. */
+export function visible(text) {
+  const code = (char) => `U+${char.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`;
+  const parts = document.createDocumentFragment();
+  text.split(INVISIBLE).forEach((part, i) => parts.append(i % 2 === 0 ? part : element("mark", code(part))));
+  return parts;
+}
+
 /** An element with this content, which is text and other elements. */
 export function element(tag, ...content) {
   const made = document.createElement(tag);
-  made.append(...content);
+  made.append(...content.map((part) => (typeof part === "string" && INVISIBLE.test(part) ? visible(part) : part)));
   return made;
 }
 

@@ -2,7 +2,7 @@
 
 import { element, getJson, size } from "./page.js";
 
-const ROOT_BUCKETS = Array.from({ length: 64 }, (_, slot) => 64 + slot);
+export const ROOT_BUCKETS = Array.from({ length: 64 }, (_, slot) => 64 + slot);
 const DOCUMENT_START = [0xd9, 0x4b, 0x45, 0x83];
 const BREAK = 0xff;
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -117,7 +117,11 @@ function tagged(tag, item) {
 
 function decimal(exponent, mantissa) {
   const places = Number(-exponent);
-  if (places <= 0 || places > 100) return places === 0 ? mantissa : `${mantissa}e${exponent}`;
+  if (places === 0) return mantissa;
+  if (places < 0 || places > 100) {
+    const shift = BigInt(String(mantissa).replace("-", "").length - 1);
+    return `${String(mantissa).replace(/\d(?=\d)/, "$&.")}e${exponent + shift}`;
+  }
   const digits = String(mantissa).replace("-", "").padStart(places + 1, "0");
   return `${mantissa < 0 ? "-" : ""}${digits.slice(0, -places)}.${digits.slice(-places)}`;
 }
