@@ -122,7 +122,8 @@ class ArchitectureTest {
   @Test
   void otherModulesUseOnlyTheNodesEntryPoints() {
     String entryPoints =
-        "node.(Node|NodeConfig|StartupException|health.*|net.(Addresses|LoopbackPorts))"
+        "node.(Node|NodeConfig|SettingsFile|StartupException)"
+            + "|node.(health.*|net.(Addresses|LoopbackPorts))"
             + "|node.disk.(Disk|StoppedDisk|io.DurableFiles|HistoryLimits)"
             + "|core.(Genesis|Salvage)|host.(Tuning|ReadFailedException)|wire.(Command|Topology)";
     noClasses()

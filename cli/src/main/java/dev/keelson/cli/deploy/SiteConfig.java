@@ -7,9 +7,10 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.server.node.SettingsFile;
+import dev.keelson.server.node.StartupException;
 import dev.keelson.server.node.net.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,8 @@ public record SiteConfig(
   /** Whether a file has a site node's settings. One that cannot be read counts as a node's. */
   public static boolean isIn(Path file) {
     try {
-      return TOML.readTree(Files.readString(file)).has("site");
-    } catch (IOException e) {
+      return SettingsFile.read(file).has("site");
+    } catch (StartupException e) {
       return false;
     }
   }
@@ -63,7 +64,7 @@ public record SiteConfig(
   /** Reads a file, or says which of its keys is wrong. */
   public static SiteConfig read(Path file) throws IOException {
     try {
-      return TOML.readValue(Files.readString(file), SiteConfig.class);
+      return TOML.treeToValue(SettingsFile.read(file), SiteConfig.class);
     } catch (UnrecognizedPropertyException e) {
       throw new IOException(
           file + ": `" + e.getPropertyName() + "` is not a key of a site node", e);

@@ -6,11 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.keelson.server.node.disk.HistoryLimits;
 import dev.keelson.server.node.net.Addresses;
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -111,20 +107,7 @@ public record NodeConfig(
    */
   public static NodeConfig read(Path file) {
     try {
-      String text = Files.readString(file);
-      if (text.startsWith("\uFEFF")) {
-        throw new StartupException(file + ": begins with a byte-order mark. Save it without one");
-      }
-      return parse(new TomlMapper().readTree(text), file.toAbsolutePath());
-    } catch (CharacterCodingException e) {
-      throw new StartupException(file + ": the text is not UTF-8. Save it as UTF-8", e);
-    } catch (NoSuchFileException e) {
-      throw new StartupException(file + ": no such file", e);
-    } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new StartupException(file + ": not TOML" + line + ": " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new StartupException(file + ": cannot be read: " + e, e);
+      return parse(SettingsFile.read(file), file.toAbsolutePath());
     } catch (IllegalArgumentException e) {
       throw new StartupException(file + ": " + e.getMessage(), e);
     }

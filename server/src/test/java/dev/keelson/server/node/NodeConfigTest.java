@@ -52,6 +52,9 @@ class NodeConfigTest {
           node=1; data='d'; database='xyz'        | `database` must be up to 16 hexadecimal digits
           node=1; data='~/d'                      | `data` begins with ~
           node=1; data=d                          | not TOML at line 2
+          node=1; data=/var/lib/keelson           | Text goes in straight quotes
+          node=1; data=“d”                        | Text goes in straight quotes
+          node=1; data='d'; disk_limit_bytes=50GB | A number has only digits, with no unit
           """)
   void aMistakeIsNamedByFileAndKey(String lines, String complaint) {
     assertThatThrownBy(() -> read(lines.replace("; ", "\n")))
