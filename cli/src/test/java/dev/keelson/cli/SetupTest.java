@@ -98,12 +98,12 @@ class SetupTest {
   @Test
   void aBrowserCanImportTheCredentials() throws Exception {
     issue("ann", "writer").succeeds();
-    char[] password =
-        Files.readString(scratch.resolve("issued/browser.password")).strip().toCharArray();
-    KeyStore store = KeyStore.getInstance(scratch.resolve("issued/browser.p12").toFile(), password);
-    assertThat(store.getKey("keelson", password)).isNotNull();
-    assertThat(store.getCertificate("keelson"))
-        .isEqualTo(Credentials.load(scratch.resolve("issued")).certificate());
+    for (Path folder : List.of(scratch.resolve("issued"), cluster.admin())) {
+      char[] password = Files.readString(folder.resolve("browser.password")).strip().toCharArray();
+      KeyStore store = KeyStore.getInstance(folder.resolve("browser.p12").toFile(), password);
+      assertThat(store.getKey("keelson", password)).isNotNull();
+      assertThat(store.getCertificate("keelson")).isEqualTo(Credentials.load(folder).certificate());
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -83,9 +84,15 @@ public final class CertificateAuthority {
       return folder;
     }
 
-    /** Writes the form that browsers import. */
-    public void writePkcs12(Path file, String password) throws IOException {
-      PrivateFiles.write(file, toPkcs12(password));
+    /** As {@link #writeTo}, with the form that browsers import and its password. */
+    public Path writeForPersonTo(Path folder) throws IOException {
+      writeTo(folder);
+      byte[] random = new byte[15];
+      RANDOM.nextBytes(random);
+      String password = Base64.getUrlEncoder().encodeToString(random);
+      PrivateFiles.write(folder.resolve("browser.p12"), toPkcs12(password));
+      PrivateFiles.write(folder.resolve("browser.password"), password + "\n");
+      return folder;
     }
 
     private byte[] toPkcs12(String password) throws IOException {

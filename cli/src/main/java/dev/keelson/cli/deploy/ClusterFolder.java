@@ -167,7 +167,8 @@ public record ClusterFolder(Path path) {
   }
 
   private void issueAdmin(String name) throws IOException {
-    issue(name, CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE).writeTo(admin());
+    issue(name, CertificateAuthority.Role.ADMIN, CertificateAuthority.LIFE)
+        .writeForPersonTo(admin());
   }
 
   /** Certifies a workstation or a person, and notes the name. */

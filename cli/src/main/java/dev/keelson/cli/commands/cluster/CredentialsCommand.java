@@ -17,9 +17,7 @@ import dev.keelson.server.node.health.StatusPoll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -117,11 +115,8 @@ public final class CredentialsCommand {
         throw new CommandException(name + " was revoked, which is for ever. Choose another name.");
       }
       CertificateAuthority.Issued issued = cluster.issue(name, role, Duration.ofDays(days));
-      Path made = issued.writeTo(target == null ? Path.of(name) : target);
+      Path made = issued.writeForPersonTo(target == null ? Path.of(name) : target);
       listRevokedNodes(made, cluster.revoked());
-      String password = newPassword();
-      issued.writePkcs12(made.resolve("browser.p12"), password);
-      PrivateFiles.write(made.resolve("browser.password"), password + "\n");
       out().printf("Wrote the credentials of %s to %s.%n", name, made);
       out()
           .println("For the status page, import browser.p12; its password is in browser.password.");
@@ -169,12 +164,6 @@ public final class CredentialsCommand {
       } catch (KeelsonException e) {
         return false;
       }
-    }
-
-    private static String newPassword() {
-      byte[] random = new byte[15];
-      new SecureRandom().nextBytes(random);
-      return Base64.getUrlEncoder().encodeToString(random);
     }
   }
 
