@@ -26,6 +26,7 @@ final class Preloading {
     inBackground(Tls::preload);
     inBackground(Transport::handlers);
     inBackground(NodeConfig::preload);
+    inBackground(Lz4Library::loadAndUnlink);
     inBackground(() -> List.of(WalRecord.CODEC, NodeImage.WithHistory.CODEC, Batch.CODEC));
     inBackground(() -> List.of(Wire.CALL, PeerMessage.CODEC));
     inBackground(
