@@ -84,6 +84,36 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <!-- The archive's manual. Links to what only a checkout has become plain text. -->
+            <id>manual</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <delete dir="${project.build.directory}/manual"/>
+                <copy todir="${project.build.directory}/manual" encoding="UTF-8">
+                  <fileset dir=".." includes="README.md CHANGELOG.md docs/** bridge/README.md cli/README.md"/>
+                  <filterchain>
+                    <replaceregex pattern="\[([^]]*)]\([./]*(CONTRIBUTING|journal|rigs/|\w+/(src|tests)/)[^)]*\)" replace="\1" flags="g"/>
+                  </filterchain>
+                </copy>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <id>dist</id>

@@ -19,23 +19,11 @@
       <outputDirectory>lib</outputDirectory>
       <filtered>true</filtered>
     </file>
-    <!-- References that the manual links to. -->
-    <file>
-      <source>../README.md</source>
-    </file>
-    <file>
-      <source>../bridge/README.md</source>
-      <outputDirectory>bridge</outputDirectory>
-    </file>
-    <file>
-      <source>../cli/README.md</source>
-      <outputDirectory>cli</outputDirectory>
-    </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>../docs</directory>
-      <outputDirectory>docs</outputDirectory>
+      <directory>target/manual</directory>
+      <outputDirectory>.</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>src/main/resources/dev/keelson/cli</directory>
