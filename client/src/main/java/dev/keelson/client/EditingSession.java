@@ -144,12 +144,11 @@ public interface EditingSession extends AutoCloseable {
     /**
      * The value to save.
      *
-     * @param base what the session's value was made from: what the edit read, or else what was
-     *     displayed. It is null if that is not known. So it is if the session saw two values of a
-     *     field, and mine lacks the later one or changes nothing else, since it may then come from
-     *     either. Plain bytes count as one field. If the function needs that base, the call throws
-     *     {@link KeelsonException} and changes nothing. Where null would equal an absent side,
-     *     theirs stands in for such a base, and the call throws if the function returns mine.
+     * @param base what the session's value was made from. It is null if that is not known, or if
+     *     the value may come from several versions that differ. If the function needs that base,
+     *     the call throws {@link KeelsonException} and changes nothing. Where null would equal an
+     *     absent side, theirs stands in for such a base, and the call throws if the function
+     *     returns mine.
      * @param mine what the session shows. If it has only read the object or key, that is theirs.
      * @param theirs what the database holds
      */
@@ -320,6 +319,8 @@ public interface EditingSession extends AutoCloseable {
    *
    * @return a new edit that holds the merged value. Discarding it brings the clash back.
    * @throws ConflictException if the object has changed again since the clash was listed
+   * @throws KeelsonException if both sides made the same change, and the result has just that
+   *     value: each may have taken one from a count. {@link #keepMine} accepts it.
    */
   Edit resolve(Clash clash, Merge<byte[]> merge);
 

@@ -270,9 +270,6 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the colleague's value tells which fields may stay absent",
-      withExceptions = AssertionError.class)
   void aMergeStoresNoDefaultInARecordThatTheSessionHasMoved() {
     assertThat(merged("{'a':{'x':1}}", old -> Map.of("b", old.get("a")))).doesNotContain("'z'");
   }

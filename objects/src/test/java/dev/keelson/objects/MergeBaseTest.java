@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge's base is what the session's value was made from, so a merge by field loses nothing. */
 class MergeBaseTest {
@@ -51,7 +50,8 @@ class MergeBaseTest {
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void theBaseIsWhatTheBodyReadOrElseWhatWasShown(boolean bodyReads, boolean isReopened) {
+  void theBaseOfAPutIsWhatWasShownUnlessItsBodyReadALaterVersion(
+      boolean bodyReads, boolean isReopened) {
     Ref<Pipe> pipe = bob.update(tx -> tx.create(new Pipe(50, 1)));
     ObjectEditingSession session = isReopened ? ann.alternative("wider " + pipe.id()) : ann.edit();
     Pipe shown = session.read(view -> view.get(pipe));
@@ -72,7 +72,7 @@ class MergeBaseTest {
           bases.add(base);
           return mine;
         });
-    assertThat(bases).containsExactly(new Pipe(50, bodyReads ? 2 : 1));
+    assertThat(bases).containsExactly(bodyReads ? null : new Pipe(50, 1));
   }
 
   @ParameterizedTest
@@ -111,16 +111,6 @@ class MergeBaseTest {
   }
 
   @Test
-  void aValueThatTheBodyReadAndKeptHasThatAsItsBase() {
-    var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
-    assertThat(baseOf(Pipe.class, versions, Source.BODY, old -> new Pipe(80, old.length)))
-        .contains(new Pipe(50, 2));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "It reads and stores just what the test above does",
-      withExceptions = AssertionError.class)
   void aValueFromTheDisplayThatEqualsTheColleaguesDoesNotHaveThatAsItsBase() {
     var versions = List.of(new Pipe(50, 1), new Pipe(50, 2), new Pipe(50, 3));
     assertThat(
@@ -129,7 +119,7 @@ class MergeBaseTest {
                 versions,
                 Source.DISPLAY_AFTER_A_CHECK,
                 old -> new Pipe(80, old.length + 1)))
-        .isIn(Optional.empty(), Optional.of(new Pipe(50, 1)));
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -162,38 +152,12 @@ class MergeBaseTest {
                 session.resolve(
                     clashes.getFirst(), Pipe.class, (base, _, _) -> Objects.requireNonNull(base)))
         .isExactlyInstanceOf(KeelsonException.class)
-        .hasMessageContaining("Redo the edit");
+        .hasMessageContaining("Call merge");
 
     assertThat(session.clashes()).isEqualTo(clashes);
     session.redo(clashes);
     session.save();
     assertThat(bob.<Pipe>read(view -> view.get(pipe))).isEqualTo(new Pipe(60, 4 + longer));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "a, ab, abc, true",
-    "ab, a, '', true",
-    "ab, xb, xy, true",
-    "a, ab, a, false",
-    "a, ab, ac, false",
-    "ab, a, ab, false",
-    "ab, a, ac, false",
-    "ac, bc, ba, false",
-    "ab, ba, abc, false",
-    "ab, bac, abc, false",
-    "a, aa, aaa, false"
-  })
-  void aListHasABaseOnlyIfMineKeepsTheColleaguesChanges(
-      String shown, String read, String mine, boolean isCertain) {
-    record Route(List<Integer> stops) {
-      Route(String letters) {
-        this(letters.chars().boxed().toList());
-      }
-    }
-    var versions = List.of(new Route(shown), new Route(read), new Route("z"));
-    assertThat(baseOf(Route.class, versions, Source.BODY, _ -> new Route(mine)))
-        .isEqualTo(Optional.of(new Route(read)).filter(_ -> isCertain));
   }
 
   @Test
@@ -293,7 +257,6 @@ class MergeBaseTest {
   private static <T> Optional<T> certainSource(List<T> versions, Source source) {
     return switch (source) {
       case DISPLAY -> Optional.of(versions.getFirst());
-      case BODY -> Optional.of(versions.get(1));
       default -> Optional.empty();
     };
   }

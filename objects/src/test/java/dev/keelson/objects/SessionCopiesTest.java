@@ -254,7 +254,7 @@ class SessionCopiesTest {
     assertThatThrownBy(
             () ->
                 late.resolve(
-                    clashes.getFirst(), Deck.class, (_, _, _) -> new Deck("tween", List.of(valve))))
+                    clashes.getFirst(), Deck.class, (_, _, _) -> new Deck("main", List.of(valve))))
         .isInstanceOf(NoSuchObjectException.class);
     assertThatThrownBy(() -> late.resolveEntry(clashes.getLast(), Part.class, (_, _, _) -> valve))
         .isInstanceOf(NoSuchObjectException.class);

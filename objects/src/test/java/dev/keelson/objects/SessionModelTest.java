@@ -7,6 +7,7 @@ import dev.keelson.client.Commit;
 import dev.keelson.client.ConflictException;
 import dev.keelson.client.EditingSession.Clash;
 import dev.keelson.client.EditingSession.Edit;
+import dev.keelson.client.KeelsonException;
 import dev.keelson.objects.SessionYard.Item;
 import dev.keelson.objects.SessionYard.Kind;
 import dev.keelson.objects.SessionYard.Part;
@@ -23,7 +24,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,9 +62,6 @@ class SessionModelTest {
     /** The parts that the display had shown in their place. */
     final List<Part> outdated = new ArrayList<>();
 
-    /** What {@link SessionModelTest#shownBeneath} had in place of its write. */
-    @Nullable Part beneath;
-
     @Nullable Item resolves;
     boolean hasBody;
 
@@ -85,9 +82,6 @@ class SessionModelTest {
   private final Map<Item, Object> committed =
       BOB.read(view -> YARD.read(view, SessionYard.items()));
   private final Map<Item, Object> shown = new HashMap<>();
-
-  /** For parts that were displayed only as edited: the committed value beneath that edit. */
-  private final Map<Item, Object> shownBeneath = new HashMap<>();
 
   /** The items that others have changed since the session was last up to date with them. */
   private final Set<Item> contested = new HashSet<>();
@@ -236,7 +230,6 @@ class SessionModelTest {
     }
     if (home == Home.ALTERNATIVE) {
       shown.clear();
-      shownBeneath.clear();
     }
   }
 
@@ -254,7 +247,6 @@ class SessionModelTest {
           made.reads.putAll(YARD.read(tx, items));
           made.unseen.clear(); // A redo accepts what it replaces.
           made.outdated.clear();
-          made.beneath = null;
           made.writes.clear();
           if (!value.equals(made.reads.get(written))) {
             made.writes.put(written, value);
@@ -270,9 +262,6 @@ class SessionModelTest {
       if (shown.get(written) instanceof Part part) {
         made.outdated.add(part);
       }
-    }
-    if (!isWritten(written) && !shown.containsKey(written)) {
-      made.beneath = (Part) shownBeneath.get(written);
     }
     edits.add(made);
   }
@@ -313,11 +302,6 @@ class SessionModelTest {
     List<Item> items = someItems();
     Map<Item, Object> seen = session.read(view -> YARD.read(view, items));
     assertAgrees(seen, after(edits.size()));
-    for (Made made : edits) {
-      made.writes.keySet().stream()
-          .filter(item -> item.kind() == Kind.PART && seen.containsKey(item))
-          .forEach(item -> shownBeneath.putIfAbsent(item, SessionYard.valueIn(made.reads, item)));
-    }
     seen.keySet().removeIf(this::isWritten);
     shown.putAll(seen);
     if (edits.isEmpty()) {
@@ -374,14 +358,20 @@ class SessionModelTest {
             ? theirs
             : List.of(mine, theirs, YARD.newValue(item, random)).get(random.nextInt(3));
     if (merged instanceof Part part) {
-      session.resolve(
-          clash,
-          Part.class,
-          (base, own, other) -> {
-            assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
-            checkBase(item, base, (Part) mine);
-            return part;
-          });
+      try {
+        session.resolve(
+            clash,
+            Part.class,
+            (base, own, other) -> {
+              assertThat(Arrays.<@Nullable Object>asList(own, other)).containsExactly(mine, theirs);
+              checkBase(item, base);
+              return part;
+            });
+      } catch (KeelsonException refused) {
+        assertThat(refused).hasMessageContaining("same change");
+        assertThat(part.span()).isEqualTo(((Part) mine).span()).isEqualTo(((Part) theirs).span());
+        return true;
+      }
     } else if (!WRITABLE.contains(item.kind()) || merged.equals(mine)) {
       session.keepMine(clash);
     } else {
@@ -422,7 +412,6 @@ class SessionModelTest {
     if (number != Commit.NONE) {
       for (Item item : SessionYard.items().stream().filter(this::isWritten).toList()) {
         shown.replace(item, committed.get(item));
-        shownBeneath.replace(item, committed.get(item));
         contested.remove(item);
       }
     }
@@ -462,9 +451,9 @@ class SessionModelTest {
 
   /**
    * Every body reads what it writes, so the base is what the first of them read. There is none if
-   * mine has changed a field of which the session has also seen another value.
+   * the session has also seen another value.
    */
-  private void checkBase(Item item, @Nullable Part base, Part mine) {
+  private void checkBase(Item item, @Nullable Part base) {
     Made first =
         edits.stream()
             .filter(made -> made.writes.containsKey(item))
@@ -487,19 +476,9 @@ class SessionModelTest {
       }
     }
     seen.addAll(first.outdated);
-    if (base == null) {
-      assertThat(Stream.concat(seen.stream(), Stream.ofNullable(first.beneath)))
-          .anyMatch(earlier -> isChangedTwice(earlier, read, mine));
-    } else {
-      assertThat(base).isEqualTo(read);
-      assertThat(seen).noneMatch(earlier -> isChangedTwice(earlier, read, mine));
+    if (base != null) {
+      assertThat(seen).containsOnly(base);
     }
-  }
-
-  private static boolean isChangedTwice(Part earlier, Part read, Part mine) {
-    return Stream.<Function<Part, Object>>of(Part::mark, Part::span)
-        .anyMatch(
-            field -> Stream.of(earlier, mine).map(field).noneMatch(field.apply(read)::equals));
   }
 
   /** The database with the first so many edits laid over it. */

@@ -77,7 +77,7 @@ public final class Rebase {
           });
       edit.writes.replaceAll(
           (id, written) ->
-              varied.contains(id)
+              varied.contains(id) && !edit.readUnsaved.contains(id)
                   ? new Written(written.write(), written.replaced(), RecordedEdit.NO_BASE)
                   : written);
     }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -147,6 +148,15 @@ public final class RecordedEdit implements Edit {
         + creations.heapBytes()
         + (long) PAGE_BYTES
             * (reads.pageCount() + objects.readUnsaved().pageCount() + objects.nodes().pageCount());
+  }
+
+  /** The oldest version of a committed object that it rests on, if it has read the object. */
+  public OptionalLong versionRead(long id) {
+    long[] versions = objects.versions();
+    return IntStream.iterate(0, i -> i < versions.length, i -> i + 2)
+        .filter(i -> versions[i] == id)
+        .mapToLong(i -> versions[i + 1])
+        .min();
   }
 
   /** See {@link #replaced}, for an object that it writes. */

@@ -1,0 +1,143 @@
+package dev.keelson.objects.internal.merge;
+
+import static dev.keelson.objects.internal.merge.FieldMerge.agree;
+
+import dev.keelson.client.KeelsonException;
+import dev.keelson.objects.Document;
+import dev.keelson.objects.WrongTypeException;
+import dev.keelson.objects.internal.cbor.ForeignCbor;
+import dev.keelson.objects.internal.cbor.Loss;
+import dev.keelson.objects.internal.codec.FieldCoverage;
+import dev.keelson.objects.internal.codec.Marks;
+import dev.keelson.objects.internal.codec.ObjectCodec;
+import dev.keelson.objects.internal.codec.RecordBinding;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Merges a session's value of an object with a colleague's, for a program that reads it as a
+ * record. The results name no table.
+ */
+public final class RecordMerge<T> {
+  private final ObjectCodec<T> codec;
+  private final FieldMerge sides;
+  private final Map<Document, Document> readings = new IdentityHashMap<>();
+
+  /** The arguments are stored values. See {@link FieldMerge} for the bases. */
+  public RecordMerge(ObjectCodec<T> codec, List<byte[]> bases, byte[] mine, byte[] theirs) {
+    this.codec = codec;
+    Document own = fieldsOf(mine);
+    Document other = fieldsOf(theirs);
+    if (!own.type().equals(other.type())) {
+      throw new WrongTypeException(
+          "its type is " + other.type() + ", and cannot become " + own.type());
+    }
+    sides = new FieldMerge(comparable(bases, own.type()), own, other);
+  }
+
+  /** The fields of a stored object, which must hold all that its bytes do. */
+  static Document fieldsOf(byte[] stored) {
+    Document document = Document.decode(Marks.without(stored));
+    if (ForeignCbor.firstLoss(stored) instanceof Loss loss) {
+      throw new WrongTypeException(loss.explain() + ". It can be changed only as bytes");
+    }
+    return document;
+  }
+
+  /** None unless all are documents of this type. */
+  private static List<Document> comparable(List<byte[]> bases, String type) {
+    try {
+      List<Document> all = bases.stream().map(RecordMerge::fieldsOf).toList();
+      return all.stream().allMatch(base -> base.type().equals(type)) ? all : List.of();
+    } catch (WrongTypeException unreadable) {
+      return List.of();
+    }
+  }
+
+  /** Takes each field from one side, and asks which only if it is a conflict. */
+  public byte[] choosing(Predicate<String> keepsMine) {
+    Map<String, Document> chosen = new HashMap<>();
+    Function<String, Document> ask = field -> keepsMine.test(field) ? sides.mine() : sides.theirs();
+    Document merged = sides.result(field -> chosen.computeIfAbsent(field, ask));
+    byte[] stored = merged.encode();
+    codec.decode(stored); // The constructor may refuse the combination.
+    for (String field : sides.fields()) {
+      Document side = sides.sideOf(field);
+      if (!readAlike(merged, side != null ? side : chosen.computeIfAbsent(field, ask), field)) {
+        throw new WrongTypeException(
+            "the constructor of %s changes %s in this combination of fields. Use resolve"
+                .formatted(merged.type(), field));
+      }
+    }
+    return stored;
+  }
+
+  /**
+   * Stores what the program's own merge has returned. The library merges the fields that the record
+   * lacks, and a value that was taken from a side keeps that side's stored form.
+   */
+  public byte[] deciding(T result) {
+    RecordBinding record = codec.write(result).record();
+    if (!record.name().equals(sides.theirs().type())) {
+      throw new WrongTypeException(
+          "its type is " + sides.theirs().type() + ", and cannot become " + record.name());
+    }
+    Document given = Document.decode(codec.encode(result));
+    Set<String> fields = sides.fields();
+    record.fields().forEach(field -> fields.add(field.name()));
+    return FieldMerge.assemble(record.name(), fields, field -> sourceOf(field, record, given))
+        .encode();
+  }
+
+  private Document sourceOf(String field, RecordBinding record, Document given) {
+    Document side = sides.sideOf(field);
+    boolean isDeclared = FieldCoverage.declares(record, field);
+    if (side != null && (!isDeclared || readAlike(side, given, field))) {
+      return side;
+    } else if (agree(sides.mine(), sides.theirs(), field)
+        && (!isDeclared || readAlike(sides.theirs(), given, field))) {
+      checkNotChangedByBoth(field);
+      return sides.theirs();
+    } else if (!seesAllOf(record, sides.mine(), field)
+        || !seesAllOf(record, sides.theirs(), field)) {
+      throw new WrongTypeException(
+          ("the function decides the field %s, but this program does not see all that the two sides"
+                  + " store in it. Use merge, and then an edit")
+              .formatted(field));
+    }
+    return Stream.of(sides.theirs(), sides.mine())
+        .filter(each -> each.fields().has(field) && readAlike(each, given, field))
+        .findFirst()
+        .orElseGet(() -> given.fields().has(field) ? given : asRead(given));
+  }
+
+  /** For a field in which the sides agree. A function that compares them would overlook it. */
+  private void checkNotChangedByBoth(String field) {
+    if (!sides.bases().isEmpty()
+        && sides.bases().stream().noneMatch(base -> readAlike(base, sides.theirs(), field))) {
+      throw new KeelsonException(
+          ("Nothing was resolved. Both sides made the same change to the field %s, and the result"
+                  + " has it only once. Use merge, which asks, or redo the edit.")
+              .formatted(field));
+    }
+  }
+
+  private static boolean seesAllOf(RecordBinding record, Document side, String field) {
+    return FieldCoverage.seesAllOf(record, field, side.fields().path(field));
+  }
+
+  private boolean readAlike(Document one, Document other, String field) {
+    return agree(asRead(one), asRead(other), field);
+  }
+
+  private Document asRead(Document stored) {
+    return readings.computeIfAbsent(
+        stored, unused -> Document.decode(codec.asRead(stored.encode())));
+  }
+}
