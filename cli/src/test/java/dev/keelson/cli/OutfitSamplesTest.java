@@ -3,26 +3,32 @@ package dev.keelson.cli;
 import static dev.keelson.cli.Clusters.GONE;
 import static dev.keelson.cli.Run.keelson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.SampleShip.Pipe;
+import dev.keelson.client.ClientOptions;
+import dev.keelson.client.ConflictException;
 import dev.keelson.client.View;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.objects.Keelson;
 import dev.keelson.objects.ObjectEditingSession;
 import dev.keelson.objects.ObjectView;
+import dev.keelson.objects.Ref;
 import dev.keelson.testkit.TestDatabase;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The baselines, the alternative and the session file that 0.5.0 stored open whole. */
+/** The baselines, the alternative and the session files that releases stored open whole. */
 class OutfitSamplesTest extends SamplesFixture {
   @Test
   void tablesKeepTheirFormatUntilOldClientsAreShutOut() throws IOException {
@@ -52,9 +58,10 @@ class OutfitSamplesTest extends SamplesFixture {
         .containsExactly(ofNew, afterAddIndex);
   }
 
-  @Test
-  void baselinesOutlastTheEndOfTheUpgrade() throws IOException {
-    unpackCluster(Release.FIFTH);
+  @ParameterizedTest
+  @EnumSource(from = "FIFTH")
+  void baselinesOutlastTheEndOfTheUpgrade(Release release) throws IOException {
+    unpackCluster(release);
     for (int start = 0; start < 2; start++) {
       runCluster(
           options -> {
@@ -63,7 +70,7 @@ class OutfitSamplesTest extends SamplesFixture {
               assertBaselines(db);
               keelson("status", "--wait", at).succeeds();
               keelson("upgrade", "finish", at).succeeds();
-              assertWholeAndWritable(Release.FIFTH, db);
+              assertWholeAndWritable(release, db);
               keelson("check", at).succeeds();
             }
           });
@@ -71,10 +78,10 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"ann, -20", "trial, -10"})
-  void unsavedEditsAreShownAndSaved(String name, int frame) throws IOException {
-    unpackCluster(Release.FIFTH);
-    Path file = copyOf(Release.FIFTH, "ann.work");
+  @CsvSource({"FIFTH, ann, -20", "FIFTH, trial, -10", "SIXTH, ann, -20", "SIXTH, trial, -10"})
+  void unsavedEditsAreShownAndSaved(Release release, String name, int frame) throws IOException {
+    unpackCluster(release);
+    Path file = copyOf(release, "ann.work");
     runCluster(
         options -> {
           try (Keelson db = Keelson.connect(options.withName("ann"));
@@ -85,10 +92,11 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ann", "trial"})
-  void unsavedEditsClashWithNewcomersAndKeepTheColleaguesRoots(String name) throws IOException {
-    unpackCluster(Release.FIFTH);
-    Path file = copyOf(Release.FIFTH, "ann.work");
+  @CsvSource({"FIFTH, ann", "FIFTH, trial", "SIXTH, ann", "SIXTH, trial"})
+  void unsavedEditsClashWithNewcomersAndKeepTheColleaguesRoots(Release release, String name)
+      throws IOException {
+    unpackCluster(release);
+    Path file = copyOf(release, "ann.work");
     List<String> ships = IntStream.range(0, 500).mapToObj(n -> "ship-" + n).toList();
     runCluster(
         options -> {
@@ -112,11 +120,82 @@ class OutfitSamplesTest extends SamplesFixture {
   }
 
   @Test
-  void theRestoredChainHasTheBaselinesAndTheAlternative() throws IOException {
+  void offlineEditsAreShownOfflineAndSavedOnline() throws IOException {
+    unpackCluster(Release.SIXTH);
+    Path file = copyOf(Release.SIXTH, "offline.work");
+    Path cache = copyOf(Release.SIXTH, "laptop.cache");
+    try (FileChannel _ = awaitTurn();
+        Keelson db = Keelson.connect(ClientOptions.of("127.0.0.1:6890").withCacheFile(cache));
+        var session = db.edit(file)) {
+      assertThat(session.edits())
+          .map(Object::toString)
+          .containsExactly("widen", "remove", "branch", "narrow");
+      assertOfflineEdits(session.offline());
+    }
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options.withCacheFile(cache));
+              var session = db.edit(file)) {
+            session.save();
+            db.write(OutfitSamplesTest::assertOfflineEdits);
+          }
+        });
+  }
+
+  private static void assertOfflineEdits(ObjectView view) {
+    List<Ref<Pipe>> pipes = view.get(view.root(SampleShip.DECK)).pipes();
+    assertThat(view.get(pipes.get(10)))
+        .isEqualTo(SampleEdits.withBore(SampleShip.pipe(10, pipes).orElseThrow(), 77));
+    assertThat(view.find(pipes.get(11))).isEmpty();
+    assertThat(view.get(view.root(SampleEdits.BRANCH))).isEqualTo(SampleEdits.branch(20, pipes));
+  }
+
+  @Test
+  void aMergeIsKeptAndClashesStayUntilTheyAreSettled() throws IOException {
+    unpackCluster(Release.SIXTH);
+    Path file = copyOf(Release.SIXTH, "clashing.work");
+    runCluster(
+        options -> {
+          try (Keelson db = Keelson.connect(options);
+              var session = db.edit(file)) {
+            List<Ref<Pipe>> pipes = pipes(db);
+            Pipe shown = session.read(view -> view.get(pipes.get(23)));
+            assertThat(shown).isEqualTo(new Pipe("new pipe-23", -1, Optional.of(pipes.get(22))));
+            assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
+            var clashes = session.clashes();
+            assertThat(clashes)
+                .map(clash -> clash.edit().toString())
+                .containsExactly("modified", "put");
+            clashes.forEach(clash -> session.discard(clash.edit()));
+            session.save();
+            for (int number : List.of(20, 22, 23)) {
+              Pipe theirs = SampleShip.pipe(number, pipes).orElseThrow();
+              Pipe saved = db.read(view -> view.get(pipes.get(number)));
+              assertThat(saved).isEqualTo(number == 20 ? SampleEdits.renamed(theirs) : theirs);
+            }
+          }
+        });
+  }
+
+  @Test
+  void theExportHasTheAlternative() throws IOException {
+    try (TestDatabase target = TestDatabase.start()) {
+      String at = "--cluster=" + target.addresses().getFirst();
+      keelson("import", at, copyOf(Release.SIXTH, "ship.jsonl")).succeeds();
+      Keelson db = Keelson.of(target.connect());
+      try (var trial = db.alternative(SampleOutfit.ALTERNATIVE)) {
+        assertShownAndSaved(db, trial, SampleOutfit.ALTERNATIVE, -10);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(from = "FIFTH")
+  void theRestoredChainHasTheBaselinesAndTheAlternative(Release release) throws IOException {
     try (FileChannel _ = awaitTurn();
         TestDatabase target = TestDatabase.start()) {
       String at = "--cluster=" + target.addresses().getFirst();
-      keelson("restore", "--promote", GONE, at, backupsOf(Release.FIFTH)).succeeds();
+      keelson("restore", "--promote", GONE, at, backupsOf(release)).succeeds();
       Keelson db = Keelson.of(target.connect());
       assertBaselines(db);
       try (var trial = db.alternative(SampleOutfit.ALTERNATIVE)) {

@@ -12,8 +12,8 @@ import dev.keelson.objects.Sum;
 import dev.keelson.objects.Table;
 
 /**
- * What the samples of 0.5.0 hold: tables, a sum, a set, and the edits of a session file and of an
- * alternative. The release ran this code, so its values must not change.
+ * What the samples hold from 0.5.0 on: tables, a sum, a set, and the edits of a session file and of
+ * an alternative. The release ran this code, so its values must not change.
  */
 final class SampleOutfit {
   /** More than an edit's query records in one piece. */
