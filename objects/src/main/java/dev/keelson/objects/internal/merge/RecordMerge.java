@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class RecordMerge<T> {
   private final ObjectCodec<T> codec;
   private final FieldMerge sides;
-  private final Map<Document, Document> readings = new IdentityHashMap<>();
+  private final IdentityHashMap<Document, Document> readings = new IdentityHashMap<>();
 
   /** The arguments are stored values. See {@link FieldMerge} for the bases. */
   public RecordMerge(ObjectCodec<T> codec, List<byte[]> bases, byte[] mine, byte[] theirs) {
