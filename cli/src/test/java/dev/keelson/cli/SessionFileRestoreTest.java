@@ -270,7 +270,9 @@ class SessionFileRestoreTest extends RestoreFixture {
     try (ObjectEditingSession session = db.edit(file)) {
       id = session.update("route", tx -> tx.create(new Pipe(5))).id();
       byte[] value = session.edits().getFirst().value(id);
-      db.raw().write(tx -> ((Tx) tx).restore(id, value)); // All that a backup has of such a save.
+      db.raw()
+          .write(
+              tx -> ((Tx) tx).system().restore(id, value)); // All that a backup has of such a save.
     }
     stripToFormat1();
 

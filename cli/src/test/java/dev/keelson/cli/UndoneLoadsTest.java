@@ -62,7 +62,7 @@ class UndoneLoadsTest extends RestoreFixture {
       db.write(
           transaction -> {
             Tx tx = (Tx) transaction;
-            changes.forEach(change -> tx.restore(change.id(), change.before()));
+            changes.forEach(change -> tx.system().restore(change.id(), change.before()));
             tx.roots().keySet().forEach(name -> tx.restoreRoot(name, null));
             roots.forEach(tx::restoreRoot);
             tx.setMessage("Undo commit " + commit);

@@ -84,7 +84,7 @@ class BookkeepingTest {
     earlier.append(stored, 0, HEADER_BYTES);
     Codec<Step> first = Codec.of(Step.class).at(FormatVersion.V0_5);
     first.write(step, earlier);
-    db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), earlier.toArray()));
+    db.raw().write(tx -> ((Tx) tx).system().restore(chunk.id(), earlier.toArray()));
 
     long undo = db.history().undo(db.alternative("old").save());
     byte[] back = Objects.requireNonNull(chunkOf(undo, "weigh").after());
@@ -120,7 +120,7 @@ class BookkeepingTest {
     taken.append(stored, 0, HEADER_BYTES);
     codec.write(new Alternatives.Head(7, "old", head.edits(), head.chunks(), head.loose()), taken);
     client.claim("trial", id);
-    client.write(tx -> ((Tx) tx).restore(id, taken.toArray()));
+    client.write(tx -> ((Tx) tx).system().restore(id, taken.toArray()));
   }
 
   /** The object in which a commit has stored an edit. */
@@ -179,7 +179,8 @@ class BookkeepingTest {
   @Test
   void aWriterStoresAllItsEditsAgainAfterAnEarlierReleasesUndo() {
     List<History.Change> changes = db.raw().history().changes(edit);
-    db.raw().write(tx -> changes.forEach(each -> ((Tx) tx).restore(each.id(), each.before())));
+    db.raw()
+        .write(tx -> changes.forEach(each -> ((Tx) tx).system().restore(each.id(), each.before())));
 
     trial.write("route more", tx -> zone.route(tx, 2));
     db.alternative("trial").save();
@@ -193,7 +194,7 @@ class BookkeepingTest {
         db.raw().history().changes(db.history().newest(), each -> each.before() == null).getFirst();
     trial.write("copy", tx -> tx.create(tx.get(zone.main())));
     byte[] noSteps = Arrays.copyOf(Objects.requireNonNull(chunk.after()), HEADER_BYTES);
-    db.raw().write(tx -> ((Tx) tx).restore(chunk.id(), noSteps));
+    db.raw().write(tx -> ((Tx) tx).system().restore(chunk.id(), noSteps));
 
     ObjectEditingSession reopened = db.alternative("trial");
     assertThatThrownBy(reopened::save).hasMessageContaining("\"copy\" rests on");

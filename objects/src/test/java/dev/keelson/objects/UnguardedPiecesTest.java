@@ -45,8 +45,8 @@ class UnguardedPiecesTest {
       byte[] newHead = withOnlyPiece(Objects.requireNonNull(head.after()));
       owner.write(
           tx -> {
-            ((Tx) tx).restore(head.id(), newHead);
-            ((Tx) tx).restore(large.id(), null);
+            ((Tx) tx).system().restore(head.id(), newHead);
+            ((Tx) tx).system().restore(large.id(), null);
           });
     }
   }

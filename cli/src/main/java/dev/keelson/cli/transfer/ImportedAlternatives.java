@@ -94,7 +94,8 @@ final class ImportedAlternatives {
 
   /** It may be gone already. */
   private void delete(long id) {
-    journal.change(tx -> ((Tx) tx).load(List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
+    journal.change(
+        tx -> ((Tx) tx).system().load(List.of(new Write(id, Write.Kind.DELETE, new byte[0]))));
   }
 
   void addIn(Transaction tx) {

@@ -175,7 +175,7 @@ final class Loader {
     connection.write(
         tx -> {
           journal.checkToken(tx);
-          ((Tx) tx).load(writes);
+          ((Tx) tx).system().load(writes);
         });
     return writes.isEmpty() ? 0 : writes.getFirst().id();
   }
@@ -196,7 +196,7 @@ final class Loader {
     List<Write> batch = new ArrayList<>();
     Runnable flush =
         () -> {
-          journal.change(tx -> ((Tx) tx).load(batch));
+          journal.change(tx -> ((Tx) tx).system().load(batch));
           batch.clear();
           reporter.report(() -> "Sorting sets");
         };

@@ -340,7 +340,7 @@ public final class AdminClient implements Admin {
           client.cache(),
           tx -> {
             guard.accept(tx);
-            tx.load(batch);
+            tx.system().load(batch);
             return true;
           });
     }

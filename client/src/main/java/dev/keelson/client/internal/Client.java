@@ -442,7 +442,7 @@ public final class Client implements Database, Copier.Loader, Attempt.Watching {
 
   @Override
   public void load(Transaction tx, List<Write> writes) {
-    ((Tx) tx).load(writes);
+    ((Tx) tx).system().load(writes);
   }
 
   @Override

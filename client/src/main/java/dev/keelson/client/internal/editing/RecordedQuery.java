@@ -44,7 +44,7 @@ final class RecordedQuery implements TableReader.Scanner {
     this.query = query;
     this.reader = reader;
     seesEdits = !reader.writes().isEmpty();
-    isOwn = seesEdits ? host.draft.writtenAsOfNow() : id -> false;
+    isOwn = seesEdits ? host.draft.tableHook().writtenAsOfNow() : id -> false;
   }
 
   Entries.Scan run() {

@@ -1,7 +1,15 @@
 package dev.keelson.client.internal.index;
 
-/** A transaction that lets the structures keep its writes apart from other clients'. */
+import dev.keelson.client.View;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the structures keep a transaction's writes apart from other clients'. */
 public interface Contention {
+  /** Null unless the view is a transaction. */
+  static @Nullable Contention of(View view) {
+    return view instanceof Structures.Holder holder ? holder.contention() : null;
+  }
+
   /**
    * Whether an object changes often, or an earlier attempt of this update has lost on it. Never
    * true in a large transaction.

@@ -66,7 +66,10 @@ public final class StoredSums {
         put(part, loadAny(part).withValue(0));
       }
     }
-    boolean spreads = root.parts().isEmpty() && view instanceof Contention tx && tx.isContested(id);
+    boolean spreads =
+        root.parts().isEmpty()
+            && Contention.of(view) instanceof Contention tx
+            && tx.isContested(id);
     put(id, new SumObject(total, 0, spreads ? createParts(id) : root.parts(), root.undone()));
   }
 
@@ -103,7 +106,7 @@ public final class StoredSums {
     if (root.parts().isEmpty()
         || !isWithin(root.value(), MOST_IN_ROOT)
         || !isWithin(amount, MOST_IN_PART)
-        || !(view instanceof Contention tx)) {
+        || !(Contention.of(view) instanceof Contention tx)) {
       return false;
     }
     long id = root.parts().get(tx.choose(root.parts().size()));

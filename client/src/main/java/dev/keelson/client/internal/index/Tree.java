@@ -45,7 +45,7 @@ public final class Tree implements Entries {
   public Tree(View view, IndexId index) {
     this.view = view;
     this.index = index;
-    contention = view instanceof Contention tx && isOfTable() ? tx : null;
+    contention = isOfTable() ? Contention.of(view) : null;
     this.form = StoredForms.installed().nodes(index.type());
   }
 

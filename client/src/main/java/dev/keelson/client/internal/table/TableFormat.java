@@ -4,7 +4,6 @@ import dev.keelson.client.View;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
-import org.jspecify.annotations.Nullable;
 
 /** The stored formats of a table's definition, and when each is written. */
 public enum TableFormat {
@@ -12,12 +11,6 @@ public enum TableFormat {
   UNTYPED(1),
   /** Format 2. An index has the types and defaults of the record that declared it. */
   TYPED(2);
-
-  /** A view that can ask the cluster how far its upgrade has come. */
-  public interface Cluster {
-    /** Null in an offline edit. */
-    NodeStatus.@Nullable Releases releases();
-  }
 
   static final String HOW_TO_UPGRADE =
       "finish the upgrade, run `keelson upgrade oldest-client 0.6` and call addIndex again";
@@ -30,14 +23,14 @@ public enum TableFormat {
 
   /** Until an upgrade is finished, all programs must be able to go back to release 0.5.0. */
   static TableFormat ofNewTable(View view) {
-    NodeStatus.Releases releases = ((Cluster) view).releases();
+    NodeStatus.Releases releases = ((TableTransaction) view).releases();
     return releases == null || knowsTypes(releases.clusterVersion()) ? TYPED : UNTYPED;
   }
 
   /** The format that a table in this one may take on. No client that may connect loses a table. */
   TableFormat upgraded(View view) {
     return this == UNTYPED
-            && ((Cluster) view).releases() instanceof NodeStatus.Releases releases
+            && ((TableTransaction) view).releases() instanceof NodeStatus.Releases releases
             && knowsTypes(releases.clusterVersion())
             && knowsTypes(releases.oldestClient())
         ? TYPED

@@ -95,12 +95,6 @@ public record TableReader(
     TableReader tables();
   }
 
-  /** A view that can outlast a change to a table's other indexes. */
-  public interface ByIndex {
-    /** Reads a definition only for the index that serves this query. */
-    TableDefinition definitionFor(long table, IndexSpec spec);
-  }
-
   /** A view that is told when a query must go through a whole table. */
   public interface Scanning {
     void onWholeTableRead();
@@ -228,7 +222,7 @@ public record TableReader(
 
   /** See {@link ByIndex}. */
   public TableDefinition definitionFor(long table, IndexSpec spec) {
-    return internals instanceof ByIndex view
+    return internals instanceof TableTransaction view
         ? view.definitionFor(table, spec)
         : TableDefinition.read(internals, table);
   }

@@ -29,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Upkeep {
   public static final String ROOT = ReservedRoots.TABLES;
 
-  /** A transaction that can do without upkeep, for code that keeps the tables right itself. */
-  public interface Bypass {
-    void bypassUpkeep();
-  }
-
   /** An entry that is added. */
   record Added(long table, StoredIndex index, TableKey key, long member) {
     /** The object that must exist, or 0. */
@@ -65,7 +60,7 @@ public final class Upkeep {
   }
 
   public static void bypass(Transaction tx) {
-    ((Bypass) tx).bypassUpkeep();
+    ((TableTransaction) tx).bypassUpkeep();
   }
 
   /** Refuses a write that only an undo or the library may make. */

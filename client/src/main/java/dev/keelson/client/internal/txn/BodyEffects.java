@@ -23,7 +23,7 @@ record BodyEffects(
         tx.snapshot(),
         tx.reads.toSet(),
         tx.writes.inOrder(),
-        tx.created.toSet(),
+        tx.writes.created().toSet(),
         tx.message,
         additions);
   }
@@ -46,7 +46,7 @@ record BodyEffects(
         return false;
       }
       for (Write write : writes) {
-        tx.repeat(write, created.contains(write.id()));
+        tx.system().repeat(write, created.contains(write.id()));
       }
       tx.message = message;
       return true;

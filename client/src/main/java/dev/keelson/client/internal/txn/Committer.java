@@ -130,7 +130,7 @@ public final class Committer {
               upload.bases(),
               tx.message,
               tx.defers(),
-              tx.deferredReads(),
+              tx.deferred.toRequest(),
               tx.writes.wholes());
       announce(tx, incarnation, id);
       Reply outcome = send(tx, incarnation, commit, credit, onReply, caller);

@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.View;
 import dev.keelson.client.internal.table.IndexSpec;
 import dev.keelson.client.internal.table.TableDefinition;
 import dev.keelson.client.internal.table.TableDefinition.StoredIndex;
@@ -27,12 +28,12 @@ final class QueriedIndexes {
     }
   }
 
-  TableDefinition readFor(Tx tx, long table, IndexSpec spec) {
-    List<StoredIndex> queried = tx.hasRead(table) ? byTable.get(table) : new ArrayList<>();
+  TableDefinition readFor(View view, long table, boolean wasRead, IndexSpec spec) {
+    List<StoredIndex> queried = wasRead ? byTable.get(table) : new ArrayList<>();
     TableDefinition definition;
     isQuerying = true;
     try {
-      definition = TableDefinition.read(tx, table);
+      definition = TableDefinition.read(view, table);
     } finally {
       isQuerying = false;
     }

@@ -219,7 +219,7 @@ final class Reserver {
 
   /** Learns from an attempt that did not commit, and gives up a reservation that it has used. */
   void onLost(Tx tx) {
-    if (tx.strayed()) {
+    if (tx.deferred.readBeyondValues()) {
       hotUsage.onStrayed();
     }
     boolean lostAgain = tx.conflicts.stream().anyMatch(newer -> contested.contains(newer.id()));
@@ -230,7 +230,7 @@ final class Reserver {
     boolean reservesAll =
         losses >= (isDistant() ? DISTANT_CHANCE_LOSSES : CHANCE_LOSSES) || wastedRound;
     if (reservesAll && tx.reads.pageCount() <= MODEST_PAGES) {
-      read.addAll(tx.readsWorthReserving());
+      read.addAll(tx.readSet.worthReserving(tx.writes.created()));
     }
     if (tx.ranReserved() && millis(tx.computeNanos()) + GRANT_MILLIS > limitMillis) {
       overruns++;
@@ -309,13 +309,13 @@ final class Reserver {
   private void learnFrom(Tx tx) {
     tx.conflicts.forEach(newer -> contested.add(newer.id()));
     contested.addAll(tx.lostWithoutNumber);
-    contested.addAll(tx.withoutPreconditions(tx.hotReads));
+    contested.addAll(tx.readSet.withoutPreconditions(tx.hotReads));
     read.addAll(contested);
-    written.addAll(tx.writes.ids().without(tx.created));
+    written.addAll(tx.writes.ids().without(tx.writes.created()));
     writesHotObject |= tx.writesHotObject();
     bodyNanos = tx.wasInterrupted() ? Math.max(bodyNanos, tx.computeNanos()) : tx.computeNanos();
     deferrableReads =
-        tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.created) : null;
+        tx.writesHotObject() && suitsDeferral(tx) ? tx.reads.without(tx.writes.created()) : null;
     boolean wasLate = tx.ranReserved() && millis(now() - tx.beganNanos) > limitMillis;
     timesLate += wasLate ? 1 : 0;
     wasVeryLate |= wasLate && now() - tx.beganNanos > VERY_LATE_HOLDS * usualHoldNanos();
@@ -325,7 +325,7 @@ final class Reserver {
             ? now() - tx.beganNanos
             : usualHoldNanos();
     if (tx.ranReserved() || ((isLong() || isDistant()) && tx.reads.pageCount() <= MODEST_PAGES)) {
-      read.addAll(tx.readsWorthReserving());
+      read.addAll(tx.readSet.worthReserving(tx.writes.created()));
     }
   }
 
@@ -333,10 +333,10 @@ final class Reserver {
    * An attempt on deferred values that has ended though nobody was in its way would do so again.
    */
   private boolean suitsDeferral(Tx tx) {
-    return (!tx.ranReserved() || (tx.isKnownStale() && !tx.strayed()))
+    return (!tx.ranReserved() || (tx.isKnownStale() && !tx.deferred.readBeyondValues()))
         && tx.writes.isSmall()
         && tx.reads.pageCount() <= MODEST_PAGES
-        && !tx.wantedNumbers()
+        && !tx.deferred.wantedNumbers()
         && hotUsage.suitsDeferral();
   }
 

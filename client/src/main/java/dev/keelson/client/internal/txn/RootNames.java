@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.txn;
 
+import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.Roots;
 import dev.keelson.protocol.Ids;
 import dev.keelson.protocol.Version;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * that leaves all its own names as they were.
  */
 final class RootNames {
-  private final Tx tx;
+  private final BaseView view;
+  private final TxLock lock;
+  private final WriteSet writes;
 
   /** By bucket, what each name that was read or changed meant at the snapshot. */
   private final Map<Long, Map<String, @Nullable Long>> found = new HashMap<>();
@@ -28,8 +31,10 @@ final class RootNames {
 
   private boolean readingByName;
 
-  RootNames(Tx tx) {
-    this.tx = tx;
+  RootNames(BaseView view, TxLock lock, WriteSet writes) {
+    this.view = view;
+    this.lock = lock;
+    this.writes = writes;
   }
 
   /** Is told of each bucket that the transaction locates. */
@@ -40,7 +45,7 @@ final class RootNames {
   @Nullable Long get(String name) {
     long id = Roots.bucketOf(name);
     Long target =
-        tx.writes.roots(id) instanceof RootBucket changed ? changed.get(name) : read(id).get(name);
+        writes.roots(id) instanceof RootBucket changed ? changed.get(name) : read(id).get(name);
     Map<String, @Nullable Long> names = found.computeIfAbsent(id, key -> new HashMap<>());
     if (!names.containsKey(name)) {
       names.put(name, target);
@@ -54,9 +59,9 @@ final class RootNames {
       return;
     }
     long id = Roots.bucketOf(name);
-    RootBucket bucket = tx.writes.roots(id);
+    RootBucket bucket = writes.roots(id);
     bucket = bucket == null ? new RootBucket(read(id)) : bucket;
-    tx.writes.putRoots(id, bucket, bucket.lengthWith(name, target));
+    writes.putRoots(id, bucket, bucket.lengthWith(name, target));
     bucket.set(name, target);
   }
 
@@ -64,7 +69,7 @@ final class RootNames {
   void forEachNewTarget(LongConsumer told) {
     found.forEach(
         (id, names) -> {
-          if (tx.writes.get(id) instanceof Write write) {
+          if (writes.get(id) instanceof Write write) {
             Roots.DECODER
                 .decode(write.value())
                 .forEach(
@@ -97,17 +102,17 @@ final class RootNames {
       }
     }
     if (willMove) {
-      tx.change(() -> later.forEach(this::changeAgain));
+      lock.run(() -> later.forEach(this::changeAgain));
     }
     return true;
   }
 
   private void changeAgain(long id, Map<String, Long> later) {
-    if (tx.writes.get(id) instanceof Write write) {
+    if (writes.get(id) instanceof Write write) {
       Map<String, Long> own = Roots.DECODER.decode(write.value());
       RootBucket bucket = new RootBucket(later);
       names(id).keySet().forEach(name -> bucket.set(name, own.get(name)));
-      tx.writes.putRoots(id, bucket, bucket.length());
+      writes.putRoots(id, bucket, bucket.length());
     }
   }
 
@@ -118,7 +123,7 @@ final class RootNames {
   private Map<String, Long> read(long bucket) {
     readingByName = true;
     try {
-      return tx.bucket(bucket);
+      return view.bucket(bucket);
     } finally {
       readingByName = false;
     }

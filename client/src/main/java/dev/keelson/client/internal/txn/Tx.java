@@ -16,19 +16,17 @@ import dev.keelson.client.internal.cache.Cursor;
 import dev.keelson.client.internal.cache.Page;
 import dev.keelson.client.internal.cache.PageMasks;
 import dev.keelson.client.internal.cache.ReservedRoots;
-import dev.keelson.client.internal.cache.SeenVersions;
 import dev.keelson.client.internal.index.Changes;
 import dev.keelson.client.internal.index.Contention;
 import dev.keelson.client.internal.index.Structures;
 import dev.keelson.client.internal.index.Tree;
 import dev.keelson.client.internal.session.Caller;
 import dev.keelson.client.internal.table.IndexSpec;
-import dev.keelson.client.internal.table.MemberWrites;
-import dev.keelson.client.internal.table.Membership;
 import dev.keelson.client.internal.table.TableDefinition;
-import dev.keelson.client.internal.table.TableFormat;
 import dev.keelson.client.internal.table.TableReader;
+import dev.keelson.client.internal.table.TableTransaction;
 import dev.keelson.client.internal.table.Upkeep;
+import dev.keelson.client.internal.txn.TableHook.Replaced;
 import dev.keelson.client.internal.view.BaseView;
 import dev.keelson.client.internal.view.PastReads;
 import dev.keelson.client.internal.view.Roots;
@@ -41,39 +39,28 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Write;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt that also writes, and that commits only if all that it read is still current. */
+/**
+ * An attempt that also writes, and that commits only if all that it read is still current. A read
+ * looks in the {@link WriteSet}, then among the {@link DeferredReads}, and then at the snapshot,
+ * and joins the {@link ReadSet}. A write passes the {@link WriteProtection}, joins the write set
+ * and is shown to the {@link TableHook}.
+ *
+ * <p>The view's lock guards it and all its parts. Changes take that through the {@link TxLock}.
+ */
 public sealed class Tx extends Attempt
-    implements OpenTransaction,
-        Structures.Holder,
-        TableReader.Holder,
-        TableReader.ByIndex,
-        TableFormat.Cluster,
-        Upkeep.Bypass,
-        ReservedRoots.Writer,
-        Contention
+    implements OpenTransaction, Structures.Holder, TableTransaction, ReservedRoots.Writer
     permits Draft {
   private static final long FRESH_NANOS = 5_000_000;
-  private static final byte[] NO_VALUE = {};
-
-  /**
-   * Past this, it spreads no sums and splits no contested leaves, which could take it over its
-   * limits.
-   */
-  private static final int MOST_WRITES_TO_SPREAD = 1024;
 
   /** What the cache has heard just before a transaction begins. */
   public enum Start {
@@ -83,61 +70,27 @@ public sealed class Tx extends Attempt
     RESERVED
   }
 
-  /** What a write knows of the value that it replaces. */
-  private enum Replaced {
-    ORDINARY,
-    OF_A_TABLE,
-    UNSEEN
-  }
-
   final WriteSet writes = new WriteSet();
-  final PageMasks created = new PageMasks();
+  final ReadSet readSet;
+  final DeferredReads deferred = new DeferredReads();
 
   private final Transactions shared;
-  private final PageMasks overwritten = new PageMasks();
+  private final TxLock lock = new TxLock(viewLock);
+  private final PartialReads partialReads = new PartialReads(this, lock, writes);
+  private final WriteProtection protection;
+  private final TableHook tableHook;
 
   private final Start start;
   private boolean refreshed;
   private long refreshedNanos;
-  private @Nullable Placement placement;
-  private @Nullable RootNames rootNames;
-  private @Nullable QueriedIndexes queried;
-  private @Nullable Additions additions;
-  private NodeStatus.@Nullable Releases releases;
-  @Nullable TableWrites tableWrites;
-
-  /** The branches of tables' indexes that it has read. */
-  private @Nullable PageMasks passed;
-
-  /** See {@link #keepRead}. */
-  private @Nullable PageMasks kept;
-
-  private @Nullable PageMasks preconditions;
-
-  /** Whether the upkeep of tables has been done, or is not wanted. */
-  private boolean bypassesUpkeep;
-
-  /** Whether the library is making the writes that follow. */
-  private boolean allowsReserved;
-
   private @Nullable Reserver reserver;
-  private @Nullable DeferredValues deferred;
-
-  private boolean wantedNumbers;
-  private boolean strayed;
-  private int readCount;
+  private @Nullable Placement placement;
+  private @Nullable Additions additions;
+  private @Nullable Contention contention;
+  private @Nullable SystemWrites systemWrites;
+  private NodeStatus.@Nullable Releases releases;
   String message = "";
   private boolean over;
-
-  /**
-   * What cut a call short, such as a stack overflow. Its sets may be half changed, so it neither
-   * reads nor commits after that. Setting this takes no stack and no heap.
-   */
-  @Nullable Error brokenBy;
-
-  /** Null unless conflicts are explained, and once the transaction is closed. */
-  private @Nullable SeenVersions seen;
-
   private @Nullable BiConsumer<Long, Need> readListener;
 
   /**
@@ -152,7 +105,35 @@ public sealed class Tx extends Attempt
     this.start = start;
     this.refreshed = start != Start.STALE;
     this.refreshedNanos = beganNanos;
-    this.seen = explainsConflicts ? cache.takeSeenVersions() : null;
+    readSet = new ReadSet(reads, explainsConflicts ? cache.takeSeenVersions() : null);
+    CommittedValues committed = new Committed();
+    protection = new WriteProtection(shared.guard, this, writes, committed);
+    tableHook = new TableHook(this, lock, writes, committed);
+  }
+
+  public final TableHook tableHook() {
+    return tableHook;
+  }
+
+  public final SystemWrites system() {
+    if (systemWrites == null) {
+      systemWrites = new SystemWrites(this, lock, writes, tableHook, protection, this::overwrite);
+    }
+    return systemWrites;
+  }
+
+  @Override
+  public final Contention contention() {
+    if (contention == null) {
+      contention =
+          new IndexContention(
+              hotReads,
+              writes.ids(),
+              reserver,
+              session.platform,
+              branch -> lock.run(() -> readSet.markBranch(branch)));
+    }
+    return contention;
   }
 
   @Override
@@ -161,7 +142,7 @@ public sealed class Tx extends Attempt
     try {
       locateAndNote(id, need);
     } catch (Error e) {
-      brokenBy = e;
+      lock.poisonedBy = e;
       throw e;
     }
     if (readListener != null) {
@@ -183,30 +164,30 @@ public sealed class Tx extends Attempt
   void locateCommitted(long id, Need need) {
     change(
         () -> {
-          if (deferred != null) {
-            locateBeside(deferred, id, Need.VERSION);
+          if (deferred.isActive()) {
+            locateBeside(id, Need.VERSION);
           }
           super.locate(id, need);
-          wantedNumbers |= hotReads.contains(id);
+          if (hotReads.contains(id)) {
+            deferred.onNumberWanted();
+          }
         });
   }
 
   private void locateAndNote(long id, Need need) {
-    if (Ids.page(id) == Ids.ROOT_PAGE) {
-      rootNames().onLocated(id);
-    } else if (queried != null) {
-      queried.onRead(id);
-    }
+    partialReads.onRead(id);
     Write write = writes.get(id);
-    if (write == null || (need.readsBeneathOwnWrite() && !created.contains(id))) {
-      if (deferred != null) {
-        locateBeside(deferred, id, need);
+    if (write == null || (need.readsBeneathOwnWrite() && !writes.created().contains(id))) {
+      if (deferred.isActive()) {
+        locateBeside(id, need);
       } else if (need == Need.READ && write != null && reads.contains(id)) {
         locateRewritten(id);
       } else {
         super.locate(id, need);
       }
-      wantedNumbers |= need == Need.VERSION && hotReads.contains(id);
+      if (need == Need.VERSION && hotReads.contains(id)) {
+        deferred.onNumberWanted();
+      }
       return;
     }
     checkOpen();
@@ -232,53 +213,33 @@ public sealed class Tx extends Attempt
   protected boolean tryToNoteRead(long id, Page holder) {
     checkIntact();
     try {
-      if (queried != null) {
-        queried.onRead(id);
-      }
+      partialReads.onDecodedRead(id);
       return writes.get(id) == null
-          && (deferred == null || (deferred.find(id) == null && deferred.goesWith(id, snapshot())))
+          && (!deferred.isActive()
+              || (deferred.find(id) == null && deferred.allows(id, snapshot())))
           && !holder.isPatched(Ids.slot(id))
-          && (seen == null || reads.contains(id) || holder.find(Ids.slot(id), snapshot(), at))
+          && (!readSet.keepsVersions()
+              || reads.contains(id)
+              || holder.find(Ids.slot(id), snapshot(), at))
           && super.tryToNoteRead(id, holder);
     } catch (Error e) {
-      brokenBy = e;
+      lock.poisonedBy = e;
       throw e;
     }
   }
 
-  /** Runs a step that changes what the transaction has read or written, under its lock. */
-  private <T> T changing(Supplier<T> step) {
-    long outer = viewLock.acquire();
-    try {
-      checkIntact();
-      return step.get();
-    } catch (Error e) {
-      brokenBy = e;
-      throw e;
-    } finally {
-      viewLock.holder = outer;
-    }
-  }
-
-  void change(Runnable step) {
-    changing(
-        () -> {
-          step.run();
-          return true;
-        });
+  /** Runs a step that changes what the transaction has read or written. */
+  final void change(Runnable step) {
+    lock.run(step);
   }
 
   @Override
   boolean isBroken() {
-    return brokenBy != null;
+    return lock.poisonedBy != null;
   }
 
-  void checkIntact() {
-    if (brokenBy != null) {
-      throw new IllegalStateException(
-          "This transaction cannot go on, since one of its calls was cut short by an error",
-          brokenBy);
-    }
+  final void checkIntact() {
+    lock.checkIntact();
   }
 
   @Override
@@ -288,7 +249,7 @@ public sealed class Tx extends Attempt
 
   @Override
   public long create(byte[] value, long near) {
-    return changing(
+    return lock.call(
         () -> {
           WriteSet.checkSize(value);
           return add(placement().near(near, value.length), value);
@@ -297,7 +258,7 @@ public sealed class Tx extends Attempt
 
   @Override
   public long createApart(byte[] value) {
-    return changing(
+    return lock.call(
         () -> {
           WriteSet.checkSize(value);
           return add(placement().apart(value.length), value);
@@ -331,10 +292,10 @@ public sealed class Tx extends Attempt
     change(
         () -> {
           readExisting(id);
-          Replaced replaced = replacedAtCursor(false);
-          guardAtCursor(id);
+          Replaced replaced = Replaced.at(at, false);
+          protection.checkReplace(id, at);
           writes.put(id, Write.Kind.PUT, value);
-          noteWrite(id, replaced, value);
+          tableHook.onWrite(id, replaced, value);
         });
   }
 
@@ -344,17 +305,17 @@ public sealed class Tx extends Attempt
         () -> {
           Write earlier = writes.get(id);
           // Finding it absent is a read. So is finding it present, beside deferred values.
-          if (!isObject(id) || deferred != null || !inspect(id).exists()) {
+          if (!isObject(id) || deferred.isActive() || !inspect(id).exists()) {
             readExisting(id);
           }
           if (earlier == null) {
-            remember(id);
+            readSet.noteVersion(id, at);
           }
-          Replaced replaced = replacedAtCursor(earlier == null);
-          guardAtCursor(id);
+          Replaced replaced = Replaced.at(at, earlier == null);
+          protection.checkReplace(id, at);
           writes.put(id, earlier == null ? Write.Kind.BLIND : earlier.kind(), value);
-          overwritten.add(id);
-          noteWrite(id, replaced, value);
+          writes.overwritten().add(id);
+          tableHook.onWrite(id, replaced, value);
         });
   }
 
@@ -363,19 +324,18 @@ public sealed class Tx extends Attempt
     change(
         () -> {
           readExisting(id);
-          Replaced replaced = replacedAtCursor(false);
-          guardAtCursor(id);
-          writes.put(id, Write.Kind.DELETE, NO_VALUE);
-          noteWrite(id, replaced, NO_VALUE);
+          Replaced replaced = Replaced.at(at, false);
+          protection.checkReplace(id, at);
+          writes.put(id, Write.Kind.DELETE, WriteSet.NO_VALUE);
+          tableHook.onWrite(id, replaced, WriteSet.NO_VALUE);
         });
   }
 
   @Override
   public void setRoot(String name, long id) {
     Roots.checkName(name);
-    if (!allowsReserved && ReservedRoots.contains(name)) {
-      throw ReservedRoots.refusal(name);
-    } else if (!isObject(id)) {
+    protection.checkSetRoot(name);
+    if (!isObject(id)) {
       throw new NoSuchObjectException(id + " is not an object's id");
     }
     changeRoot(name, id);
@@ -388,32 +348,13 @@ public sealed class Tx extends Attempt
 
   @Override
   public void removeRoot(String name) {
-    // An earlier release may have let the application give such a name to an object of its own.
-    if (!allowsReserved
-        && ReservedRoots.contains(name)
-        && (name.equals(ReservedRoots.TABLES)
-            || root(name).stream().anyMatch(id -> ownerOf(id) != null))) {
-      throw ReservedRoots.refusal(name);
-    }
+    protection.checkRemoveRoot(name);
     changeRoot(name, null);
   }
 
   @Override
   public void allowReserved() {
-    allowsReserved = true;
-  }
-
-  private void guardAtCursor(long id) {
-    if (allowsReserved || writes.get(id) != null) {
-      return;
-    } else if (at.length > 0) {
-      guard(id, at.bytes, at.offset, at.offset + at.length);
-    } else if (at.length == Cursor.WITHHELD
-        && !isOffline()
-        && mayHaveAlternatives()
-        && inspectValue(id) instanceof byte[] value) {
-      guard(id, value, 0, value.length);
-    }
+    protection.lift();
   }
 
   /** Throws if an application may not replace this object. An offline edit cannot always tell. */
@@ -421,34 +362,8 @@ public sealed class Tx extends Attempt
     change(
         () -> {
           inspect(id);
-          guardAtCursor(id);
+          protection.checkReplace(id, at);
         });
-  }
-
-  private boolean mayHaveAlternatives() {
-    return inspectValue(Roots.bucketOf(ReservedRoots.ALTERNATIVES)) instanceof byte[] bucket
-        && Roots.DECODER.decode(bucket).containsKey(ReservedRoots.ALTERNATIVES);
-  }
-
-  /** The object's committed value at the snapshot, without reading it. */
-  private byte @Nullable [] inspectValue(long id) {
-    super.locate(id, Need.EXISTENCE);
-    if (at.length == Cursor.WITHHELD) {
-      locateWithheld(id);
-    }
-    return at.exists() ? at.copyOfValue() : null;
-  }
-
-  /** Refuses to replace this value if its object is the library's own. */
-  void guard(long id, byte[] bytes, int from, int to) {
-    if (shared.guard.isSuspect(id, bytes, from, to) && ownerOf(id) instanceof String owner) {
-      throw new IllegalArgumentException(
-          "Object %d is part of %s, which only Keelson writes".formatted(id, owner));
-    }
-  }
-
-  private @Nullable String ownerOf(long id) {
-    return shared.guard.ownerOf(id, allRoots(), this::replacedValue);
   }
 
   @Override
@@ -467,46 +382,6 @@ public sealed class Tx extends Attempt
     } finally {
       viewLock.holder = outer;
     }
-  }
-
-  /**
-   * Makes an object hold this value, which is not copied, or given null not exist, whatever it is
-   * now.
-   */
-  public void restore(long id, byte @Nullable [] value) {
-    change(
-        () -> {
-          if (!isObject(id)) {
-            throw new NoSuchObjectException(id + " is not an object's id");
-          } else if (!Arrays.equals(get(id), value)) {
-            Replaced replaced = replacedAtCursor(false);
-            writes.putShared(
-                id,
-                value == null ? Write.Kind.DELETE : Write.Kind.PUT,
-                value == null ? NO_VALUE : value);
-            noteWrite(id, replaced, value == null ? NO_VALUE : value);
-          }
-        });
-  }
-
-  /** Writes a restore's objects, which need not exist. Only those to be deleted are read. */
-  public void load(List<Write> loaded) {
-    bypassUpkeep();
-    prefetch(
-        loaded.stream()
-            .filter(write -> write.kind() == Write.Kind.DELETE)
-            .mapToLong(Write::id)
-            .toArray());
-    change(
-        () -> {
-          for (Write write : loaded) {
-            if (write.kind() == Write.Kind.DELETE || !isObject(write.id())) {
-              restore(write.id(), null);
-            } else {
-              writes.put(write.id(), Write.Kind.BLIND, write.value());
-            }
-          }
-        });
   }
 
   @Override
@@ -571,41 +446,20 @@ public sealed class Tx extends Attempt
 
   /** Whether anything waits for {@link #finish}. */
   boolean hasAdditions() {
-    return (additions != null && additions.areWaiting())
-        || (tableWrites != null && tableWrites.needUpkeep(this));
+    return (additions != null && additions.areWaiting()) || tableHook.needsUpkeep();
   }
 
   /** Makes the changes that are no part of the body: additions, and the upkeep of tables. */
   public void finish(Changes added) {
     added.applyIn(this);
     keepTables(false);
-    forgetBranches();
-  }
-
-  @Override
-  public boolean isContested(long id) {
-    return (hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id)))
-        && writes.ids().size() < MOST_WRITES_TO_SPREAD;
-  }
-
-  @Override
-  public boolean isCrowded(long id) {
-    return hotReads.contains(id) || (reserver != null && reserver.hasLostTwice());
-  }
-
-  @Override
-  public int choose(int bound) {
-    return Math.floorMod(
-        reserver == null ? session.platform.randomLong() : reserver.choice(), bound);
-  }
-
-  @Override
-  public void onPassed(long branch) {
-    change(
-        () -> {
-          passed = passed == null ? new PageMasks() : passed;
-          passed.add(branch);
-        });
+    if (readSet.hasBranches() && !deferred.isActive() && !writes.isEmpty() && !wasInterrupted()) {
+      change(
+          () -> {
+            ObjectSet removed = readSet.removeBranches(writes.ids());
+            conflicts.removeIf(newer -> removed.contains(newer.id()));
+          });
+    }
   }
 
   /**
@@ -613,40 +467,21 @@ public sealed class Tx extends Attempt
    * table's definition knows only by an index's roots that its leaves are still maintained.
    */
   public void keepRead(long id) {
-    kept = kept == null ? new PageMasks() : kept;
-    kept.add(id);
-  }
-
-  /**
-   * A leaf's range of keys changes only when the leaf is written. So once all leaves have been
-   * found, validating them is enough, and the split of another leaf is no conflict.
-   */
-  private void forgetBranches() {
-    if (passed != null && deferred == null && !writes.isEmpty() && !wasInterrupted()) {
-      ObjectSet unwritten =
-          passed.without(writes.ids()).without(kept == null ? ObjectSet.EMPTY : kept.toSet());
-      change(
-          () -> {
-            unwritten.forEach(reads::remove);
-            conflicts.removeIf(newer -> unwritten.contains(newer.id()));
-          });
-    }
+    readSet.keep(id);
   }
 
   /** No member may be written after this. */
   void keepTables(boolean isUndo) {
-    TableWrites written = tableWrites;
-    bypassUpkeep();
-    if (written != null && written.needUpkeep(this)) {
-      written.upkeep(this, this, isUndo).applyIn(this);
+    protection.lift();
+    if (tableHook.finish(isUndo) instanceof Upkeep upkeep) {
+      upkeep.applyIn(this);
     }
   }
 
   @Override
   public void bypassUpkeep() {
-    bypassesUpkeep = true;
-    allowsReserved = true;
-    tableWrites = null;
+    tableHook.disable();
+    protection.lift();
   }
 
   @Override
@@ -666,30 +501,11 @@ public sealed class Tx extends Attempt
   @Override
   public TableReader tables() {
     return new TableReader(
-        membersAsOfNow(this),
+        tableHook.membersAsOfNow(this),
         this,
         TableReader.Scanner.of(index -> new Tree(this, index)),
         this::hasWritten,
-        memberWrites());
-  }
-
-  /** Reads members through a view of this transaction, without the writes that it makes later. */
-  public final TableReader.Values membersAsOfNow(View view) {
-    int writesSoFar = changing(() -> tableWrites == null ? 0 : tableWrites.count());
-    return id -> {
-      long outer = viewLock.acquire();
-      try {
-        TableWrites written = tableWrites;
-        if (written == null || !written.hasChangedAfter(id, writesSoFar)) {
-          return view.get(id);
-        } else if (written.valueAfter(id, writesSoFar) instanceof byte[] value) {
-          return value;
-        }
-        return created.contains(id) ? null : replacedValue(id);
-      } finally {
-        viewLock.holder = outer;
-      }
-    };
+        tableHook.memberWrites());
   }
 
   /** Whether a write that the view sees, and that is not committed, has deleted the object. */
@@ -706,60 +522,26 @@ public sealed class Tx extends Attempt
     }
   }
 
-  /** Tells the members that it has written, without those that it first writes later. */
-  public final LongPredicate writtenAsOfNow() {
-    int writesSoFar = changing(() -> tableWrites == null ? 0 : tableWrites.count());
-    return id ->
-        changing(() -> tableWrites != null && tableWrites.valueAfter(id, writesSoFar) != null);
-  }
-
   public final boolean hasWritten(long id) {
-    return changing(() -> writes.ids().contains(id));
+    return lock.call(() -> writes.ids().contains(id));
   }
 
   public final boolean hasCreated(long id) {
-    return changing(() -> created.contains(id));
-  }
-
-  public final List<MemberWrites> memberWrites() {
-    return changing(() -> tableWrites == null ? List.of() : List.of(tableWrites.members));
+    return lock.call(() -> writes.created().contains(id));
   }
 
   /** Reads the value beneath this transaction's own write. */
   byte @Nullable [] replacedValue(long id) {
-    return changing(
+    return lock.call(
             () -> {
-              if (deferred == null) {
+              if (!deferred.isActive()) {
                 super.locate(id, Need.VALUE);
               } else {
-                locateBeside(deferred, id, Need.VALUE);
+                locateBeside(id, Need.VALUE);
               }
               return Optional.ofNullable(at.exists() ? at.copyOfValue() : null);
             })
         .orElse(null);
-  }
-
-  /** An object that is not read may have joined a table by the time of the commit. */
-  private Replaced replacedAtCursor(boolean isBlind) {
-    if (at.length == Cursor.WITHHELD) {
-      return Replaced.UNSEEN;
-    } else if (Membership.concernsTables(at.bytes, at.offset, at.offset + at.length)) {
-      return Replaced.OF_A_TABLE;
-    }
-    return isBlind ? Replaced.UNSEEN : Replaced.ORDINARY;
-  }
-
-  /** Every write of an object comes here, whichever layer or tool makes it. */
-  private void noteWrite(long id, Replaced replaced, byte[] value) {
-    boolean isConcerned =
-        replaced == Replaced.OF_A_TABLE
-            || Membership.concernsTables(value, 0, value.length)
-            || (tableWrites != null && tableWrites.concerned.contains(id));
-    if (!bypassesUpkeep && (isConcerned || replaced == Replaced.UNSEEN)) {
-      tableWrites = tableWrites == null ? new TableWrites() : tableWrites;
-      (isConcerned ? tableWrites.concerned : tableWrites.unseen).add(id);
-      tableWrites.add(id, Objects.requireNonNull(writes.get(id)).value());
-    }
   }
 
   /** The additions to sums and sets that have not been made yet. They are then the caller's. */
@@ -767,48 +549,19 @@ public sealed class Tx extends Attempt
     return additions != null && additions.areWaiting() ? additions.take() : new Changes();
   }
 
-  /** Makes a write of another transaction, all of whose reads this one has found current. */
-  public void repeat(Write write, boolean creates) {
-    if (write.kind() == Write.Kind.BLIND) {
-      overwrite(write.id(), write.value());
-    } else {
-      change(
-          () -> {
-            Replaced replaced = Replaced.ORDINARY;
-            if (!creates && isObject(write.id())) {
-              inspect(write.id());
-              replaced = replacedAtCursor(false);
-            }
-            writes.putShared(write.id(), write.kind(), write.value());
-            noteWrite(write.id(), replaced, write.value());
-          });
-    }
-    if (creates) {
-      created.add(write.id());
-    }
-  }
-
   /**
    * Notes reads whose change ends the update instead of running it again. A later attempt does not
    * queue for them, since it would wait for the very commits that end it.
    */
   public void setPreconditions(PageMasks objects) {
-    preconditions = objects;
-  }
-
-  ObjectSet withoutPreconditions(PageMasks objects) {
-    return preconditions == null ? objects.toSet() : objects.without(preconditions);
-  }
-
-  ObjectSet readsWorthReserving() {
-    return withoutPreconditions(reads).without(created.toSet());
+    readSet.setPreconditions(objects);
   }
 
   /** The version that a write will replace, unless it is blind or may follow a deferred commit. */
   public OptionalLong versionReplacedBy(long id) {
-    return changing(
+    return lock.call(
         () ->
-            deferred == null && reads.contains(id) && !created.contains(id)
+            !deferred.isActive() && reads.contains(id) && !writes.created().contains(id)
                 ? OptionalLong.of(inspectVersion(id))
                 : OptionalLong.empty());
   }
@@ -859,10 +612,8 @@ public sealed class Tx extends Attempt
     long outer = viewLock.acquire();
     try {
       abort();
-      if (seen != null && brokenBy == null) {
-        cache.giveBack(reads);
-        cache.giveBack(seen);
-        seen = null;
+      if (!isBroken()) {
+        readSet.recycle(cache);
       }
     } finally {
       viewLock.holder = outer;
@@ -878,7 +629,8 @@ public sealed class Tx extends Attempt
   /** Lets the attempt reserve hot objects as it meets them. Only the body of an update may. */
   void reserveThrough(Reserver reserver) {
     this.reserver = reserver;
-    deferred = reserver.reservation() instanceof Reservation held ? held.deferredValues() : null;
+    deferred.begin(
+        reserver.reservation() instanceof Reservation held ? held.deferredValues() : null);
   }
 
   /** Notes that the attempt has lost, if it has read something that these values replace. */
@@ -894,58 +646,31 @@ public sealed class Tx extends Attempt
             });
   }
 
-  /** Whether the body asked for a number that it could not have had beside deferred values. */
-  boolean wantedNumbers() {
-    return wantedNumbers;
-  }
-
-  /**
-   * Whether it was given deferred values, and then asked for something that does not go with them.
-   */
-  boolean strayed() {
-    return strayed;
-  }
-
   /** What was read at the snapshot, and what was read of the deferred values. */
   PageMasks allReads() {
-    if (deferred == null) {
-      return reads;
-    }
-    PageMasks all = new PageMasks();
-    all.addAll(reads);
-    all.addAll(deferred.read());
-    return all;
+    return deferred.plus(reads);
   }
 
   boolean defers() {
     return reserver != null && reserver.defers(this);
   }
 
-  List<Request.DeferredRead> deferredReads() {
-    return deferred == null ? List.of() : deferred.reads();
-  }
-
   @Override
   boolean restsOnDeferredValues() {
-    return deferred != null && deferred.read().size() > 0;
+    return !deferred.isEmpty();
   }
 
   @Override
   void beforeShowingNumber() {
-    wantedNumbers = true;
-    if (deferred != null) {
+    deferred.onNumberWanted();
+    if (deferred.isActive()) {
       leaveDeferredValues();
     }
   }
 
   @Override
   void refresh(PageMasks objects) {
-    PageMasks needed = objects;
-    if (deferred != null) {
-      needed = new PageMasks();
-      needed.addAll(objects.without(deferred.ids()));
-    }
-    super.refresh(needed);
+    super.refresh(deferred.notDeferred(objects));
   }
 
   /**
@@ -1042,13 +767,8 @@ public sealed class Tx extends Attempt
 
   /** Reads a slot of this client's own page. The body never sees it, so it need not be reserved. */
   boolean readIfUnused(long id) {
-    DeferredValues values = deferred;
-    deferred = null;
-    try {
-      return storedVersion(id) == 0;
-    } finally {
-      deferred = values;
-    }
+    return (deferred.isActive() ? deferred.bypass(() -> storedVersion(id)) : storedVersion(id))
+        == 0;
   }
 
   /** Reads a slot of a page that is known to be empty. */
@@ -1071,21 +791,20 @@ public sealed class Tx extends Attempt
 
   ConflictException conflict() {
     Version newer = conflicts.getFirst();
-    long versionRead = seen == null ? snapshot() : seen.versionOf(newer.id(), snapshot());
+    long versionRead = readSet.versionOf(newer.id(), snapshot());
     return new ConflictException(newer.id(), versionRead, newer.number());
   }
 
   @Override
   void onFirstRead(long id) {
-    countReads(1);
-    remember(id);
+    readSet.onFirstRead(id, at);
   }
 
   @Override
   public boolean hasRead(long id) {
     long outer = viewLock.acquire();
     try {
-      return reads.contains(id) || (deferred != null && deferred.read().contains(id));
+      return reads.contains(id) || deferred.contains(id);
     } finally {
       viewLock.holder = outer;
     }
@@ -1100,56 +819,40 @@ public sealed class Tx extends Attempt
           references.forEach(write.value().clone(), told);
         }
       }
-      if (rootNames != null) {
-        rootNames.forEachNewTarget(told);
-      }
+      partialReads.roots().forEachNewTarget(told);
     } finally {
       viewLock.holder = outer;
     }
   }
 
-  void countReads(int more) {
-    if (readCount + more > Limits.TRANSACTION_READS) {
-      throw new LimitExceededException(
-          "A transaction that can write reads at most %d objects. Use read or snapshot for more."
-              .formatted(Limits.TRANSACTION_READS));
-    }
-    readCount += more;
-  }
-
   @Override
   long slotsThatMustExist(long pageId) {
-    return overwritten.maskOf(pageId);
+    return writes.overwritten().maskOf(pageId);
   }
 
   @Override
   protected @Nullable Long findRoot(String name) {
     checkOpen();
-    return rootNames().get(name);
+    return partialReads.roots().get(name);
   }
 
   /** Only where a conflict would reach the application. The body of an update just runs again. */
   private boolean readsInPart() {
-    return seen != null && reserver == null;
+    return readSet.keepsVersions() && reserver == null;
   }
 
   @Override
   public TableDefinition definitionFor(long table, IndexSpec spec) {
-    return changing(
-        () -> {
-          if (!readsInPart()) {
-            return TableDefinition.read(this, table);
-          }
-          queried = queried == null ? new QueriedIndexes() : queried;
-          return queried.readFor(this, table, spec);
-        });
+    return lock.call(
+        () ->
+            readsInPart()
+                ? partialReads.indexes().readFor(this, table, hasRead(table), spec)
+                : TableDefinition.read(this, table));
   }
 
   @Override
   boolean isReadInPart(long id) {
-    return readsInPart()
-        && ((rootNames != null && rootNames.isReadOnlyByName(id))
-            || (queried != null && queried.areAllThatWasReadOf(id)));
+    return readsInPart() && partialReads.contains(id);
   }
 
   @Override
@@ -1162,20 +865,13 @@ public sealed class Tx extends Attempt
     } catch (SnapshotTooOldException e) {
       return false;
     }
-    List<Version> buckets = new ArrayList<>();
-    for (Version newer : changed) {
-      if (!isObject(newer.id())) {
-        buckets.add(newer);
-      } else if (!Objects.requireNonNull(queried).areIn(newer.id(), later.get(newer.id()))) {
-        return false;
-      }
-    }
-    return rootNames().areUnchanged(buckets, later::get, willMove);
+    return partialReads.areUnchanged(changed, later::get, willMove);
   }
 
+  /** Another thread may ask before the constructor has set the field. */
   @Override
   public boolean wantsLaterPages() {
-    return deferred == null;
+    return deferred == null || !deferred.isActive();
   }
 
   @Override
@@ -1190,7 +886,7 @@ public sealed class Tx extends Attempt
     } else if (reserver == null || !reserver.reserveForHotRead(id)) {
       boolean fresh = refreshed && session.platform.nanoTime() - refreshedNanos <= FRESH_NANOS;
       if (fresh
-          || deferred != null
+          || deferred.isActive()
           || (reserver != null
               && reserver.reservation() instanceof Reservation held
               && held.covers(id))) {
@@ -1213,50 +909,38 @@ public sealed class Tx extends Attempt
     return lost();
   }
 
-  private void locateBeside(DeferredValues values, long id, Need need) {
-    if (need != Need.EXISTENCE && values.find(id) instanceof Write write) {
+  /** Reads an object's deferred value or, if it has none, its version at the snapshot. */
+  private void locateBeside(long id, Need need) {
+    if (need != Need.EXISTENCE && deferred.find(id) instanceof Write write) {
       checkOpen();
       if (need == Need.VERSION) {
-        wantedNumbers = true;
+        deferred.onNumberWanted();
         leaveDeferredValues();
         super.locate(id, need);
         return;
       }
-      if (!values.read().contains(id)) {
-        countReads(1);
-        values.read().add(id);
+      if (!deferred.contains(id)) {
+        readSet.count(1);
+        deferred.add(id);
         noteHotRead(id);
       }
       pointAt(write);
       return;
     }
     super.locate(id, need);
-    if (need != Need.EXISTENCE && !values.goesWith(id, at.number())) {
+    if (need != Need.EXISTENCE && deferred.isActive() && !deferred.allows(id, at.number())) {
       leaveDeferredValues();
     }
   }
 
-  /**
-   * Goes on at the snapshot alone. If the body has seen a deferred value, it cannot: what it asks
-   * for might never have existed beside that one.
-   */
   private void leaveDeferredValues() {
-    strayed = true;
-    if (deferred != null && restsOnDeferredValues()) {
-      lostWithoutNumber.addAll(deferred.read());
+    if (!deferred.tryToLeave(lostWithoutNumber)) {
       throw lost();
     }
-    deferred = null;
   }
 
   private void pointAt(Write write) {
     at.pointAtUnnumbered(write.kind() == Write.Kind.DELETE ? null : write.value());
-  }
-
-  private void remember(long id) {
-    if (seen != null && at.isNumbered()) {
-      seen.add(id, at.number());
-    }
   }
 
   private void readExisting(long id) {
@@ -1272,8 +956,8 @@ public sealed class Tx extends Attempt
 
   private long add(long id, byte[] value) {
     writes.put(id, Write.Kind.PUT, value);
-    created.add(id);
-    noteWrite(id, Replaced.ORDINARY, value);
+    writes.created().add(id);
+    tableHook.onWrite(id, Replaced.ORDINARY, value);
     return id;
   }
 
@@ -1281,13 +965,8 @@ public sealed class Tx extends Attempt
     change(
         () -> {
           checkOpen();
-          rootNames().set(name, id);
+          partialReads.roots().set(name, id);
         });
-  }
-
-  private RootNames rootNames() {
-    rootNames = rootNames == null ? new RootNames(this) : rootNames;
-    return rootNames;
   }
 
   private Placement placement() {
@@ -1309,6 +988,27 @@ public sealed class Tx extends Attempt
     }
     if (committed) {
       session.counters.onCommit();
+    }
+  }
+
+  private final class Committed implements CommittedValues {
+    @Override
+    public byte @Nullable [] read(long id) {
+      return replacedValue(id);
+    }
+
+    @Override
+    public byte @Nullable [] inspect(long id) {
+      Tx.super.locate(id, Need.EXISTENCE);
+      if (at.length == Cursor.WITHHELD) {
+        locateWithheld(id);
+      }
+      return at.exists() ? at.copyOfValue() : null;
+    }
+
+    @Override
+    public boolean canFetch() {
+      return !isOffline();
     }
   }
 }

@@ -238,7 +238,7 @@ public final class Undo implements Function<Tx, Boolean> {
 
   private void revert(Tx tx, History.Change change, boolean stands) {
     if (stands) {
-      tx.restore(change.id(), change.before());
+      tx.system().restore(change.id(), change.before());
     } else {
       changedObjects.add(change.id());
     }
@@ -263,7 +263,7 @@ public final class Undo implements Function<Tx, Boolean> {
           inTheWay);
     }
     for (History.Change node : wholeNodes) {
-      tx.restore(node.id(), node.before());
+      tx.system().restore(node.id(), node.before());
       if (node.before() instanceof byte[] value) {
         tx.put(node.id(), value); // Even if its bytes stay, its range may change.
       }

@@ -26,7 +26,7 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
     T value = body.apply(tx);
     tx.checkIntact();
     // Asking whether a write needs upkeep reads a root, which must not count as the body's read.
-    if (tx.tableWrites != null || tx.hasAdditions()) {
+    if (tx.tableHook().mayNeedUpkeep() || tx.hasAdditions()) {
       Changes additions = tx.takeAdditions();
       if (isWorthKeeping(tx)) {
         kept = new Kept<T>(value, BodyEffects.of(tx, additions));
@@ -40,7 +40,7 @@ final class UpdateBody<T extends @Nullable Object> implements Function<Tx, T> {
   private static boolean isWorthKeeping(Tx tx) {
     return tx.hotReads.pageCount() == 0
         && !tx.restsOnDeferredValues()
-        && !tx.wantedNumbers()
+        && !tx.deferred.wantedNumbers()
         && !tx.wasInterrupted();
   }
 }

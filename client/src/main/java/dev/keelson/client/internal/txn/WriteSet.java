@@ -17,8 +17,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's writes, the last one for each object, within the limits. */
+/**
+ * A transaction's writes, the last one for each object, within the limits. Guarded by the view's
+ * lock.
+ */
 final class WriteSet {
+  /** The value of a deletion. */
+  static final byte[] NO_VALUE = {};
+
   /** In the order of writing, which is often that of the ids and then needs no sorting. */
   private final Map<Long, Write> byId = new LinkedHashMap<>();
 
@@ -26,6 +32,8 @@ final class WriteSet {
   private final Map<Long, RootBucket> buckets = new HashMap<>();
 
   private final PageMasks ids = new PageMasks();
+  private final PageMasks created = new PageMasks();
+  private final PageMasks overwritten = new PageMasks();
   private long bytes;
 
   static void checkSize(byte[] value) {
@@ -51,6 +59,16 @@ final class WriteSet {
 
   PageMasks ids() {
     return ids;
+  }
+
+  /** The objects that did not exist before. Their writer adds them. */
+  PageMasks created() {
+    return created;
+  }
+
+  /** The objects that must still exist at the commit, though they may not have been read. */
+  PageMasks overwritten() {
+    return overwritten;
   }
 
   @Nullable Write get(long id) {

@@ -262,7 +262,7 @@ class CommitGuardsTest extends ScriptedTest {
   @Test
   void readsPastTheLimitAreRefusedAtOnce() {
     try (Tx tx = (Tx) db.begin()) {
-      tx.countReads(Limits.TRANSACTION_READS);
+      tx.readSet.count(Limits.TRANSACTION_READS);
       assertThatThrownBy(() -> tx.get(X)).isInstanceOf(LimitExceededException.class);
     }
   }

@@ -155,7 +155,7 @@ final class PageLoader {
           bytes += writes.getLast().value().length;
         }
       }
-      insist(database, db -> db.write(tx -> ((Tx) tx).load(writes)));
+      insist(database, db -> db.write(tx -> ((Tx) tx).system().load(writes)));
     }
     int loaded = loadedRuns.incrementAndGet();
     if (runs.length >= 10 * REPORTS && loaded % (runs.length / REPORTS) == 0) {

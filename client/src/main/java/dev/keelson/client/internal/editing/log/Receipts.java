@@ -28,7 +28,7 @@ public final class Receipts {
 
   private static void useUp(Tx tx, long id) {
     if (tx.version(id) == 0) {
-      tx.repeat(new Write(id, Write.Kind.DELETE, new byte[0]), true);
+      tx.system().repeat(new Write(id, Write.Kind.DELETE, new byte[0]), true);
     }
   }
 

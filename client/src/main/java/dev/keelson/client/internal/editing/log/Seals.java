@@ -55,9 +55,10 @@ public final class Seals {
     ranges.forEach(
         (seal, lengths) -> {
           add(lengths, saving.page());
-          tx.repeat(
-              new Write(seal, Write.Kind.PUT, SealFormat.encode(seal, lengths)),
-              tx.version(seal) == 0);
+          tx.system()
+              .repeat(
+                  new Write(seal, Write.Kind.PUT, SealFormat.encode(seal, lengths)),
+                  tx.version(seal) == 0);
         });
   }
 
@@ -90,7 +91,7 @@ public final class Seals {
       long seal = edit.evidence.seal();
       seals.computeIfAbsent(runOf(edit), run -> isUsable.test(seal) ? seal : unusedIds.getAsLong());
     }
-    tx.restore(directory, SealFormat.encode(directory, seals));
+    tx.system().restore(directory, SealFormat.encode(directory, seals));
     if (stored == null) {
       tx.restoreRoot(ReservedRoots.SEALS, directory);
     }

@@ -141,6 +141,7 @@ public final class UnsavedObjects {
   }
 
   public void writeIn(Tx tx) {
-    latest.forEach((id, state) -> tx.repeat(new Write(id, state.kind, state.value), state.created));
+    latest.forEach(
+        (id, state) -> tx.system().repeat(new Write(id, state.kind, state.value), state.created));
   }
 }

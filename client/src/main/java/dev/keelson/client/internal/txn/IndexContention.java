@@ -1,0 +1,62 @@
+package dev.keelson.client.internal.txn;
+
+import dev.keelson.client.internal.cache.PageMasks;
+import dev.keelson.client.internal.index.Contention;
+import dev.keelson.client.internal.platform.Platform;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells indexes and sums where a transaction is likely to meet other writers, from the hot objects
+ * that it has read and the losses of its earlier attempts. The sets that it is given are guarded by
+ * the view's lock.
+ */
+final class IndexContention implements Contention {
+  /** Past this, no sums are spread and no leaves split, which could exceed the limits. */
+  private static final int MOST_WRITES_TO_SPREAD = 1024;
+
+  private final PageMasks hotReads;
+  private final PageMasks written;
+  private final @Nullable Reserver reserver;
+  private final Platform platform;
+  private final LongConsumer onBranch;
+
+  /**
+   * Judges by these sets, as they grow.
+   *
+   * @param reserver null unless the transaction is an attempt of an update
+   */
+  IndexContention(
+      PageMasks hotReads,
+      PageMasks written,
+      @Nullable Reserver reserver,
+      Platform platform,
+      LongConsumer onBranch) {
+    this.hotReads = hotReads;
+    this.written = written;
+    this.reserver = reserver;
+    this.platform = platform;
+    this.onBranch = onBranch;
+  }
+
+  @Override
+  public boolean isContested(long id) {
+    return (hotReads.contains(id) || (reserver != null && reserver.hasLostOn(id)))
+        && written.size() < MOST_WRITES_TO_SPREAD;
+  }
+
+  @Override
+  public boolean isCrowded(long id) {
+    return hotReads.contains(id) || (reserver != null && reserver.hasLostTwice());
+  }
+
+  @Override
+  public int choose(int bound) {
+    return Math.floorMod(reserver == null ? platform.randomLong() : reserver.choice(), bound);
+  }
+
+  @Override
+  public void onPassed(long branch) {
+    onBranch.accept(branch);
+  }
+}
