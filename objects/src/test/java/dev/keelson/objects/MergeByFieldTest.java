@@ -158,6 +158,7 @@ class MergeByFieldTest {
         .hasMessageContaining("it runs backwards");
     assertThatThrownBy(() -> session.merge(clash(), Clamped.class, asked::add))
         .hasMessageContaining("changes to");
+    assertThat(new Clamped(6, 3).to).isEqualTo(6);
     assertThat(session.edits()).hasSize(1);
   }
 
