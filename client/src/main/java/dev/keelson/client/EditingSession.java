@@ -233,48 +233,21 @@ public interface EditingSession extends AutoCloseable {
 
   /**
    * Runs the bodies of the edits that clash again, on the present database, and those of the later
-   * edits that this affects. A typed object that a body creates keeps its id if what it stands for
-   * is unchanged. A body may run more than once. After any exception the session is as it was. The
-   * constraints of tables are checked by the save.
+   * edits that this affects. After any exception the session is as it was. The constraints of
+   * tables are checked by the save. A body that now replaces something else, which has changed
+   * since it was displayed, clashes anew.
    *
-   * <p>An object can keep its id only in these cases, and plain bytes never do:
-   *
-   * <ul>
-   *   <li>The body creates one object of the type, as it did before.
-   *   <li>It creates as many as before, and reads the same objects and entries before each. The
-   *       n-th then stands for the n-th. It may read more than before, or find another last key
-   *       with {@code findFirst}. This does not apply if one now has the value that another had, or
-   *       if an element has moved in a list that the body read.
-   *   <li>Otherwise, or if it creates its types in another order: the object's value is unchanged,
-   *       and no other had it. If the body goes on to give such an object another value than
-   *       before, none of its type keeps its id.
-   * </ul>
-   *
-   * <p>In those cases, it does so by these rules:
-   *
-   * <ul>
-   *   <li>If the body reads the same as before, and creates the same types in the same order, the
-   *       n-th object keeps the n-th id. It may find another last key of an index, by {@code
-   *       findFirst} on a descending range before it creates anything, and number its objects from
-   *       that. This does not apply if one now has the value that another had.
-   *   <li>Otherwise an object keeps its id if it is unchanged in all that tells the body's objects
-   *       of its type apart: their fields, and the keys, roots and places that lead to them, with
-   *       what is stored beside those. So the only object of a type keeps its id, and a field that
-   *       all of them share may change.
-   *   <li>That rule does not apply to several objects if the body read or wrote a list or stream
-   *       with one element for each, and an element has changed without its object.
-   * </ul>
-   *
-   * <p>A later edit that refers to an object which lost its id throws {@link
-   * NoSuchObjectException}, and nothing is redone. Discard that edit, or let its body look the
-   * object up. A body that now replaces something else, which has changed since it was displayed,
-   * clashes anew.
+   * <p>An object that is created under a {@linkplain Transaction#keyed key} gets the id that its
+   * key had. Any other is made anew, and its old id leads nowhere.
    *
    * @param accepted the clashes that the user has been shown. Those of edits that have since been
    *     redone, saved or discarded accept nothing.
    * @return the edits that have taken their places
    * @throws ConflictException if an edit clashes with a version that is neither in that list nor
    *     has been displayed
+   * @throws NoSuchObjectException if a later edit read, changed or refers to anything that was
+   *     written by a redone edit which creates objects without keys. Also if it changes or refers
+   *     to an object whose key is no longer used.
    * @throws KeelsonException if one of those edits has no body, since it was reopened or resolves a
    *     clash
    */

@@ -1,18 +1,21 @@
 package dev.keelson.client;
 
+import java.util.Objects;
+
 /** A view that can also write. It sees its own writes; others see all of them or none. */
-public interface Transaction extends View {
-  /** Creates an object and returns its id, which can be used at once. An id is never 0. */
-  long create(byte[] value);
-
+public interface Transaction extends View, Creator {
   /**
-   * Creates an object on the same page as {@code near}, so that both ship together, if this client
-   * began that page and it has room. Otherwise the objects created near that page share another.
+   * Creates one object under a key, which says what the object stands for. When an edit is
+   * {@linkplain EditingSession#redo(java.util.List) redone}, the same key gets the same id.
+   *
+   * <p>Keys are compared by {@code equals}, belong to one edit, and are not stored. Using one twice
+   * in an edit throws {@link IllegalArgumentException}, and so does an array. Outside an edit the
+   * key is ignored.
    */
-  long create(byte[] value, long near);
-
-  /** Creates an object on a page of its own, as the first of a group that is created near it. */
-  long createApart(byte[] value);
+  default Creator keyed(Object key) {
+    Objects.requireNonNull(key, "key");
+    return this;
+  }
 
   /**
    * Replaces an object. This counts as reading it.

@@ -142,6 +142,6 @@ record Hull(Table<Part> parts, Table<Item> catalogue, List<Sum> zoneGrams) {
 
   private Ref<Part> add(ObjectTransaction tx, Part part) {
     zoneGrams.get(part.zone).add(tx, tx.get(part.item).grams);
-    return parts.create(tx, part);
+    return parts.create(tx.keyed(part.tag), part);
   }
 }

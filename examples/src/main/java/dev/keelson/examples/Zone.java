@@ -39,7 +39,7 @@ record Zone(List<Ref<Compartment>> compartments, Index<String, Pipe> pipes) {
     if (route.isEmpty()) {
       return false;
     }
-    Ref<Pipe> pipe = tx.create(new Pipe(number, route), compartmentAt(from));
+    Ref<Pipe> pipe = tx.keyed(number).create(new Pipe(number, route), compartmentAt(from));
     compartmentsOn(route).forEach(compartment -> tx.modify(compartment, c -> c.with(pipe)));
     pipes.put(tx, number, pipe);
     return true;

@@ -30,7 +30,7 @@ public final class DocumentIndex {
 
   /** Makes an empty index, and returns its id. The key's type is named as in Java: "String". */
   public static long create(ObjectTransaction tx, String keyType) {
-    return tx.view().createApart(nodesOf("Index<" + keyType + ">").encode(Node.EMPTY, 0));
+    return tx.creator().createApart(nodesOf("Index<" + keyType + ">").encode(Node.EMPTY, 0));
   }
 
   /** The index with this id, whatever its keys are. */

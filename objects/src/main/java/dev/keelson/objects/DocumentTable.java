@@ -159,10 +159,7 @@ public final class DocumentTable {
 
   /** Like {@link ObjectTransaction#createTable}. It returns the id. */
   public static long create(ObjectTransaction tx, List<Declaration> indexes) {
-    List<IndexSpec> specs = indexes.stream().map(Declaration::spec).toList();
-    try (var held = tx.guard.lock()) {
-      return TableDefinition.create(tx.view(), specs);
-    }
+    return tx.createTable(indexes.stream().map(Declaration::spec).toList());
   }
 
   /** See {@link Keelson#addIndex}. */

@@ -72,7 +72,7 @@ public final class Documents {
 
   /** Like {@link ObjectTransaction#createSet}. */
   public static RefSet<Document> createSet(ObjectTransaction tx) {
-    return set(tx.view().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
+    return set(tx.creator().create(NodeCodec.SET.encode(Node.EMPTY, 0)));
   }
 
   /** Like {@link ObjectTransaction#create}, near another object if one is given. */
@@ -84,7 +84,7 @@ public final class Documents {
     return tx.create(
         ANY,
         value,
-        bytes -> near == null ? tx.view().create(bytes) : tx.view().create(bytes, near.id()));
+        bytes -> near == null ? tx.creator().create(bytes) : tx.creator().create(bytes, near.id()));
   }
 
   /**

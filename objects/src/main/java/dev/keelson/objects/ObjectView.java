@@ -27,13 +27,18 @@ import org.jspecify.annotations.Nullable;
  * IllegalStateException}.
  */
 public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
-  final ViewGuard guard = new ViewGuard();
+  final ViewGuard guard;
 
   private final View view;
   private @Nullable Structures structures;
 
   ObjectView(View view) {
+    this(view, new ViewGuard());
+  }
+
+  ObjectView(View view, ViewGuard guard) {
     this.view = view;
+    this.guard = guard;
   }
 
   /**

@@ -69,7 +69,7 @@ public final class Table<T> implements Handle {
 
   /** Stores a record as a new member. */
   public Ref<T> create(ObjectTransaction tx, T value) {
-    return tx.create(members, Marks.with(members.encode(value), id), tx.view()::create);
+    return tx.create(members, Marks.with(members.encode(value), id), tx.creator()::create);
   }
 
   /** The same, on the page of {@code near} if there is room. */
@@ -77,7 +77,7 @@ public final class Table<T> implements Handle {
     return tx.create(
         members,
         Marks.with(members.encode(value), id),
-        bytes -> tx.view().create(bytes, near.id()));
+        bytes -> tx.creator().create(bytes, near.id()));
   }
 
   /**

@@ -57,6 +57,9 @@ class HeldIdsTest {
   final Root<Ref<Hanger>> root = Root.of("last " + start.id(), Hanger.class);
   final ObjectEditingSession session = ann.edit();
 
+  /** Whether {@link #hang} says that a hanger stands for its place in the row. */
+  boolean isKeyed;
+
   @ParameterizedTest
   @EnumSource
   void aRedoIsRefusedIfALaterEditHoldsALostId(Use use) {
@@ -111,7 +114,16 @@ class HeldIdsTest {
 
   @ParameterizedTest
   @EnumSource
+  void aRedoIsRefusedIfALaterEditLooksUpAnObjectWithoutAKey(LookUp way) {
+    hang(2);
+    session.write("strengthen", tx -> strengthen(tx, last(tx, way)));
+    assertRedoIsRefused();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void editsAndSavesMayLookARedoneObjectUp(LookUp way) {
+    isKeyed = true;
     hang(2);
     session.write("strengthen", tx -> strengthen(tx, last(tx, way)));
     moveTo(15);
@@ -126,8 +138,10 @@ class HeldIdsTest {
   void anEditMayFollowTheOrderOfIdsAndStoreRandomValues() {
     record Loads(Set<Ref<Hanger>> all, Map<Ref<Hanger>, Integer> frames) {}
     record Clip(Ref<Hanger> on, UUID code) {}
+    isKeyed = true;
     hang(3);
-    session.write("one more", tx -> set.add(tx, table.create(tx, new Hanger(1000, false))));
+    session.write(
+        "one more", tx -> set.add(tx, table.create(tx.keyed(0), new Hanger(1000, false))));
     session.write(
         "use",
         tx -> {
@@ -145,7 +159,8 @@ class HeldIdsTest {
   }
 
   @Test
-  void theOnlyObjectOfItsTypeMayBeHeld() {
+  void anObjectWithAKeyMayBeHeld() {
+    isKeyed = true;
     Ref<Hanger> only = hang(1).getFirst();
     session.write("strengthen", tx -> strengthen(tx, only));
     session.write("remove", tx -> set.remove(tx, only));
@@ -158,9 +173,6 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The only object of its type is promised its id",
-      withExceptions = AssertionError.class)
   void aBracketDoesNotPassToAnotherHanger() {
     record Bracket(Ref<Hanger> on) {}
     hang(2);
@@ -170,9 +182,6 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It looks like an unchanged copy at another position",
-      withExceptions = AssertionError.class)
   void aNumberThatPassesToASiblingIsNotTakenForTheObject() {
     record Numbered(int number) {}
     Ref<Numbered> second =
@@ -187,12 +196,22 @@ class HeldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Release 0.5.0 promised it, but a held id would reach another frame",
-      withExceptions = AssertionError.class)
-  void changedSiblingsKeepTheirIdsIfTheyComeOfTheSameObjects() {
+  void changedSiblingsKeepTheirIdsUnderTheirKeys() {
+    isKeyed = true;
     Ref<Hanger> second = hangAndRedo();
-    assertThat(session.<Boolean>read(view -> view.find(second).isPresent())).isTrue();
+    assertThat(session.<Hanger>read(view -> view.get(second))).isEqualTo(new Hanger(25, false));
+  }
+
+  @Test
+  void aRemovalFromAListIsNotLost() {
+    Ref<Hanger> second = hang(2).getLast();
+    session.write(
+        "take it off",
+        tx ->
+            tx.modify(
+                plan,
+                old -> new Plan(old.hangers.stream().filter(h -> !h.equals(second)).toList())));
+    assertRedoIsRefused();
   }
 
   @Test
@@ -222,7 +241,11 @@ class HeldIdsTest {
         tx -> {
           List<Ref<Hanger>> made =
               IntStream.range(0, count)
-                  .mapToObj(n -> table.create(tx, new Hanger(tx.get(start).frame + 10 * n, false)))
+                  .mapToObj(
+                      n ->
+                          table.create(
+                              isKeyed ? tx.keyed(n) : tx,
+                              new Hanger(tx.get(start).frame + 10 * n, false)))
                   .toList();
           made.forEach(each -> byFrame.put(tx, tx.get(each).frame, each));
           made.forEach(each -> set.add(tx, each));

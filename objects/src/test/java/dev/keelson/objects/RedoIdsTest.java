@@ -1,313 +1,322 @@
 package dev.keelson.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** After a redo, a reference to a new object leads to the same thing, or to nothing. */
+/** A redo gives the same key the same id, and guesses no other. */
 class RedoIdsTest {
-  record Route(String tag, List<Integer> frames) {}
+  record Route(List<Integer> frames) {}
 
-  record Hanger(int number, int frame) {}
+  record Hanger(int strength) {}
 
-  /** How a body comes by two frames, the second of which a colleague changes from 20 to 30. */
-  enum Way {
-    BY_TAG,
-    REPLACED_IN_PLACE,
-    LOOKED_UP,
-    ONE_MORE_OBSTACLE,
-    FILTERED_BY_VALUE,
-    BY_SUM,
-    BY_ROOT,
-    NESTED
+  record Bracket(int size) {}
+
+  record Plan(List<Ref<Hanger>> hangers) {}
+
+  enum Call {
+    CREATE,
+    NEAR,
+    APART,
+    MEMBER,
+    MEMBER_NEAR,
+    INDEX,
+    SET,
+    TABLE,
+    SUM,
+    DOCUMENT,
+    DOCUMENT_MEMBER,
+    DOCUMENT_INDEX,
+    DOCUMENT_SET,
+    DOCUMENT_TABLE
   }
 
-  private static final KeyIndex<Route, String> BY_TAG =
-      KeyIndex.of(Route.class, "tag", String.class).unique();
+  private static final KeyIndex<Hanger, Integer> BY_STRENGTH =
+      KeyIndex.of(Hanger.class, "strength", Integer.class);
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
-  final Table<Route> routes = bob.update(tx -> tx.createTable(Route.class, BY_TAG));
-  final Ref<Route> route = bob.update(tx -> routes.create(tx, new Route("R", List.of(10, 20))));
-  final Index<Integer, Route> taken = bob.update(tx -> tx.createIndex(Integer.class, Route.class));
-  final Sum offset = bob.update(ObjectTransaction::createSum);
+  final Ref<Route> route = bob.update(tx -> tx.create(new Route(List.of(10, 20))));
+  final Ref<Plan> plan = bob.update(tx -> tx.create(new Plan(List.of())));
+  final Table<Hanger> table = bob.update(tx -> tx.createTable(Hanger.class));
   final ObjectEditingSession session = ann.edit();
 
   @ParameterizedTest
   @EnumSource
-  void noHangerGetsTheIdOfOneAtAnotherFrame(Way way) {
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx -> {
-              List<Integer> frames = frames(tx, way);
-              tx.create(new Hanger(1, frames.getFirst()));
-              return tx.create(new Hanger(2, frames.getLast()));
-            });
-    session.write("remove", tx -> tx.delete(at20));
-    bob.write(
-        tx -> {
-          tx.put(route, new Route("R", List.of(way == Way.REPLACED_IN_PLACE ? 10 : 20, 30)));
-          taken.put(tx, 10, route);
-          offset.add(tx, 10);
-          tx.raw().setRoot("moved " + route.id(), route.id());
-        });
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-  }
-
-  @Test
-  void objectsKeepTheirIdsIfOnlyWhatAllShareChangesAndNoSourceIsLost() {
-    record Leg(int position, long obstacles, Sum grams, Optional<Ref<Leg>> previous) {}
-    bob.write(tx -> taken.putAll(tx, Map.of(1, route, 2, route)));
-    Ref<Leg> second =
-        session.update(
-            "route",
-            tx -> {
-              long obstacles = taken.entries(tx).count();
-              Ref<Leg> first = tx.create(new Leg(1, obstacles, tx.createSum(), Optional.empty()));
-              return tx.create(new Leg(2, obstacles, tx.createSum(), Optional.of(first)));
-            });
-    Leg before = session.read(view -> view.get(second));
-    session.write("weigh", tx -> before.grams.add(tx, 7));
-    bob.write(tx -> taken.remove(tx, 1));
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-    bob.write(tx -> taken.putAll(tx, Map.of(1, route, 3, route)));
+  void everyCallThatCreatesTakesAKey(Call call) {
+    long id = createAndRead(tx -> create(tx.keyed("it"), call));
 
     session.redo(session.clashes());
     session.save();
-    assertThat(bob.<Leg>read(view -> view.get(second)))
-        .isEqualTo(new Leg(2, 3, before.grams, before.previous));
-    assertThat(bob.read(before.grams::get)).isEqualTo(7);
+    assertThat(bob.raw().<byte[]>read(view -> view.get(id))).isNotNull();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"index", "list", "root"})
-  void aHangerIsAlsoKnownByTheFrameUnderWhichItIsFiled(String place) {
-    record Spot(int frame, Ref<Hanger> hanger) {}
-    record Plan(List<Spot> spots) {}
-    var byFrame = bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx -> {
-              List<Spot> spots = new ArrayList<>();
-              tx.get(route)
-                  .frames
-                  .forEach(
-                      frame -> spots.add(new Spot(frame, tx.create(new Hanger(spots.size(), 0)))));
-              switch (place) {
-                case "index" -> spots.forEach(spot -> byFrame.put(tx, spot.frame, spot.hanger));
-                case "root" ->
-                    spots.forEach(
-                        spot -> tx.raw().setRoot("frame " + spot.frame, spot.hanger.id()));
-                default -> tx.create(new Plan(spots));
-              }
-              return spots.getLast().hanger;
-            });
-    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
-    bob.write(tx -> tx.put(route, new Route("R", List.of(20, 30))));
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
+  @EnumSource
+  void withoutAKeyTheRedoIsRefusedAndNamesTheCall(Call call) {
+    createAndRead(tx -> create(tx, call));
+    assertRedoIsRefused();
   }
 
   @Test
-  void equalObjectsKeepTheirIdsIfTheBodyCreatesTheSameAgain() {
-    Table<Route> first =
+  void plainBytesTakeKeysToo() {
+    List<Long> ids =
         session.update(
-            "tables",
+            "create",
             tx -> {
-              tx.get(route);
-              return List.of(tx.createTable(Route.class, BY_TAG), tx.createTable(Route.class))
-                  .getFirst();
+              byte[] value = {tx.get(route).frames.getFirst().byteValue()};
+              return List.of(
+                  tx.raw().keyed(1).create(value),
+                  tx.raw().keyed(2).create(value, route.id()),
+                  tx.raw().keyed(3).createApart(value));
             });
-    session.write("use", tx -> first.create(tx, new Route("S", List.of())));
-    bob.write(tx -> tx.put(route, new Route("R", List.of())));
+    session.write("read", tx -> ids.forEach(tx.raw()::get));
+    setFrames(30);
 
     session.redo(session.clashes());
     session.save();
-    assertThat(bob.<Long>read(view -> first.all(view).count())).isOne();
+    assertThat(ids)
+        .allMatch(id -> bob.raw().read(view -> Objects.requireNonNull(view.get(id))[0] == 30));
   }
 
   @Test
-  void aHangerIsKnownByItsFrameInAParallelList() {
-    record Plan(List<Integer> frames, List<Ref<Hanger>> hangers) {}
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx -> {
-              var hangers = List.of(tx.create(new Hanger(1, 0)), tx.create(new Hanger(2, 0)));
-              tx.create(new Plan(tx.get(route).frames, hangers));
-              return hangers.getLast();
-            });
-    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
-    bob.write(tx -> tx.put(route, new Route("R", List.of(20, 30))));
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"reversed", "maps", "nested", "apart"})
-  void aFrameThatIsStoredBesideItsHangerCounts(String layout) {
-    record Lists(List<Integer> frames, List<Ref<Hanger>> hangers) {}
-    record Maps(Map<String, Integer> frames, Map<String, Ref<Hanger>> hangers) {}
-    record Spot(int frame, Ref<Hanger> hanger) {}
-    record Spots(Map<String, Spot> all) {}
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx -> {
-              int frame = 20 + (int) offset.get(tx);
-              Ref<Hanger> a = tx.create(new Hanger(1, 0));
-              Ref<Hanger> b = tx.create(new Hanger(2, 0));
-              switch (layout) {
-                case "reversed" -> tx.create(new Lists(List.of(frame, 10, 5), List.of(b, a)));
-                case "maps" ->
-                    tx.create(new Maps(Map.of("a", 10, "b", frame), Map.of("a", a, "b", b)));
-                case "nested" ->
-                    tx.create(new Spots(Map.of("a", new Spot(10, a), "b", new Spot(frame, b))));
-                default -> tx.create(new Route("hung", List.of(10, frame)));
-              }
-              return b;
-            });
-    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
-    bob.write(tx -> offset.add(tx, 10));
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFrameThatIsOnlyInWhatTheBodyLoopedOverCounts(boolean isStream) {
-    bob.write(tx -> taken.putAll(tx, Map.of(10, route, 20, route)));
-    Ref<Hanger> at20 =
-        session.update(
-            "hang",
-            tx ->
-                (isStream ? taken.entries(tx) : tx.get(route).frames.stream())
-                    .map(_ -> tx.create(new Hanger(0, 0)))
-                    .toList()
-                    .getLast());
-    session.write("strengthen", tx -> tx.put(at20, new Hanger(9, 0)));
-    bob.write(
-        tx -> {
-          tx.put(route, new Route("R", List.of(20, 30)));
-          taken.remove(tx, 10);
-          taken.put(tx, 30, route);
-        });
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-  }
-
-  @Test
-  void aSupportKeepsItsIdOnlyWhileItsHangerAndItsFrameAreBothTheSame() {
-    record Support(Ref<Hanger> of, int frame, boolean isPainted) {}
-    List<Ref<Hanger>> hangers =
-        bob.update(tx -> List.of(tx.create(new Hanger(1, 10)), tx.create(new Hanger(2, 20))));
-    Ref<Support> second =
-        session.update(
-            "support",
-            tx ->
-                hangers.stream()
-                    .map(of -> tx.create(new Support(of, tx.get(of).frame, false)))
-                    .toList()
-                    .getLast());
-    session.write("paint", tx -> tx.modify(second, old -> new Support(old.of, old.frame, true)));
-    bob.write(tx -> tx.put(hangers.getFirst(), new Hanger(1, 20)));
-    bob.write(tx -> tx.put(hangers.getLast(), new Hanger(2, 30)));
-
-    var edits = session.edits();
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-    assertThat(session.edits()).isEqualTo(edits);
-
-    bob.write(tx -> tx.put(hangers.getLast(), new Hanger(3, 20)));
-    session.redo(session.clashes());
-    session.save();
-    assertThat(bob.<Support>read(view -> view.get(second)))
-        .isEqualTo(new Support(hangers.getLast(), 20, true));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Both runs write the same, and an unchanged object is promised its id",
-      withExceptions = AssertionError.class)
   void aHangerIsKnownByAFrameThatOnlyTheApplicationKeeps() {
-    Map<Integer, Ref<Hanger>> byFrame =
+    Ref<Hanger> at20 = hangAt(20, session);
+    session.write("strengthen", tx -> tx.put(at20, new Hanger(9)));
+    setFrames(20, 30);
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(saved()).containsExactly(new Hanger(9), new Hanger(0));
+  }
+
+  @Test
+  void aChangeToAnObjectWhoseKeyIsNoLongerUsedIsRefused() {
+    Ref<Hanger> at20 = hangAt(20, session);
+    session.write("refer", tx -> tx.create(new Plan(List.of(at20))));
+    setFrames(10, 30);
+    assertRedoIsRefused();
+  }
+
+  @Test
+  void aKeyThatComesBackHasItsIdAgainAlsoInAReopenedFile(@TempDir Path folder) {
+    Ref<Hanger> at20;
+    try (ObjectEditingSession inFile = ann.edit(folder.resolve("work"))) {
+      at20 = hangAt(20, inFile);
+      setFrames(10);
+      inFile.redo(inFile.clashes());
+      setFrames(20, 30);
+      inFile.redo(inFile.clashes());
+      inFile.write("strengthen", tx -> tx.put(at20, new Hanger(9)));
+    }
+    try (ObjectEditingSession reopened = ann.edit(folder.resolve("work"))) {
+      reopened.write("reverse", tx -> tx.modify(plan, old -> new Plan(old.hangers.reversed())));
+      reopened.save();
+    }
+    assertThat(saved()).containsExactly(new Hanger(0), new Hanger(9));
+  }
+
+  @Test
+  void oneObjectWithoutAKeyIsEnoughForARefusal() {
+    createAndRead(
+        tx -> {
+          tx.create(new Bracket(1));
+          return tx.keyed("it").create(new Hanger(0)).id();
+        });
+    assertRedoIsRefused();
+  }
+
+  @Test
+  void aLookUpThatFindsNothingInTheNewRunStillCounts() {
+    Ref<Hanger> held = session.update("hang", tx -> tx.create(new Hanger(firstFrame(tx))));
+    session.write("remove", tx -> tx.find(held).ifPresent(_ -> tx.delete(held)));
+    setFrames(30);
+    assertRedoIsRefused();
+  }
+
+  @Test
+  void aDependencyThatOnlyTheNewRunHasCounts() {
+    Ref<Hanger> held =
         session.update(
             "hang",
             tx -> {
-              List<Integer> frames = frames(tx, Way.BY_SUM);
-              return Map.of(
-                  frames.getFirst(),
-                  tx.create(new Hanger(1, 0)),
-                  frames.getLast(),
-                  tx.create(new Hanger(2, 0)));
+              Ref<Hanger> hanger = tx.create(new Hanger(0));
+              if (firstFrame(tx) == 30) {
+                tx.put(plan, new Plan(List.of(hanger)));
+              }
+              return hanger;
             });
     session.write(
-        "strengthen", tx -> tx.put(Objects.requireNonNull(byFrame.get(20)), new Hanger(9, 0)));
-    bob.write(tx -> offset.add(tx, 10));
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
+        "take it off",
+        tx ->
+            tx.modify(
+                plan, old -> new Plan(old.hangers.stream().filter(h -> !h.equals(held)).toList())));
+    setFrames(30);
+    assertRedoIsRefused();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20, 30})
-  void aHangerIsKnownByItsFrameThoughTheKindsDiffer(int newStart) {
-    record Kind(String name) {}
-    record Support(int frame, Ref<Kind> kind) {}
-    Ref<Kind> fixed = bob.update(tx -> tx.create(new Kind("fixed")));
-    Ref<Kind> sliding = bob.update(tx -> tx.create(new Kind("sliding")));
-    Ref<Hanger> start = bob.update(tx -> tx.create(new Hanger(0, 10)));
-    Ref<Support> at20 =
+  @Test
+  void editsThatDoNotDependOnEachOtherNeedNoKeys() {
+    session.write("one", tx -> table.create(tx, new Hanger(firstFrame(tx))));
+    session.write("two", tx -> table.create(tx, new Hanger(firstFrame(tx) + 1)));
+    setFrames(30);
+
+    assertThat(session.redo(session.clashes())).hasSize(2);
+    session.save();
+    assertThat(bob.<List<Hanger>>read(view -> view.getAll(table.all(view).toList())))
+        .containsExactlyInAnyOrder(new Hanger(30), new Hanger(31));
+  }
+
+  @Test
+  void aTableKeepsItsIdThoughItGainsAnIndex() {
+    Table<Hanger> made =
+        session.update(
+            "table",
+            tx ->
+                firstFrame(tx) == 10
+                    ? tx.keyed("table").createTable(Hanger.class)
+                    : tx.keyed("table").createTable(Hanger.class, BY_STRENGTH));
+    Ref<Hanger> member = session.update("use", tx -> made.create(tx.keyed(1), new Hanger(7)));
+    setFrames(30);
+
+    session.redo(session.clashes());
+    session.save();
+    assertThat(bob.<List<Ref<Hanger>>>read(view -> made.where(view, BY_STRENGTH, 7).toList()))
+        .containsExactly(member);
+  }
+
+  @Test
+  void keysNestAndBelongToOneEdit() {
+    List<Ref<Hanger>> made =
         session.update(
             "hang",
-            tx -> {
-              tx.create(new Support(tx.get(start).frame, fixed));
-              return tx.create(new Support(tx.get(start).frame + 10, sliding));
-            });
-    bob.write(tx -> tx.put(start, new Hanger(0, newStart)));
-    session.redo(session.clashes());
+            tx ->
+                List.of(
+                    tx.keyed("port").keyed(1).create(new Hanger(firstFrame(tx))),
+                    tx.keyed("starboard").keyed(1).create(new Hanger(1)),
+                    tx.keyed(1).create(new Hanger(2))));
+    Ref<Plan> later = session.update("plan", tx -> tx.keyed(1).create(new Plan(made)));
+    setFrames(30);
 
-    assertThat(session.<Integer>read(view -> view.find(at20).map(Support::frame).orElse(20)))
-        .isEqualTo(20);
+    session.redo(session.clashes());
+    assertThat(session.<List<Hanger>>read(view -> view.getAll(view.get(later).hangers)))
+        .containsExactly(new Hanger(30), new Hanger(1), new Hanger(2));
   }
 
-  private List<Integer> frames(ObjectTransaction tx, Way way) {
-    return switch (way) {
-      case BY_TAG -> tx.get(routes.find(tx, BY_TAG, "R").orElseThrow()).frames;
-      case REPLACED_IN_PLACE -> tx.get(route).frames;
-      case LOOKED_UP -> shifted(taken.get(tx, 10).isPresent());
-      case ONE_MORE_OBSTACLE -> shifted(!taken.entries(tx).toList().isEmpty());
-      case FILTERED_BY_VALUE -> shifted(!tx.get(route).frames.contains(10));
-      case BY_SUM -> shifted(offset.get(tx) > 0);
-      case BY_ROOT -> shifted(tx.raw().root("moved " + route.id()).isPresent());
-      case NESTED -> shifted(ann.read(view -> taken.get(view, 10).isPresent()));
+  @Test
+  void aKeyThatIsUsedTwiceOrEqualsNoOtherIsRefusedAtOnce() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                session.write(
+                    "twice",
+                    tx -> {
+                      tx.keyed(10).create(new Hanger(0));
+                      tx.keyed(10).create(new Bracket(0));
+                    }))
+        .withMessageContaining("key 10");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> session.write("array", tx -> tx.keyed("a").keyed(new int[] {1})));
+    assertThat(session.edits()).isEmpty();
+  }
+
+  @Test
+  void outsideAnEditKeysAreIgnored() {
+    List<Ref<Hanger>> made =
+        ann.update(
+            tx -> List.of(tx.keyed(1).create(new Hanger(1)), tx.keyed(1).create(new Hanger(2))));
+    assertThat(bob.<List<Hanger>>read(view -> view.getAll(made)))
+        .containsExactly(new Hanger(1), new Hanger(2));
+  }
+
+  /** One edit creates, a second reads that object, and then a colleague makes the first clash. */
+  private long createAndRead(ToLongFunction<ObjectTransaction> creation) {
+    long id =
+        session.update(
+            "create",
+            tx -> {
+              tx.get(route);
+              return creation.applyAsLong(tx);
+            });
+    session.write("read", tx -> assertThat(tx.raw().get(id)).isNotNull());
+    setFrames(30);
+    return id;
+  }
+
+  private long create(ObjectTransaction tx, Call call) {
+    Hanger value = new Hanger(0);
+    Document document =
+        new Document("Hanger", JsonNodeFactory.instance.objectNode().put("strength", 0));
+    return switch (call) {
+      case CREATE -> tx.create(value).id();
+      case NEAR -> tx.create(value, route).id();
+      case APART -> tx.createApart(value).id();
+      case MEMBER -> table.create(tx, value).id();
+      case MEMBER_NEAR -> table.create(tx, value, route).id();
+      case INDEX -> tx.createIndex(String.class, Hanger.class).id();
+      case SET -> tx.createSet(Hanger.class).id();
+      case TABLE -> tx.createTable(Hanger.class, BY_STRENGTH).id();
+      case SUM -> tx.createSum().id();
+      case DOCUMENT -> Documents.create(tx, document, null).id();
+      case DOCUMENT_MEMBER -> new DocumentTable(table.id()).createMember(tx, document, null).id();
+      case DOCUMENT_INDEX -> DocumentIndex.create(tx, "String");
+      case DOCUMENT_SET -> Documents.createSet(tx).id();
+      case DOCUMENT_TABLE -> DocumentTable.create(tx, List.of());
     };
   }
 
-  private static List<Integer> shifted(boolean isShifted) {
-    return isShifted ? List.of(20, 30) : List.of(10, 20);
+  /** Hangs an equal hanger at each of the route's frames, and returns one. */
+  private Ref<Hanger> hangAt(int wanted, ObjectEditingSession in) {
+    Map<Integer, Ref<Hanger>> made =
+        in.update(
+            "hang",
+            tx -> {
+              List<Integer> frames = tx.get(route).frames;
+              Map<Integer, Ref<Hanger>> byFrame =
+                  frames.stream()
+                      .collect(
+                          Collectors.toMap(
+                              frame -> frame, frame -> tx.keyed(frame).create(new Hanger(0))));
+              tx.put(plan, new Plan(frames.stream().map(byFrame::get).toList()));
+              return byFrame;
+            });
+    return Objects.requireNonNull(made.get(wanted));
+  }
+
+  private void assertRedoIsRefused() {
+    List<Edit> edits = session.edits();
+    assertThatThrownBy(() -> session.redo(session.clashes()))
+        .isInstanceOf(NoSuchObjectException.class)
+        .hasMessageContaining("tx.keyed(key).create");
+    assertThat(session.edits()).isEqualTo(edits);
+  }
+
+  private int firstFrame(ObjectView view) {
+    return view.get(route).frames.getFirst();
+  }
+
+  private void setFrames(Integer... frames) {
+    bob.write(tx -> tx.put(route, new Route(List.of(frames))));
+  }
+
+  private List<Hanger> saved() {
+    return bob.read(view -> view.getAll(view.get(plan).hangers));
   }
 }

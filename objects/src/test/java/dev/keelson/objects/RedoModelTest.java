@@ -5,174 +5,280 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.client.EditingSession.Edit;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.testkit.TestDatabase;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Enum;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /**
- * An edit makes a numbered hanger for each frame, a later one strengthens one, and a colleague
- * changes the frames. The model knows each hanger's frame, wherever the body got it and stored it.
+ * Random programs against an oracle that knows what each hanger stands for. An edit hangs some,
+ * later edits use the references that it returned, and a colleague changes the plan once or twice.
+ * Each redo must give what the oracle has, or be refused for a reason that the oracle knows.
  */
 class RedoModelTest {
-  enum Source {
+  enum Kind {
+    MEMORY,
+    FILE,
+    ALTERNATIVE
+  }
+
+  enum Home {
     LIST,
-    LIST_BACKWARDS,
-    STREAM,
-    LOOK_UPS,
-    BITS
-  }
-
-  /** Where a hanger's frame is stored. */
-  enum Layout {
-    FIELD,
+    SET,
     INDEX,
-    ROOTS,
-    SPOT_LIST,
-    SPOT_MAP,
-    SPOT_OBJECTS,
-    PARALLEL_LISTS,
-    PARALLEL_MAPS,
-    LIST_APART,
-    NOWHERE
+    TABLE
   }
 
-  record Route(int revision, List<Integer> frames, int bits) {}
+  enum Op {
+    STRENGTHEN,
+    STRENGTHEN_IF_IT_EXISTS,
+    STRENGTHEN_ALL,
+    REMOVE,
+    COUNT_IF_AT_HOME,
+    UNRELATED
+  }
 
-  record Hanger(int number, int frame, boolean isHeavy) {}
+  record Plan(int revision, List<Integer> frames) {}
 
-  record Spot(int frame, Ref<Hanger> hanger) {}
+  record Hanger(int label, int strength) {}
 
-  record Spots(List<Spot> list, Map<String, Spot> map) {}
+  record Route(List<Ref<Hanger>> hangers) {}
 
-  record Lists(List<Integer> frames, List<Ref<Hanger>> hangers) {}
+  record Count(int n) {}
 
-  record Maps(Map<String, Integer> frames, Map<String, Ref<Hanger>> hangers) {}
+  /** A hanger that the first edit makes. Its label may say nothing of its meaning. */
+  private record Made(int meaning, int label, int frame) {}
 
-  private static final int FRAMES = 6;
+  private record Step(Op op, int meaning) {}
+
+  private static final int PROGRAMS = Integer.getInteger("keelson.seeds", 60);
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = Keelson.of(DATABASE.connect());
   @AutoClose final Keelson bob = Keelson.of(DATABASE.connect());
-  private final Ref<Route> route = bob.update(tx -> tx.create(new Route(0, List.of(), 0)));
-  private final Index<Integer, Route> free =
-      bob.update(tx -> tx.createIndex(Integer.class, Route.class));
-  private final Index<Integer, Hanger> byFrame =
-      bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+  @TempDir Path folder;
 
-  static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("keelson.seeds", 6));
+  @CartesianTest
+  void aRedoIsRightOrRefused(@Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
+    int saved = 0;
+    for (int seed = kind.ordinal() * PROGRAMS; seed < (kind.ordinal() + 1) * PROGRAMS; seed++) {
+      String name = isKeyed + "-" + seed;
+      try (ObjectEditingSession session =
+          switch (kind) {
+            case MEMORY -> ann.edit();
+            case FILE -> ann.edit(folder.resolve(name));
+            case ALTERNATIVE -> ann.alternative(name);
+          }) {
+        saved += new Program(seed, isKeyed, session).play() ? 1 : 0;
+      }
+    }
+    assertThat(saved).isGreaterThan(isKeyed ? PROGRAMS * 3 / 4 : PROGRAMS / 8);
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void noIdPassesToAHangerAtAnotherFrame(int seed) {
-    Random random = new Random(seed);
-    for (Source source : Source.values()) {
-      for (Layout layout : Layout.values()) {
-        // The other cases are the known issue in RedoIdsTest.
-        if (layout != Layout.NOWHERE || source == Source.LIST || source == Source.STREAM) {
-          run(source, layout, random);
+  private final class Program {
+    private final int seed;
+    private final boolean isKeyed;
+    private final ObjectEditingSession session;
+    private final SplittableRandom random;
+    private final Home home;
+    private final int takes;
+    private final int stores;
+    private final boolean meansFrame;
+    private final List<Step> steps = new ArrayList<>();
+
+    private final Ref<Plan> plan = bob.update(tx -> tx.create(new Plan(0, List.of())));
+    private final Ref<Route> route = bob.update(tx -> tx.create(new Route(List.of())));
+    private final Ref<Count> count = bob.update(tx -> tx.create(new Count(0)));
+    private final RefSet<Hanger> set = bob.update(tx -> tx.createSet(Hanger.class));
+    private final Table<Hanger> table = bob.update(tx -> tx.createTable(Hanger.class));
+    private final Index<Integer, Hanger> index =
+        bob.update(tx -> tx.createIndex(Integer.class, Hanger.class));
+
+    Program(int seed, boolean isKeyed, ObjectEditingSession session) {
+      this.seed = seed;
+      this.isKeyed = isKeyed;
+      this.session = session;
+      random = new SplittableRandom(seed);
+      home = Home.values()[random.nextInt(Home.values().length)];
+      takes = random.nextInt(3);
+      stores = random.nextInt(3);
+      meansFrame = random.nextBoolean();
+    }
+
+    /** Returns whether it came to a save. */
+    boolean play() {
+      List<Integer> first =
+          random.ints(1, 8).distinct().limit(random.nextInt(1, 5)).sorted().boxed().toList();
+      setPlan(first);
+      Map<Integer, Ref<Hanger>> held = session.update("hang", this::hang);
+      List<Made> made = made(first);
+      for (int n = random.nextInt(4); n > 0; n--) {
+        Op op = Op.values()[random.nextInt(Op.values().length)];
+        int meaning = made.get(random.nextInt(made.size())).meaning;
+        steps.add(new Step(op, meaning));
+        session.write(op.name(), tx -> apply(tx, op, Objects.requireNonNull(held.get(meaning))));
+      }
+      List<Integer> frames = first;
+      for (int redos = random.nextInt(1, 3); redos > 0; redos--) {
+        frames = changed(first);
+        setPlan(frames);
+        if (!redo(frames)) {
+          return false;
+        }
+      }
+      session.save();
+      checkSaved(frames);
+      return true;
+    }
+
+    private boolean redo(List<Integer> frames) {
+      List<Integer> meanings = made(frames).stream().map(Made::meaning).toList();
+      boolean mustRefuse =
+          steps.stream()
+              .anyMatch(
+                  step ->
+                      isKeyed
+                          ? step.op == Op.STRENGTHEN && !meanings.contains(step.meaning)
+                          : step.op != Op.UNRELATED);
+      List<Edit> edits = session.edits();
+      try {
+        session.redo(session.clashes());
+      } catch (NoSuchObjectException refused) {
+        assertThat(mustRefuse).as("%s: %s", this, refused).isTrue();
+        assertThat(session.edits()).as("%s", this).isEqualTo(edits);
+        return false;
+      }
+      assertThat(mustRefuse).as("%s", this).isFalse();
+      return true;
+    }
+
+    private void checkSaved(List<Integer> frames) {
+      Map<Integer, Hanger> atHome = new HashMap<>();
+      made(frames).forEach(one -> atHome.put(one.meaning, new Hanger(one.label, 0)));
+      int counted = 0;
+      for (Step step : steps) {
+        switch (step.op) {
+          case STRENGTHEN, STRENGTHEN_IF_IT_EXISTS ->
+              atHome.computeIfPresent(step.meaning, (_, old) -> stronger(old, 1));
+          case STRENGTHEN_ALL -> atHome.replaceAll((_, old) -> stronger(old, 10));
+          case REMOVE -> atHome.remove(step.meaning);
+          case COUNT_IF_AT_HOME -> counted += atHome.containsKey(step.meaning) ? 1 : 0;
+          case UNRELATED -> {}
+        }
+      }
+      assertThat(bob.<List<Hanger>>read(view -> view.getAll(all(view))))
+          .as("%s", this)
+          .containsExactlyInAnyOrderElementsOf(atHome.values());
+      assertThat(bob.read(view -> view.get(count)).n).as("%s", this).isEqualTo(counted);
+    }
+
+    private Map<Integer, Ref<Hanger>> hang(ObjectTransaction tx) {
+      Map<Integer, Ref<Hanger>> byMeaning = new HashMap<>();
+      for (Made one : made(tx.get(plan).frames)) {
+        ObjectTransaction in = isKeyed ? tx.keyed(one.meaning) : tx;
+        Hanger value = new Hanger(one.label, 0);
+        Ref<Hanger> hanger = home == Home.TABLE ? table.create(in, value) : in.create(value);
+        byMeaning.put(one.meaning, hanger);
+        switch (home) {
+          case LIST -> tx.put(route, new Route(List.copyOf(byMeaning.values())));
+          case SET -> set.add(tx, hanger);
+          case INDEX -> index.put(tx, one.frame, hanger);
+          case TABLE -> {}
+        }
+      }
+      return byMeaning;
+    }
+
+    private void apply(ObjectTransaction tx, Op op, Ref<Hanger> held) {
+      switch (op) {
+        case STRENGTHEN -> tx.modify(held, old -> stronger(old, 1));
+        case STRENGTHEN_IF_IT_EXISTS ->
+            tx.find(held).ifPresent(old -> tx.put(held, stronger(old, 1)));
+        case STRENGTHEN_ALL -> all(tx).forEach(each -> tx.modify(each, old -> stronger(old, 10)));
+        case REMOVE -> remove(tx, held);
+        case COUNT_IF_AT_HOME -> {
+          if (all(tx).contains(held)) {
+            tx.modify(count, old -> new Count(old.n + 1));
+          }
+        }
+        case UNRELATED -> tx.create(new Count(0));
+      }
+    }
+
+    private void remove(ObjectTransaction tx, Ref<Hanger> held) {
+      switch (home) {
+        case LIST ->
+            tx.modify(
+                route,
+                old -> new Route(old.hangers.stream().filter(each -> !each.equals(held)).toList()));
+        case SET -> set.remove(tx, held);
+        case INDEX ->
+            index.entries(tx).filter(entry -> entry.getValue().equals(held)).toList().stream()
+                .forEach(entry -> index.remove(tx, entry.getKey()));
+        case TABLE -> {
+          if (all(tx).contains(held)) {
+            table.remove(tx, held);
+          }
         }
       }
     }
-  }
 
-  private void run(Source source, Layout layout, Random random) {
-    List<Integer> frames = someFrames(random, 2);
-    setFrames(source, frames);
-    ObjectEditingSession session = ann.edit();
-    List<Spot> spots = new ArrayList<>();
-    session.write(
-        "hang",
-        tx -> {
-          spots.clear();
-          for (int frame : frames(tx, source)) {
-            Hanger hanger = new Hanger(spots.size(), layout == Layout.FIELD ? frame : 0, false);
-            spots.add(new Spot(frame, tx.create(hanger)));
-          }
-          store(tx, layout, spots);
-        });
-    List<Spot> before = List.copyOf(spots);
-    Spot chosen = before.get(random.nextInt(before.size()));
-    session.write(
-        "strengthen",
-        tx -> tx.modify(chosen.hanger, old -> new Hanger(old.number, old.frame, true)));
-    List<Integer> next = random.nextInt(4) == 0 ? frames : someFrames(random, 1);
-    setFrames(source, next);
-
-    String what = "%s in %s, from %s to %s".formatted(source, layout, frames, next);
-    List<Edit> edits = session.edits();
-    try {
-      session.redo(session.clashes());
-    } catch (NoSuchObjectException refused) {
-      assertThat(next).as(what).isNotEqualTo(frames);
-      assertThat(session.edits()).isEqualTo(edits);
-      return;
+    private List<Ref<Hanger>> all(ObjectView view) {
+      return switch (home) {
+        case LIST -> view.get(route).hangers;
+        case SET -> set.stream(view).toList();
+        case INDEX -> index.entries(view).map(Map.Entry::getValue).toList();
+        case TABLE -> table.all(view).toList();
+      };
     }
-    session.save();
-    assertThat(spots)
-        .as(what)
-        .filteredOn(spot -> before.stream().anyMatch(old -> old.hanger.equals(spot.hanger)))
-        .isSubsetOf(before)
-        .filteredOn(spot -> bob.read(view -> view.get(spot.hanger).isHeavy))
-        .containsExactly(chosen);
-  }
 
-  private static List<Integer> someFrames(Random random, int least) {
-    List<Integer> all = new ArrayList<>(IntStream.range(0, FRAMES).boxed().toList());
-    Collections.shuffle(all, random);
-    List<Integer> some = all.subList(0, random.nextInt(least, FRAMES));
-    return random.nextBoolean() ? some : some.stream().sorted().toList();
-  }
-
-  private void setFrames(Source source, List<Integer> frames) {
-    int bits = frames.stream().mapToInt(frame -> 1 << frame).sum();
-    boolean isListed = source == Source.LIST || source == Source.LIST_BACKWARDS;
-    bob.write(
-        tx -> {
-          tx.modify(route, old -> new Route(old.revision + 1, isListed ? frames : List.of(), bits));
-          IntStream.range(0, FRAMES).forEach(frame -> free.remove(tx, frame));
-          frames.forEach(frame -> free.put(tx, frame, route));
-        });
-  }
-
-  private List<Integer> frames(ObjectTransaction tx, Source source) {
-    Route read = tx.get(route);
-    IntStream all = IntStream.range(0, FRAMES);
-    return switch (source) {
-      case LIST -> read.frames;
-      case LIST_BACKWARDS -> read.frames.reversed();
-      case STREAM -> free.entries(tx).map(Map.Entry::getKey).toList();
-      case LOOK_UPS -> all.filter(frame -> free.get(tx, frame).isPresent()).boxed().toList();
-      case BITS -> all.filter(frame -> ((read.bits >> frame) & 1) == 1).boxed().toList();
-    };
-  }
-
-  private void store(ObjectTransaction tx, Layout layout, List<Spot> spots) {
-    List<Integer> frames = spots.stream().map(Spot::frame).toList();
-    Map<String, Spot> named = new HashMap<>();
-    spots.forEach(spot -> named.put("H" + named.size(), spot));
-    Maps maps = new Maps(new HashMap<>(), new HashMap<>());
-    named.forEach((name, spot) -> maps.frames.put(name, spot.frame));
-    named.forEach((name, spot) -> maps.hangers.put(name, spot.hanger));
-    switch (layout) {
-      case INDEX -> spots.forEach(spot -> byFrame.put(tx, spot.frame, spot.hanger));
-      case ROOTS -> spots.forEach(spot -> tx.raw().setRoot("at " + spot.frame, spot.hanger.id()));
-      case SPOT_LIST -> tx.create(new Spots(List.copyOf(spots), Map.of()));
-      case SPOT_MAP -> tx.create(new Spots(List.of(), named));
-      case SPOT_OBJECTS -> spots.forEach(tx::create);
-      case PARALLEL_LISTS ->
-          tx.create(new Lists(frames, spots.stream().map(Spot::hanger).toList()));
-      case PARALLEL_MAPS -> tx.create(maps);
-      case LIST_APART -> tx.create(new Lists(frames, List.of()));
-      case FIELD, NOWHERE -> {}
+    private List<Made> made(List<Integer> all) {
+      List<Integer> frames =
+          takes == 0 ? all : List.of(takes == 1 ? all.getFirst() : all.getLast());
+      return IntStream.range(0, frames.size())
+          .mapToObj(
+              n ->
+                  new Made(
+                      meansFrame ? frames.get(n) : n,
+                      List.of(n, 0, frames.get(n)).get(stores),
+                      frames.get(n)))
+          .toList();
     }
+
+    private List<Integer> changed(List<Integer> frames) {
+      return switch (random.nextInt(4)) {
+        case 0 -> frames;
+        case 1 -> frames.stream().map(frame -> frame + 1).toList();
+        case 2 -> frames.size() > 1 ? frames.subList(1, frames.size()) : frames;
+        default ->
+            Stream.concat(frames.stream(), Stream.of(random.nextInt(10)))
+                .distinct()
+                .sorted()
+                .toList();
+      };
+    }
+
+    private void setPlan(List<Integer> frames) {
+      bob.write(tx -> tx.modify(plan, old -> new Plan(old.revision + 1, frames)));
+    }
+
+    @Override
+    public String toString() {
+      return "seed %d, in a %s, with %s".formatted(seed, home, steps);
+    }
+  }
+
+  private static Hanger stronger(Hanger hanger, int by) {
+    return new Hanger(hanger.label, hanger.strength + by);
   }
 }

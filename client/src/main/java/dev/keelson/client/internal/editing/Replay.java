@@ -32,6 +32,8 @@ final class Replay implements Consumer<Step> {
   public void accept(Step step) {
     step.edits().forEach(edit -> state.lastSerial = Math.max(state.lastSerial, edit.serial()));
     state.abandoned.addAll(step.abandoned());
+    // A redo may have used a key again.
+    step.edits().forEach(edit -> edit.created().forEach(state.abandoned::remove));
     state.shownVersions.load(step.shown().objects());
     loadShownBuckets(step.shown().objects());
     step.shown().ranges().forEach(state.shownEntries::load);

@@ -84,7 +84,7 @@ final class SessionRebase {
   /** A shard's first allocation after a rollback skips the pages that the lost history gave out. */
   private Lineage skipLostPages() {
     Lineage before = Lineage.ask(shared, present);
-    LongStream.concat(old.newIds(), writableIds())
+    LongStream.concat(LongStream.concat(old.newIds(), keyedIds()), writableIds())
         .filter(id -> !before.hasPageOf(id))
         .boxed()
         .collect(Collectors.toMap(Ids::shard, id -> id, Math::min, TreeMap::new))
@@ -101,6 +101,13 @@ final class SessionRebase {
             .filter(read -> read.getValue() != 0 && !old.seals.contains(read.getKey()))
             .mapToLong(Map.Entry::getKey);
     return LongStream.concat(old.objects.ids(), found).filter(BaseView::isObject);
+  }
+
+  /** The ids that a redo may give out again. */
+  private LongStream keyedIds() {
+    return old.edits().stream()
+        .flatMap(edit -> edit.creations.byKey().values().stream())
+        .mapToLong(id -> id);
   }
 
   private void catchUp() {
@@ -124,7 +131,9 @@ final class SessionRebase {
     formerIds.addAll(moved);
     Renumbering moves = Renumbering.ofUncommitted(moved, unusedIds);
     Set<Long> doubtful = Renumbering.mayHideIds(edits, moved);
-    boolean movesNewObject = LongStream.of(moved.toArray()).anyMatch(old.objects::isCreated);
+    boolean movesNewObject =
+        LongStream.of(moved.toArray()).anyMatch(old.objects::isCreated)
+            || keyedIds().anyMatch(id -> !lineage.hasPageOf(id));
     catchUp();
     List<EditRevision> revised = shared.runner.read(present, view -> Rebase.onto(view, edits));
     EditLog next = new EditLog(present);

@@ -16,6 +16,7 @@ import dev.keelson.client.internal.editing.log.ShownVersions;
 import dev.keelson.client.internal.txn.Attempt;
 import dev.keelson.client.internal.txn.Transactions;
 import dev.keelson.client.internal.work.Step;
+import dev.keelson.protocol.ObjectSet;
 import java.util.List;
 
 /** What the parts of one session share. Displays read it without the session's lock. */
@@ -27,7 +28,9 @@ final class SessionState {
   final History history;
   final EditingSession.References references;
 
-  /** Objects of edits that were discarded or redone. They will never exist. */
+  /**
+   * Objects of edits that were discarded or redone. Only a redo with their keys brings them back.
+   */
   final PageMasks abandoned = new PageMasks();
 
   /**
@@ -87,6 +90,10 @@ final class SessionState {
   void replace(EditLog next, PageMasks gone) {
     keeper.onReplacing(next, gone);
     givenUp.addAll(gone.without(abandoned));
+    // A redo has used their keys again.
+    ObjectSet revived = abandoned.without(gone);
+    revived.forEach(abandoned::remove);
+    revived.forEach(givenUp::remove);
     abandoned.addAll(gone);
     log = next;
   }

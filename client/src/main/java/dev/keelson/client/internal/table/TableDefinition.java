@@ -1,5 +1,6 @@
 package dev.keelson.client.internal.table;
 
+import dev.keelson.client.Creator;
 import dev.keelson.client.NoSuchObjectException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
@@ -76,14 +77,17 @@ public record TableDefinition(TableFormat format, List<StoredIndex> indexes, lon
     }
   }
 
-  /** Creates an empty table, and returns its id. */
-  public static long create(Transaction tx, List<IndexSpec> specs) {
-    TableDefinition table =
-        withEmptyTrees(
-            tx,
-            TableFormat.ofNewTable(tx),
-            Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
-    return tx.create(table.encode(), table.users);
+  /** Creates the inner objects of an empty table. {@link #createBy} completes it. */
+  public static TableDefinition createParts(Transaction tx, List<IndexSpec> specs) {
+    return withEmptyTrees(
+        tx,
+        TableFormat.ofNewTable(tx),
+        Stream.concat(Stream.of(IndexSpec.MEMBERS), specs.stream()).toList());
+  }
+
+  /** Stores this as a new table, and returns its id. */
+  public long createBy(Creator creator) {
+    return creator.create(encode(), users);
   }
 
   static TableDefinition withEmptyTrees(Transaction tx, TableFormat format, List<IndexSpec> specs) {
