@@ -1,5 +1,7 @@
 # Which new object is the same after a redo
 
+This no longer holds: [a redo keeps an id only for a key](decisions/keys-for-new-objects.md).
+
 The rule chosen here has since been [replaced](redo-handed-an-id-to-another-object.md).
 
 **The problem.** Ids went by position. An edit copied the pipes `a` and `b`, a colleague replaced `a` by a later `c`, and after the redo the reference to the copy of `b` led to the copy of `c`.

@@ -1,5 +1,7 @@
 # No rule for ids suits every body
 
+This no longer holds: [a redo keeps an id only for a key](decisions/keys-for-new-objects.md).
+
 Two known issues are the two sides of one choice: a redo gives new ids where 0.5.0 promised to keep them, and a later edit can change the wrong new object. A model review looked for a rule that ends both. There is none.
 
 ## The argument

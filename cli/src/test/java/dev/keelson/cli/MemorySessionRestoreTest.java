@@ -284,7 +284,7 @@ class MemorySessionRestoreTest extends RestoreFixture {
     for (int client = 0; client < 8; client++) {
       Keelson own = Keelson.of(connect(original.options()));
       ObjectEditingSession each = own.edit();
-      Ref<Pipe> copy = each.update("route", tx -> tx.create(tx.get(spare)));
+      Ref<Pipe> copy = each.update("route", tx -> tx.keyed("copy").create(tx.get(spare)));
       each.write("widen", tx -> tx.modify(copy, pipe -> new Pipe(pipe.bore + 5)));
       routed.put(each, copy);
     }

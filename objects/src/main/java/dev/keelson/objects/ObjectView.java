@@ -183,11 +183,13 @@ public sealed class ObjectView permits ObjectTransaction, ObjectSnapshot {
   final NoSuchObjectException missing(Ref<?> ref) {
     long version = view().version(ref.id());
     String fate = version > 0 ? " was deleted by commit " + version : " does not exist";
+    String advice = ". Use find where a reference may outlive its object.";
     if (Tx.hasUncommittedDeletion(view(), ref.id())) {
       fate = " was deleted by this transaction, or by an earlier write that is not committed yet";
+    } else if (version == 0) {
+      advice += " An object of an edit keeps its id in a redo only with tx.keyed(key).create.";
     }
-    return new NoSuchObjectException(
-        ref + fate + ". Use find where a reference may outlive its object.");
+    return new NoSuchObjectException(ref + fate + advice);
   }
 
   static long[] ids(Collection<? extends Handle> objects) {

@@ -29,7 +29,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EntryClashTest {
   record Pipe(int bore) {}
 
-  record Bend(int angle) {}
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = connect("ann");
@@ -189,160 +188,6 @@ class EntryClashTest {
   }
 
   @Test
-  void anObjectKeepsItsIdThroughARedoIfItsTypeIsCreatedAsOftenAsBefore() {
-    Ref<Pipe> made =
-        session.update(
-            "route",
-            tx -> {
-              IntStream.range(0, tx.get(pipe).bore).forEach(_ -> tx.create(new Bend(90)));
-              return tx.create(new Pipe(50));
-            });
-    session.write("widen", tx -> tx.modify(made, old -> new Pipe(old.bore + 15)));
-    bob.write(tx -> tx.put(pipe, new Pipe(3)));
-
-    assertThat(session.redo(session.clashes())).hasSize(2);
-    session.save();
-    assertThat(bob.<Pipe>read(view -> view.get(made))).isEqualTo(new Pipe(65));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void noIdGoesToAnotherObjectIfTheBodyCreatesOthersOrInAnotherOrder(boolean createsFewer) {
-    Ref<Pipe> first =
-        session.update(
-            "route",
-            tx -> {
-              boolean isFirstRun = tx.get(pipe).bore == 1;
-              if (!isFirstRun && !createsFewer) {
-                tx.create(new Bend(90));
-              }
-              Ref<Pipe> made =
-                  isFirstRun || !createsFewer ? tx.create(new Pipe(isFirstRun ? 50 : 51)) : pipe;
-              tx.create(new Pipe(60));
-              if (isFirstRun || createsFewer) {
-                tx.create(new Bend(90));
-              }
-              return made;
-            });
-    session.write("widen", tx -> tx.put(first, new Pipe(65)));
-    bob.write(tx -> tx.put(pipe, new Pipe(2)));
-
-    assertThatThrownBy(() -> session.redo(session.clashes()))
-        .isInstanceOf(NoSuchObjectException.class);
-    assertThat(session.edits()).hasSize(2);
-  }
-
-  /** The ways in which a body can come by the pipes that it copies. */
-  enum Loop {
-    STREAM,
-    LIST_FIRST,
-    KEYS_ONLY,
-    FIRST_ENTRIES
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void noCopyGetsTheIdOfAnotherPipesCopy(Loop loop) {
-    IntStream.of(11, 12, 13).forEach(this::put);
-    List<Ref<Bend>> copies =
-        session.update(
-            "copy",
-            tx -> {
-              int offset = 100 * tx.get(pipe).bore;
-              return boresFrom11(tx, loop).map(bore -> tx.create(new Bend(offset + bore))).toList();
-            });
-    bob.write(tx -> index.remove(tx, 11));
-    bob.write(tx -> tx.put(pipe, new Pipe(2)));
-    put(14);
-
-    session.redo(session.clashes());
-    assertThat(copies)
-        .allSatisfy(
-            copy -> assertThat(session.<Optional<Bend>>read(view -> view.find(copy))).isEmpty());
-  }
-
-  @Test
-  void anUnchangedCopyKeepsItsIdAtAnotherPosition() {
-    record Bores(List<Integer> all) {}
-    Ref<Bores> bores = bob.update(tx -> tx.create(new Bores(List.of(11, 12))));
-    List<Ref<Pipe>> copies =
-        session.update(
-            "copy",
-            tx -> tx.get(bores).all.stream().map(bore -> tx.create(new Pipe(bore))).toList());
-    session.write("widen", tx -> tx.modify(copies.getLast(), old -> new Pipe(10 * old.bore)));
-    bob.write(tx -> tx.put(bores, new Bores(List.of(12, 13))));
-
-    session.redo(session.clashes());
-    session.save();
-    assertThat(copies.stream().map(copy -> bob.read(view -> view.find(copy))))
-        .containsExactly(Optional.empty(), Optional.of(new Pipe(120)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void changedLabelsKeepTheirIdsUnlessTheirListHasShifted(boolean shifts) {
-    record Sheet(int revision, List<String> names) {}
-    record Label(int revision, String name) {}
-    Ref<Sheet> sheet = bob.update(tx -> tx.create(new Sheet(1, List.of("a", "b"))));
-    List<Ref<Label>> labels =
-        session.update(
-            "label",
-            tx ->
-                tx.get(sheet).names.stream()
-                    .map(name -> tx.create(new Label(tx.get(sheet).revision, name)))
-                    .toList());
-    bob.write(tx -> tx.put(sheet, new Sheet(2, shifts ? List.of("b", "c") : List.of("A", "b"))));
-
-    session.redo(session.clashes());
-    assertThat(session.<Optional<Label>>read(view -> view.find(labels.getLast())))
-        .isEqualTo(shifts ? Optional.empty() : Optional.of(new Label(2, "b")));
-    assertThat(session.<Optional<Label>>read(view -> view.find(labels.getFirst()))).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Release 0.5.0 kept them, but the tags come of an object that the edit has read",
-      withExceptions = NoSuchObjectException.class)
-  void aRouteKeepsItsIdsWhenItTakesOtherTagsAndMeetsOneMoreObstacle() {
-    record Leg(int tag, int position) {}
-    put(20_000);
-    List<Ref<Leg>> legs =
-        session.update(
-            "route",
-            tx -> {
-              index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
-              int last =
-                  tx.get(index.descendingRange(tx, null, null).findFirst().orElseThrow().getValue())
-                      .bore;
-              return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
-            });
-    IntStream.of(15, 20_001).forEach(this::put);
-
-    session.redo(session.clashes());
-    assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
-        .containsExactly(new Leg(20_002, 1), new Leg(20_003, 2));
-  }
-
-  @Test
-  void aRouteKeepsItsIdsWhenItOnlyTakesOtherTags() {
-    record Leg(int tag, int position) {}
-    put(20_000);
-    List<Ref<Leg>> legs =
-        session.update(
-            "route",
-            tx -> {
-              index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
-              int last = index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey();
-              return IntStream.of(1, 2).mapToObj(n -> tx.create(new Leg(last + n, n))).toList();
-            });
-    put(20_001);
-
-    session.redo(session.clashes());
-    assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
-        .containsExactly(new Leg(20_002, 1), new Leg(20_003, 2));
-  }
-
-  @Test
   void aRouteKeepsItsIdsWhenItLooksUpTheLastTagForEachLeg() {
     record Leg(int tag, int position) {}
     List<Ref<Leg>> legs =
@@ -350,42 +195,20 @@ class EntryClashTest {
             "route",
             tx -> {
               List<Ref<Leg>> made = new ArrayList<>();
+              index.range(tx, 0, 40).forEach(obstacle -> tx.get(obstacle.getValue()));
               for (int position = 0; position < 2; position++) {
                 int tag =
                     index.descendingRange(tx, null, null).findFirst().orElseThrow().getKey() + 1;
-                made.add(tx.create(new Leg(tag, position)));
+                made.add(tx.keyed(position).create(new Leg(tag, position)));
                 index.put(tx, tag, tx.create(new Pipe(position)));
               }
               return made;
             });
-    put(20_000);
+    IntStream.of(15, 20_000).forEach(this::put);
 
     session.redo(session.clashes());
     assertThat(legs.stream().map(leg -> session.<Leg>read(view -> view.get(leg))))
         .containsExactly(new Leg(20_001, 0), new Leg(20_002, 1));
-  }
-
-  @Test
-  void aCopyThatIsFilledInLaterDoesNotGetAnIdByItsFirstValue() {
-    record Copy(int position, int bore) {}
-    IntStream.of(11, 12).forEach(this::put);
-    List<Ref<Copy>> copies =
-        session.update(
-            "copy",
-            tx -> {
-              List<Ref<Copy>> made = new ArrayList<>();
-              for (int bore : boresFrom11(tx, Loop.STREAM).toList()) {
-                made.add(tx.create(new Copy(made.size(), 0)));
-                tx.modify(made.getLast(), blank -> new Copy(blank.position, bore));
-              }
-              return made;
-            });
-    bob.write(tx -> index.remove(tx, 11));
-    put(13);
-
-    session.redo(session.clashes());
-    assertThat(copies.stream().map(copy -> session.read(view -> view.find(copy))))
-        .containsOnly(Optional.empty());
   }
 
   @Test
@@ -470,18 +293,6 @@ class EntryClashTest {
       colleague.run();
       return catchThrowableOfType(ConflictException.class, tx::commit);
     }
-  }
-
-  private Stream<Integer> boresFrom11(ObjectTransaction tx, Loop loop) {
-    return switch (loop) {
-      case STREAM -> index.range(tx, 11, 19).map(entry -> tx.get(entry.getValue()).bore);
-      case LIST_FIRST -> boresFrom11(tx, Loop.STREAM).toList().stream();
-      case KEYS_ONLY -> index.range(tx, 11, 19).map(Map.Entry::getKey);
-      case FIRST_ENTRIES ->
-          Stream.iterate(10, key -> index.range(tx, key + 1, 19).findFirst().orElseThrow().getKey())
-              .skip(1)
-              .limit(3);
-    };
   }
 
   private long put(int key) {

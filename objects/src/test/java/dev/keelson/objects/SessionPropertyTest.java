@@ -144,24 +144,13 @@ class SessionPropertyTest {
     ShipModel model = committed.copy();
     edits.forEach(
         (label, made) -> {
-          checkIds(Objects.requireNonNull(former.get(made)), made.real);
+          assertThat(made.real.created).isEqualTo(Objects.requireNonNull(former.get(made)).created);
           Trace now = follow(model, made.program, made.real);
           if (redone.contains(label)) {
             made.expected = now;
           }
         });
     assertThat(isStale()).isFalse();
-  }
-
-  /** Several pipes may get new ids if their body has met other things, but never one another's. */
-  private void checkIds(Trace before, Trace now) {
-    assertThat(now.created).hasSameSizeAs(before.created);
-    boolean mustKeep = now.created.size() == 1 || now.told.equals(before.told);
-    for (int i = 0; i < now.created.size(); i++) {
-      if (mustKeep || pipes.contains(now.created.get(i))) {
-        assertThat(now.created.get(i)).isEqualTo(before.created.get(i));
-      }
-    }
   }
 
   private void save() {

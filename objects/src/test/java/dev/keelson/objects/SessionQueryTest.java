@@ -222,7 +222,7 @@ class SessionQueryTest {
     Table<Fitting> unique = bob.update(tx -> tx.createTable(Fitting.class, BY_NUMBER.unique()));
     Ref<Fitting> guide = bob.update(tx -> tx.create(at(0, 0, 0)));
     Ref<Fitting> own =
-        session.update("add", tx -> unique.create(tx, new Fitting(7, tx.get(guide).box)));
+        session.update("add", tx -> unique.create(tx.keyed(7), new Fitting(7, tx.get(guide).box)));
     bob.write(tx -> unique.create(tx, at(7, 0, 0)));
     session.write("renumber", tx -> tx.modify(own, old -> new Fitting(8, old.box)));
     bob.write(tx -> tx.put(guide, at(0, 5, 5)));

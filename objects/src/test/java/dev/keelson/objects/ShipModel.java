@@ -321,7 +321,7 @@ final class ShipModel {
   private record StoredCalls(Stored ship, ObjectTransaction tx, Trace trace) implements Calls {
     @Override
     public long create(int bore) {
-      trace.created.add(tx.create(new Pipe(bore)).id());
+      trace.created.add(tx.keyed(trace.created.size()).create(new Pipe(bore)).id());
       return trace.created.getLast();
     }
 

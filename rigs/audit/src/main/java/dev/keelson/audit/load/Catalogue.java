@@ -118,7 +118,7 @@ record Catalogue(Run run) {
 
   private Ref<Part> create() {
     Part part = Part.fresh();
-    Ref<Part> ref = run.tx().create(part);
+    Ref<Part> ref = run.keyed().create(part);
     run.note(Step.Op.WRITE, Step.objectKey(ref.id()), part.digest());
     return ref;
   }

@@ -114,7 +114,7 @@ record Fittings(Run run) {
     switch (run.random.nextInt(13)) {
       case 0, 1, 2 -> {
         Fitting fitting = fresh(tag, articleFor(tag));
-        wrote(table().create(run.tx(), fitting), fitting.digest());
+        wrote(table().create(run.keyed(), fitting), fitting.digest());
       }
       case 3 -> tagged(tag).ifPresent(this::delete);
       case 4 -> tagged(tag).ifPresent(ref -> retag(ref, anyTag()));
@@ -178,7 +178,7 @@ record Fittings(Run run) {
         .orElseGet(
             () -> {
               Article article = new Article(Chance.stamp(), code);
-              Ref<Article> ref = run.view.root(ARTICLES).create(run.tx(), article);
+              Ref<Article> ref = run.view.root(ARTICLES).create(run.keyed(), article);
               wrote(ref, article.digest());
               return ref;
             });

@@ -1,9 +1,14 @@
 package dev.keelson.audit.load;
 
+import dev.keelson.client.Creator;
 import dev.keelson.audit.record.Span;
+import dev.keelson.client.Creator;
 import dev.keelson.audit.record.Step;
+import dev.keelson.client.Creator;
 import dev.keelson.objects.Keelson;
+import dev.keelson.client.Creator;
 import dev.keelson.objects.ObjectTransaction;
+import dev.keelson.client.Creator;
 import dev.keelson.objects.ObjectView;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +29,7 @@ final class Run {
 
   /** The time of each read of a single object. */
   final List<Span> reads = new ArrayList<>();
+  private int keys;
 
   Run(ObjectView view, Dataset data, long seed) {
     this.view = view;
@@ -86,9 +92,15 @@ final class Run {
   }
 
   /** Creates an object near another, or apart if that is 0. */
+  /** For one creation. Without keys, most redos would be refused, and so not be checked. */
+  ObjectTransaction keyed() {
+    return tx().keyed(++keys);
+  }
+
   void create(int size, long near) {
     byte[] value = Bytes.fresh(size);
-    created.add(near == 0 ? tx().raw().createApart(value) : tx().raw().create(value, near));
+    Creator creator = tx().raw().keyed(++keys);
+    created.add(near == 0 ? creator.createApart(value) : creator.create(value, near));
     wrote(created.getLast(), value);
   }
 
