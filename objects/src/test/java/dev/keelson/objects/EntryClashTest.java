@@ -16,19 +16,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An editing session rests on an index's keys and ranges. The index has 0, 10, ... 9,990. */
 class EntryClashTest {
   record Pipe(int bore) {}
-
 
   @AutoClose static final TestDatabase DATABASE = TestDatabase.start();
   @AutoClose final Keelson ann = connect("ann");

@@ -119,7 +119,8 @@ class HiddenPartsTest {
     for (long id : structures) {
       try (var session = ann.edit()) {
         Ref<Yard.Item> note =
-            session.update("note", tx -> tx.keyed("note").create(new Yard.Item("at " + tx.raw().version(id))));
+            session.update(
+                "note", tx -> tx.keyed("note").create(new Yard.Item("at " + tx.raw().version(id))));
         long commit = bob.write(tx -> zone.route(tx, 7));
         assertThatThrownBy(session::save).isInstanceOf(ConflictException.class);
         session.redo(session.clashes());

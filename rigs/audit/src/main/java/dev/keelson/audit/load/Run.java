@@ -1,14 +1,10 @@
 package dev.keelson.audit.load;
 
-import dev.keelson.client.Creator;
 import dev.keelson.audit.record.Span;
-import dev.keelson.client.Creator;
 import dev.keelson.audit.record.Step;
 import dev.keelson.client.Creator;
 import dev.keelson.objects.Keelson;
-import dev.keelson.client.Creator;
 import dev.keelson.objects.ObjectTransaction;
-import dev.keelson.client.Creator;
 import dev.keelson.objects.ObjectView;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +25,7 @@ final class Run {
 
   /** The time of each read of a single object. */
   final List<Span> reads = new ArrayList<>();
+
   private int keys;
 
   Run(ObjectView view, Dataset data, long seed) {
