@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.junitpioneer.jupiter.cartesian.CartesianTest.Enum;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /**
@@ -69,9 +68,9 @@ class RedoModelTest {
   @TempDir Path folder;
 
   @CartesianTest
-  void aRedoIsRightOrRefused(@Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
+  void aRedoIsRightOrRefused(@CartesianTest.Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
     int saved = 0;
-    for (int seed = kind.ordinal() * PROGRAMS; seed < (kind.ordinal() + 1) * PROGRAMS; seed++) {
+    for (int seed : new SplittableRandom(kind.name().hashCode()).ints(PROGRAMS).toArray()) {
       String name = isKeyed + "-" + seed;
       try (ObjectEditingSession session =
           switch (kind) {
@@ -109,7 +108,7 @@ class RedoModelTest {
       this.isKeyed = isKeyed;
       this.session = session;
       random = new SplittableRandom(seed);
-      home = Home.values()[random.nextInt(Home.values().length)];
+      home = pick(List.of(Home.values()));
       takes = random.nextInt(3);
       stores = random.nextInt(3);
       meansFrame = random.nextBoolean();
@@ -123,8 +122,8 @@ class RedoModelTest {
       Map<Integer, Ref<Hanger>> held = session.update("hang", this::hang);
       List<Made> made = made(first);
       for (int n = random.nextInt(4); n > 0; n--) {
-        Op op = Op.values()[random.nextInt(Op.values().length)];
-        int meaning = made.get(random.nextInt(made.size())).meaning;
+        Op op = pick(List.of(Op.values()));
+        int meaning = pick(made).meaning;
         steps.add(new Step(op, meaning));
         session.write(op.name(), tx -> apply(tx, op, Objects.requireNonNull(held.get(meaning))));
       }
@@ -266,6 +265,10 @@ class RedoModelTest {
                 .sorted()
                 .toList();
       };
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
     }
 
     private void setPlan(List<Integer> frames) {
