@@ -68,7 +68,8 @@ class RedoModelTest {
   @TempDir Path folder;
 
   @CartesianTest
-  void aRedoIsRightOrRefused(@CartesianTest.Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
+  void aRedoIsRightOrRefused(
+      @CartesianTest.Enum Kind kind, @Values(booleans = {false, true}) boolean isKeyed) {
     int saved = 0;
     for (int seed : new SplittableRandom(kind.name().hashCode()).ints(PROGRAMS).toArray()) {
       String name = isKeyed + "-" + seed;
