@@ -88,12 +88,12 @@ final class Run {
     wrote(id, value);
   }
 
-  /** Creates an object near another, or apart if that is 0. */
   /** For one creation. Without keys, most redos would be refused, and so not be checked. */
   ObjectTransaction keyed() {
     return tx().keyed(++keys);
   }
 
+  /** Creates an object near another, or apart if that is 0. */
   void create(int size, long near) {
     byte[] value = Bytes.fresh(size);
     Creator creator = tx().raw().keyed(++keys);
