@@ -181,12 +181,12 @@ final class BenchCommand implements Callable<Integer> {
     Evidence evidence = Audit.check(driver, ship, traffic, roster.run(), conductor.evidence());
     var report = new Report(store.name(), roster, caches, fleet.size(), measurement, evidence);
     if (report.isCorrect()) {
-      report.add("round_trip_ms", serverOptions.roundTripMillis);
+
       report.add("server_cores", site.serverCores());
       report.add("load_objects_per_s", loadRate);
       report.add("cold_fill_mb_per_s", fillRate);
-      if (serverOptions.jitter) {
-        report.addJitter();
+      if (serverOptions.roundTripMillis > 0) {
+        report.addDelay(serverOptions.roundTripMillis, serverOptions.jitter);
       }
       if (floor != null) {
         report.addFloor(floor);

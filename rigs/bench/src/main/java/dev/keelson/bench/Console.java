@@ -16,6 +16,15 @@ final class Console {
   @Option(names = "--json", description = "End with one line of JSON.")
   boolean json;
 
+  @Option(
+      names = "--hops",
+      description =
+          "Show where the time went: each transaction's hops and waits, the requests, and the waits at the nodes.")
+  boolean hops;
+
+  @Option(names = "--brief", description = "Report in a few dense lines, for comparing many runs.")
+  boolean brief;
+
   @Spec(Spec.Target.MIXEE)
   @Nullable CommandSpec command;
 
@@ -48,7 +57,14 @@ final class Console {
   /** Prints the report, and returns the exit status. */
   int show(Figures report) {
     var out = Objects.requireNonNull(command).commandLine().getOut();
-    report.print(out);
+    if (hops) {
+      report.printHops(out);
+    }
+    if (brief) {
+      report.printBrief(out);
+    } else {
+      report.print(out);
+    }
     if (json) {
       out.println(report.json());
     }

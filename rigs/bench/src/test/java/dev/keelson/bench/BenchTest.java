@@ -153,7 +153,7 @@ class BenchTest {
   void aSerialRunOnAnUnevenNetworkWithAStarvedLeaderGetsItsVerdicts() throws IOException {
     JsonNode result =
         keelson(
-                "bench --workload drift --seconds 3 --objects 8000 --load-small --server-cores 0 --server-heap-mb 256 --serial --round-trip-ms 2 --jitter --slow-node leader --slowdown steal --down-seconds 1 --json"
+                "bench --workload drift --seconds 3 --objects 8000 --load-small --server-cores 0 --server-heap-mb 256 --serial --round-trip-ms 2 --jitter --slow-node leader --slowdown steal --down-seconds 1 --hops --brief --json"
                     + SMALL
                     + " --folder",
                 folder.toString())
@@ -165,6 +165,9 @@ class BenchTest {
     assertThat(result.fieldNames())
         .toIterable()
         .contains("keeps_up", "no_backlog", "read_p50_round_trips", "abnormal_seconds");
+    assertThat(result.at("/phases/read/mean/read_index/ms").asDouble()).isPositive();
+    assertThat(result.at("/phases/hot_write/mean/commit/times").asDouble()).isEqualTo(1);
+    assertThat(result.at("/phases/read/mean/commit/times").asDouble(-1)).isZero();
   }
 
   @Test

@@ -1,10 +1,13 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.hops.Calls;
+import dev.keelson.bench.hops.Trace;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.ship.Head;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Navigator;
 import dev.keelson.bench.store.StoreException;
+import dev.keelson.client.ClientOptions;
 import dev.keelson.client.ClientStats;
 import dev.keelson.client.Database;
 import dev.keelson.client.InDoubtException;
@@ -12,6 +15,7 @@ import dev.keelson.client.KeelsonException;
 import dev.keelson.client.Transaction;
 import dev.keelson.client.View;
 import dev.keelson.client.Watch;
+import dev.keelson.client.internal.platform.SocketPlatform;
 import java.io.Reader;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -21,27 +25,30 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** A workstation on the public client. */
+/** A workstation on the public client, whose waits and requests are traced. */
 final class KeelsonClient implements Client {
+  private final TracingPlatform platform;
   private final Database database;
   private final Catalog catalog;
   private final boolean prefetch;
   private final List<Watch> watches = new ArrayList<>();
 
-  KeelsonClient(Database database, Catalog catalog, boolean prefetch) {
-    this.database = database;
+  KeelsonClient(ClientOptions options, Catalog catalog, boolean prefetch) {
+    platform = new TracingPlatform(new SocketPlatform(options));
+    database = dev.keelson.client.internal.Client.connect(options, platform);
     this.catalog = catalog;
     this.prefetch = prefetch;
   }
 
   @Override
   public void read(Footprint footprint, Consumer<Reader> body) {
-    attempt(() -> view(view -> body.accept(new Access(view, footprint))));
+    attempt(() -> view(view -> Trace.runBody(() -> body.accept(new Access(view, footprint)))));
   }
 
   @Override
   public void update(Footprint footprint, Consumer<Writer> body) {
-    attempt(() -> database.write(tx -> body.accept(new Access(tx, footprint))));
+    attempt(
+        () -> database.write(tx -> Trace.runBody(() -> body.accept(new Access(tx, footprint)))));
   }
 
   @Override
@@ -49,7 +56,10 @@ final class KeelsonClient implements Client {
     attempt(
         () ->
             Encoding.transact(
-                database, catalog.ship(), updates, tx -> body.accept(new Navigation(tx))));
+                database,
+                catalog.ship(),
+                updates,
+                tx -> Trace.runBody(() -> body.accept(new Navigation(tx)))));
   }
 
   @Override
@@ -72,6 +82,11 @@ final class KeelsonClient implements Client {
                 changes.forEach(
                     change ->
                         listener.accept(Objects.requireNonNullElse(change.value(), new byte[0])))));
+  }
+
+  @Override
+  public void recordCalls(Calls.Recorder recorder) {
+    platform.recordCalls(recorder);
   }
 
   @Override

@@ -109,7 +109,7 @@ final class KeelsonDriver implements Driver {
   private Client connect(String name, long cacheBytes, @Nullable Path cacheFile) {
     Catalog ids = catalog();
     ClientOptions own = options.withName(name).withCacheBytes(cacheBytes).withCacheFile(cacheFile);
-    return new KeelsonClient(Database.connect(own), ids, prefetch);
+    return new KeelsonClient(own, ids, prefetch);
   }
 
   private synchronized Catalog catalog() {

@@ -1,5 +1,6 @@
 package dev.keelson.bench.keelson;
 
+import dev.keelson.bench.hops.Calls;
 import dev.keelson.bench.ship.Footprint;
 import dev.keelson.bench.store.Client;
 import dev.keelson.bench.store.Navigator;
@@ -24,6 +25,7 @@ final class RestartingClient implements Client {
   /** Transactions share it, so that a restart lets those under way end and holds up new ones. */
   private final ReadWriteLock running = new ReentrantReadWriteLock();
 
+  private volatile Calls.Recorder calls = new Calls.Recorder(0, 0);
   private volatile Client current;
   private volatile Stats earlier = Stats.NONE;
 
@@ -65,8 +67,15 @@ final class RestartingClient implements Client {
           Stats soFar = stats();
           current.close();
           current = connect();
+          current.recordCalls(calls);
           earlier = soFar;
         });
+  }
+
+  @Override
+  public void recordCalls(Calls.Recorder recorder) {
+    calls = recorder;
+    current.recordCalls(recorder);
   }
 
   @Override

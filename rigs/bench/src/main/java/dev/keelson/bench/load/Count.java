@@ -28,14 +28,14 @@ public enum Count {
   IN_DOUBT,
   /** Arrivals that were still queued when their step was cut off. */
   UNSERVED,
-  /** The engineers' transactions that were scheduled while measuring, and got a lane. */
+  /** The engineers' transactions that got a lane while measuring. */
   LANE_TURNS,
   /** How long they kept it. */
   LANE_MICROS,
   /** This and the next are the same for the deck plan's changes. */
   HOT_LANE_TURNS,
   HOT_LANE_MICROS,
-  /** Those that were given more work while measuring than their lanes did in as long. */
+  /** Those that were given more work while measuring than their lanes could do in as long. */
   WORKSTATIONS_BEHIND,
   HOT_WRITERS_BEHIND,
   CLIENT_CPU_MICROS,

@@ -1,5 +1,8 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.hops.Calls;
+import dev.keelson.bench.hops.Hops;
+import dev.keelson.bench.hops.Trace;
 import dev.keelson.bench.load.Workstation.Role;
 import dev.keelson.bench.ship.Edits;
 import dev.keelson.bench.ship.Part;
@@ -128,6 +131,10 @@ public final class Crew implements AutoCloseable {
     var runner = new StepRunner(step, office.leastMillis(), this::newBlank, findings);
     origin = runner.start - step.leadInMillis() * 1_000_000 - loadNanos;
     loadNanos = runner.end - origin;
+    recordCalls(engineers, runner.tally.callsOf(Hops.ENGINEERS));
+    recordCalls(hotWriters, runner.tally.callsOf(Hops.HOT_WRITERS));
+    recordCalls(reviewers, runner.tally.callsOf(Hops.OTHERS));
+    recordCalls(reporters, runner.tally.callsOf(Hops.OTHERS));
     List<Workstation> working = weighted(step);
     double share =
         (double) working.size()
@@ -190,6 +197,10 @@ public final class Crew implements AutoCloseable {
   public void close() {
     List<Client> clients = clients();
     Parallel.run(clients.size(), 16, i -> clients.get(i).close());
+  }
+
+  private static void recordCalls(List<Workstation> workstations, Calls.Recorder recorder) {
+    workstations.forEach(workstation -> workstation.client.recordCalls(recorder));
   }
 
   private Role engineerRole(int number) {
@@ -274,6 +285,8 @@ public final class Crew implements AutoCloseable {
     var tally = new Tally(now, 1, false);
     countUse(tally, 1);
     tally.committed(Kind.HOT_WRITE, true, now, 0, 1);
+    tally.traced(Kind.HOT_WRITE, now, new Trace(now, now, false), 0);
+    tally.callsOf(Hops.OTHERS).answered("commit", now, now);
   }
 
   /** Adds the running totals of this process to the tally, or takes them away. */

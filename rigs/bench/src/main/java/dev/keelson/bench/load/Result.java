@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.hops.Hops;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +25,19 @@ public record Result(
     Map<Kind, Histogram> attempts,
     List<Map<Kind, Histogram>> timeline,
     List<String> failures,
-    Evidence evidence) {
+    Evidence evidence,
+    Hops hops) {
+
+  /** A result without traces. */
+  public Result(
+      Map<Count, Long> counts,
+      Map<Kind, Histogram> latencies,
+      Map<Kind, Histogram> attempts,
+      List<Map<Kind, Histogram>> timeline,
+      List<String> failures,
+      Evidence evidence) {
+    this(counts, latencies, attempts, timeline, failures, evidence, Hops.NONE);
+  }
 
   /** The sum of results of the same step. */
   public static Result merge(Iterable<Result> results) {
@@ -34,6 +47,7 @@ public record Result(
     List<Map<Kind, Histogram>> timeline = new ArrayList<>();
     Set<String> failures = new TreeSet<>();
     Evidence evidence = Evidence.NONE;
+    Hops hops = Hops.NONE;
     for (Result result : results) {
       result.counts.forEach((count, value) -> counts.merge(count, value, Long::sum));
       add(latencies, result.latencies);
@@ -46,15 +60,16 @@ public record Result(
       }
       failures.addAll(result.failures);
       evidence = evidence.plus(result.evidence);
+      hops = hops.plus(result.hops);
     }
     List<String> examples = failures.stream().limit(Evidence.EXAMPLES).toList();
-    return new Result(counts, latencies, attempts, timeline, examples, evidence);
+    return new Result(counts, latencies, attempts, timeline, examples, evidence, hops);
   }
 
   public Result with(Count count, long value) {
     Map<Count, Long> all = new TreeMap<>(counts);
     all.put(count, value);
-    return new Result(all, latencies, attempts, timeline, failures, evidence);
+    return new Result(all, latencies, attempts, timeline, failures, evidence, hops);
   }
 
   public long count(Count count) {

@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.hops.Trace;
 import dev.keelson.bench.store.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,7 +100,7 @@ final class StepRunner {
           () -> {
             Freezer.sleepUntil(leadIn);
             for (int next = first; System.nanoTime() - end < 0; ) {
-              transact(workstations.get(next), System.nanoTime());
+              transact(workstations.get(next), System.nanoTime(), false);
               next = next + loops < workstations.size() ? next + loops : first;
             }
           });
@@ -121,7 +122,7 @@ final class StepRunner {
   /** Counts those of the workstations that fell behind. Call after {@link #finish}. */
   void countBehind(Count count, List<Workstation> workstations) {
     for (Workstation workstation : workstations) {
-      tally.add(count, workstation.tookLongerThan(end - start) ? 1 : 0);
+      tally.add(count, workstation.needsLongerThan(end - start) ? 1 : 0);
     }
   }
 
@@ -133,25 +134,26 @@ final class StepRunner {
   }
 
   private void serve(Workstation workstation, long first) {
-    transact(workstation, first);
+    transact(workstation, first, false);
     for (Long next = workstation.next(); next != null; next = workstation.next()) {
-      transact(workstation, next);
+      transact(workstation, next, true);
     }
   }
 
-  private void transact(Workstation workstation, long scheduled) {
+  private void transact(Workstation workstation, long scheduled, boolean queued) {
     Job.Blank pooled = spare.pollFirst();
     Job.Blank blank = pooled != null ? pooled : factory.get();
     Job transaction = workstation.role.draw(blank);
     Kind kind = transaction.kind();
     boolean readsPlan = transaction.readsPlan();
     long began = System.nanoTime();
-    boolean served = began - cutOff <= 0;
     try {
-      if (!served) {
+      if (began - cutOff > 0) {
         tally.unserved(kind, readsPlan, scheduled);
       } else {
-        transaction.execute(workstation.client);
+        var trace = new Trace(scheduled, began, queued);
+        trace.follow(() -> transaction.execute(workstation.client));
+        tally.traced(kind, scheduled, trace, transaction.computedNanos());
         if (System.nanoTime() - began < linkRoundTripNanos) {
           findings.violation(
               "Too soon: a far workstation committed without a round trip on its link");
@@ -169,9 +171,13 @@ final class StepRunner {
       var where = Arrays.stream(e.getStackTrace()).limit(4).toList();
       findings.violation("A transaction ended with " + e + " at " + where);
     }
-    if (served && tally.isMeasuring(scheduled)) {
+    if (tally.isMeasuring(scheduled)) {
+      workstation.onDue();
+    }
+    // By its beginning, since a backlog is worked off quickly once the load has ended.
+    if (tally.isMeasuring(began)) {
       long nanos = System.nanoTime() - began;
-      workstation.laneNanos.add(nanos);
+      workstation.onServed(nanos);
       tally.heldLane(kind, nanos);
     }
     spare.addFirst(blank);

@@ -1,8 +1,13 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.hops.Calls;
+import dev.keelson.bench.hops.Hops;
+import dev.keelson.bench.hops.Profile;
+import dev.keelson.bench.hops.Trace;
 import dev.keelson.bench.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,6 +30,8 @@ final class Tally {
   private final List<Map<Kind, Histogram>> timeline = new ArrayList<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
+  private final Map<Kind, Profile.Recorder> profiles = new ConcurrentHashMap<>();
+  private final Map<String, Calls.Recorder> calls = new ConcurrentHashMap<>();
   private long overloadStart;
   private long overloadEnd;
 
@@ -79,6 +86,19 @@ final class Tally {
     }
   }
 
+  /** Records the trace of a transaction that was acknowledged just now. */
+  void traced(Kind kind, long scheduled, Trace trace, long computedNanos) {
+    if (isMeasuring(scheduled)) {
+      trace.end(System.nanoTime(), computedNanos);
+      profiles.computeIfAbsent(far ? kind.far() : kind, _ -> new Profile.Recorder()).add(trace);
+    }
+  }
+
+  /** Where the requests of these workstations are noted. */
+  Calls.Recorder callsOf(String who) {
+    return calls.computeIfAbsent(who, _ -> new Calls.Recorder(start, end));
+  }
+
   /** Records what a transaction that was acknowledged just now has read. */
   void read(Kind kind, long bytes, long bytesUncached, long bytesNeeded) {
     if ((kind == Kind.READ || kind == Kind.UPDATE || kind == Kind.COUNTER)
@@ -130,7 +150,13 @@ final class Tally {
   Result result(Evidence evidence) {
     Map<Count, Long> totals = new TreeMap<>();
     counts.forEach((count, sum) -> totals.put(count, sum.sum()));
-    var live = new Result(totals, latencies, attempts, timeline, List.copyOf(failures), evidence);
+    var hops = new Hops(new TreeMap<>(), new TreeMap<>());
+    profiles.forEach(
+        (kind, traces) ->
+            hops.profiles().put(kind.name().toLowerCase(Locale.ROOT), traces.profile()));
+    calls.forEach((who, made) -> hops.calls().put(who, made.calls()));
+    var live =
+        new Result(totals, latencies, attempts, timeline, List.copyOf(failures), evidence, hops);
     return Result.merge(List.of(live));
   }
 

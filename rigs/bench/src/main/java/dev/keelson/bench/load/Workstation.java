@@ -2,7 +2,6 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.store.Client;
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +38,10 @@ final class Workstation {
   private final int lanes;
   private int freeLanes;
 
-  /** The time in a lane of what was scheduled while measuring. */
-  final LongAdder laneNanos = new LongAdder();
+  // While measuring: the transactions that were due, those that began, and how long those took.
+  private long due;
+  private long begun;
+  private long laneNanos;
 
   Workstation(int number, Client client, int lanes, Role role) {
     this(number, client, lanes, role, null);
@@ -55,9 +56,23 @@ final class Workstation {
     freeLanes = lanes;
   }
 
-  /** Whether its lanes took longer than so long for their work. It then counts afresh. */
-  boolean tookLongerThan(long nanos) {
-    return laneNanos.sumThenReset() > lanes * nanos;
+  synchronized void onDue() {
+    due++;
+  }
+
+  synchronized void onServed(long nanos) {
+    begun++;
+    laneNanos += nanos;
+  }
+
+  /** Whether what was due needs its lanes for longer than this, at their pace. It starts afresh. */
+  synchronized boolean needsLongerThan(long nanos) {
+    boolean longer =
+        begun == 0 ? due > lanes : (double) laneNanos / begun * due > (double) lanes * nanos;
+    due = 0;
+    begun = 0;
+    laneNanos = 0;
+    return longer;
   }
 
   /** Takes a lane for an arrival, or else queues it and returns false. */

@@ -9,5 +9,13 @@ public interface Figures {
 
   void print(PrintWriter out);
 
+  /** Prints where the time went, if that is known. */
+  default void printHops(PrintWriter out) {}
+
+  /** Prints what matters most, in a few dense lines. */
+  default void printBrief(PrintWriter out) {
+    print(out);
+  }
+
   String json();
 }

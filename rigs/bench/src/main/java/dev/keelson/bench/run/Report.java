@@ -52,11 +52,14 @@ import org.jspecify.annotations.Nullable;
 /** A run's figures, as JSON and for people. A run with a wrong answer has none. */
 public final class Report implements Figures {
   /** The kinds whose latencies are also given in bare round trips, and about a fault. */
-  private static final List<Kind> MAIN_KINDS = List.of(Kind.READ, Kind.UPDATE, Kind.HOT_WRITE);
+  static final List<Kind> MAIN_KINDS = List.of(Kind.READ, Kind.UPDATE, Kind.HOT_WRITE);
+
+  private static final Pattern FIELD = Pattern.compile("\\{(\\w+)}");
 
   private final Measurement run;
   private final Result result;
   private final Evidence evidence;
+  private final HopFigures hops;
   private final Map<String, Object> fields = new LinkedHashMap<>();
   private final Map<String, String> verdicts = new LinkedHashMap<>();
   private @Nullable Outcome floor;
@@ -72,6 +75,7 @@ public final class Report implements Figures {
     this.run = run;
     this.evidence = evidence;
     result = run.result();
+    hops = new HopFigures(run);
     fields.put("correct", isCorrect());
     fields.put("within_limits", isCorrect() && run.withinLimits());
     fields.put("store", store);
@@ -128,10 +132,13 @@ public final class Report implements Figures {
     }
   }
 
-  /** Notes that the network was uneven. Realistic traffic is then held to the lesser mark. */
-  public void addJitter() {
-    fields.put("jitter", true);
-    if (run.workload().isLinked() && !verdicts.containsKey("keeps_up")) {
+  /** Notes the delay that was asked for. With jitter, realistic traffic has the lesser mark. */
+  public void addDelay(double roundTripMillis, boolean jitter) {
+    add("round_trip_ms", roundTripMillis);
+    fields.put("jitter", jitter);
+    double bare = run.servers().links().bareRoundTrips().getValueAtPercentile(50) / 1e3;
+    fields.put("machine_too_busy", bare > 1.25 * roundTripMillis + 0.25);
+    if (jitter && run.workload().isLinked() && !verdicts.containsKey("keeps_up")) {
       fields.put("held_to", "no_backlog");
     }
   }
@@ -168,10 +175,48 @@ public final class Report implements Figures {
       Map<String, Long> counters = new TreeMap<>(run.servers().counters());
       counters.keySet().removeIf(Waits::isBucket);
       all.put("server_counters", counters);
-      all.put("waits", waits());
+      all.put("waits", hops.waits());
+      all.put("requests", hops.requests());
+      all.put("phases", hops.phases());
       all.put("timeline", timeline());
     }
     return Json.write(all);
+  }
+
+  @Override
+  public void printBrief(PrintWriter out) {
+    if (!isCorrect()) {
+      print(out);
+      return;
+    }
+    hops.printBrief(out);
+    Stream.of(
+            "{workload}: {committed_per_s} of {offered_per_s} tx/s; cores {server_cores_used} servers, {client_cores_used} workstations",
+            "p50/p99/max ms: read {read_p50_ms}/{read_p99_ms}/{read_max_ms} update {update_p50_ms}/{update_p99_ms}/{update_max_ms}"
+                + " plan {hot_write_p50_ms}/{hot_write_p99_ms}/{hot_write_max_ms} at {hot_writes_per_s}/s",
+            "bare {bare_round_trip_p50_ms}/{bare_round_trip_p99_ms}, mean {bare_round_trip_mean_ms}",
+            "proxies late {proxy_late_p50_ms}/{proxy_late_p99_ms}, {proxy_pieces_per_s}/s on {proxy_cores_used} cores",
+            "lane {lane_mean_ms}, plan {hot_write_lane_mean_ms}; {workstations_behind} behind; {engineer_requests_per_tx} requests",
+            "p99 before>after: read {read_p99_before_ms}>{read_p99_after_ms} update {update_p99_before_ms}>{update_p99_after_ms}"
+                + " plan {hot_write_p99_before_ms}>{hot_write_p99_after_ms}; {abnormal_seconds} s abnormal",
+            "normal after {normal_again_s} s")
+        .filter(
+            line ->
+                FIELD.matcher(line).results().allMatch(name -> fields.containsKey(name.group(1))))
+        .forEach(line -> out.println(fill(line)));
+    Stream.concat(
+            verdicts.keySet().stream().map(mark -> mark + " " + fields.get(mark)),
+            result.uncarried().stream())
+        .forEach(verdict -> out.print(verdict + "; "));
+    out.println("checks passed");
+    warnIfTooBusy(out);
+  }
+
+  @Override
+  public void printHops(PrintWriter out) {
+    if (isCorrect()) {
+      hops.print(out);
+    }
   }
 
   @Override
@@ -230,6 +275,9 @@ public final class Report implements Figures {
         out,
         "workstations",
         "{hit_percent}% cache hits; {requests_per_tx} requests and {client_cpu_us_per_tx} us of CPU per tx");
+    if (fields.containsKey("engineer_requests_per_tx")) {
+      row(out, "engineers alone", "{engineer_requests_per_tx} requests per tx");
+    }
     row(
         out,
         "shipping",
@@ -280,12 +328,7 @@ public final class Report implements Figures {
         }
       }
     }
-    waits()
-        .forEach(
-            (name, wait) ->
-                out.printf(
-                    "  waits: %-18s p50 %s ms, p99 %s ms, %s a second%n",
-                    name, wait.get("p50_ms"), wait.get("p99_ms"), wait.get("per_s")));
+
     if (floor != null) {
       row(out, "floor", "the servers used {cpu_against_floor} times its CPU; " + floor.summary());
     }
@@ -295,11 +338,21 @@ public final class Report implements Figures {
       verdicts.forEach((mark, text) -> row(out, mark.replace('_', ' '), text));
       row(out, "held to", String.valueOf(fields.get("held_to")).replace('_', ' '));
     }
+    warnIfTooBusy(out);
     result.failures().forEach(failure -> out.println("    " + failure));
     row(
         out,
         "checks",
         "passed: whole values, whole commits, freshness, and an audit of {audited_writes} writes");
+  }
+
+  private void warnIfTooBusy(PrintWriter out) {
+    if (Objects.equals(fields.get("machine_too_busy"), true)) {
+      row(
+          out,
+          "WARNING",
+          "the machine was too busy to keep the round trip near {round_trip_ms} ms");
+    }
   }
 
   private void addSetting(Ship ship, Traffic traffic, Caches caches, int processes) {
@@ -402,6 +455,9 @@ public final class Report implements Figures {
     add("client_cpu_us_per_tx", perTransaction(result.count(CLIENT_CPU_MICROS)));
     add("client_cores_used", perSecond(result.count(CLIENT_CPU_MICROS)) / 1e6);
     add("requests_per_tx", perTransaction(result.count(REQUESTS)));
+    if (hops.engineerRequests() > 0) {
+      add("engineer_requests_per_tx", hops.engineerRequests());
+    }
     add("misses_per_tx", perTransaction(result.count(MISSES)));
     double shipped = (double) result.count(Count.BYTES_SHIPPED);
     add("fetch_waits_per_tx", perTransaction(result.count(Count.FETCH_WAITS)));
@@ -430,24 +486,6 @@ public final class Report implements Figures {
           }
         });
     fields.put("core_thread_by_server", threads);
-  }
-
-  private Map<String, Map<String, BigDecimal>> waits() {
-    Map<String, Map<String, BigDecimal>> waits = new TreeMap<>();
-    Waits.in(run.servers().counters())
-        .forEach(
-            (name, wait) ->
-                waits.put(
-                    name,
-                    new TreeMap<>(
-                        Map.of(
-                            "p50_ms",
-                            rounded(wait.p50Millis()),
-                            "p99_ms",
-                            rounded(wait.p99Millis()),
-                            "per_s",
-                            rounded(perSecond(wait.count()))))));
-    return waits;
   }
 
   /** Columns with a value for each second. */
@@ -536,16 +574,16 @@ public final class Report implements Figures {
     return ratio((double) total, (double) result.count(COMMITTED));
   }
 
-  private static double ratio(double dividend, double divisor) {
+  static double ratio(double dividend, double divisor) {
     return divisor == 0 ? 0 : dividend / divisor;
   }
 
-  private static BigDecimal rounded(double value) {
+  static BigDecimal rounded(double value) {
     int decimals = value >= 1000 || value == Math.rint(value) ? 0 : value < 0.1 ? 3 : 2;
     return BigDecimal.valueOf(value).setScale(decimals, RoundingMode.HALF_UP);
   }
 
-  private static String name(Enum<?> constant) {
+  static String name(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
@@ -555,7 +593,7 @@ public final class Report implements Figures {
 
   /** Replaces each {name} with that field. */
   private String fill(String template) {
-    return Pattern.compile("\\{(\\w+)}")
+    return FIELD
         .matcher(template)
         .replaceAll(name -> display(Objects.requireNonNull(fields.get(name.group(1)))));
   }

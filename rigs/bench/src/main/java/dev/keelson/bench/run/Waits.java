@@ -9,15 +9,17 @@ import java.util.TreeMap;
 /** Carries the nodes' histograms among their counters, and reads back where requests waited. */
 public final class Waits {
   private static final String PREFIX = "wait.";
+  private static final String SUM = ".sum";
   private static final List<Long> BOUNDS = Histogram.BOUNDS_MICROS;
 
   /** One kind of wait. Percentiles are interpolated within the histogram's buckets. */
-  record Wait(long count, double p50Millis, double p99Millis) {}
+  record Wait(long count, double meanMillis, double p50Millis, double p99Millis) {}
 
   private Waits() {}
 
-  /** Adds a counter for each bucket. */
+  /** Adds a counter for each bucket, and one for the sum. */
   public static void put(Histogram histogram, Map<String, Long> counters) {
+    counters.put(PREFIX + histogram.name() + SUM, histogram.sumMicros());
     for (int bucket = 0; bucket < histogram.counts().size(); bucket++) {
       counters.put(key(histogram.name(), bucket), histogram.counts().get(bucket));
     }
@@ -32,7 +34,7 @@ public final class Waits {
     Map<String, long[]> histograms = new TreeMap<>();
     counters.forEach(
         (counter, count) -> {
-          if (isBucket(counter) && count > 0) {
+          if (isBucket(counter) && !counter.endsWith(SUM) && count > 0) {
             int dot = counter.lastIndexOf('.');
             long[] counts =
                 histograms.computeIfAbsent(
@@ -45,7 +47,12 @@ public final class Waits {
         (name, counts) -> {
           long total = Arrays.stream(counts).sum();
           waits.put(
-              name, new Wait(total, millisAt(counts, 0.5 * total), millisAt(counts, 0.99 * total)));
+              name,
+              new Wait(
+                  total,
+                  counters.getOrDefault(PREFIX + name + SUM, 0L) / 1e3 / total,
+                  millisAt(counts, 0.5 * total),
+                  millisAt(counts, 0.99 * total)));
         });
     return waits;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.bench.store;
 
+import dev.keelson.bench.hops.Calls;
 import dev.keelson.bench.ship.Footprint;
 import java.util.function.Consumer;
 
@@ -85,6 +86,9 @@ public interface Client extends AutoCloseable {
   default long cachedBytes() {
     return 0;
   }
+
+  /** Has its requests noted there from now on, if the store can tell of them. */
+  default void recordCalls(Calls.Recorder recorder) {}
 
   Stats stats();
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,10 +45,12 @@ class StepRunnerTest {
         new Workstation(
             0, new FakeStore(SHIP, FakeStore.Flaw.NONE).connect("near", 0), 2, Job.Blank::scripted);
 
-    workstation.laneNanos.add(201);
-    assertThat(workstation.tookLongerThan(100)).isTrue();
-    workstation.laneNanos.add(200);
-    assertThat(workstation.tookLongerThan(100)).isFalse();
+    IntStream.range(0, 3).forEach(_ -> workstation.onDue());
+    workstation.onServed(70);
+    assertThat(workstation.needsLongerThan(100)).isTrue();
+    IntStream.range(0, 2).forEach(_ -> workstation.onDue());
+    workstation.onServed(100);
+    assertThat(workstation.needsLongerThan(100)).isFalse();
   }
 
   private Result run(Load load, int seconds, double linkRoundTripMillis) throws Exception {

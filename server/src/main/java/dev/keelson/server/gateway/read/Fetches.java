@@ -20,6 +20,7 @@ import dev.keelson.server.shard.LocalReplicas;
 import dev.keelson.server.shard.ShardReader;
 import dev.keelson.server.support.AgentContext;
 import dev.keelson.server.support.Counter;
+import dev.keelson.server.support.Latency;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.PeerMessage.ReadResult;
 import dev.keelson.server.wire.PeerMessage.Status;
@@ -209,6 +210,7 @@ public final class Fetches {
     private final boolean guess;
     private final boolean isInUse;
     private final List<PageQuery> queries;
+    private final long arrivedMicros = context.now();
 
     /** By query; null until it is answered. */
     private final List<@Nullable List<Version>> results = new ArrayList<>();
@@ -518,6 +520,7 @@ public final class Fetches {
       // A fetch that queued is in the old generation, from where it would keep these alive.
       results.clear();
       credit.answer(new Reply.Pages(snapshot, images));
+      context.time(guess ? Latency.READ_AHEAD : Latency.FETCH, context.now() - arrivedMicros);
       shareTrends(images);
     }
 

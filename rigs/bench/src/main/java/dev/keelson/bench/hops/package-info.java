@@ -1,0 +1,5 @@
+/** Splits each transaction's time into its hops and waits. */
+@NullMarked
+package dev.keelson.bench.hops;
+
+import org.jspecify.annotations.NullMarked;
