@@ -34,7 +34,7 @@ final class Halt {
     return Node.needsOperator(cause) ? NEEDS_OPERATOR : 1;
   }
 
-  /** From now on a failure ends the process, and so does an {@link Error} that nothing catches. */
+  /** From now on a failure ends the process, and so does anything that a thread lets out. */
   void arm(Path report) {
     after(Duration.ZERO, "halt-report", cause -> writeReport(report, cause));
     after(REPORTING, "halt", cause -> Runtime.getRuntime().halt(exitCodeOf(cause)));
@@ -47,12 +47,9 @@ final class Halt {
   }
 
   private void onUncaught(Thread thread, Throwable thrown) {
-    if (thrown instanceof Error) {
-      failure.complete(new Failure(thrown, Duration.ZERO)); // Nothing closes the server.
-    }
-    String outcome = failure.isDone() ? ", and the process halts" : "";
+    failure.complete(new Failure(thrown, Duration.ZERO)); // Nothing closes the server.
     LoggerFactory.getLogger(Halt.class)
-        .error("Thread {} has failed{}", thread.getName(), outcome, thrown);
+        .error("Thread {} has failed, and the process halts", thread.getName(), thrown);
   }
 
   private void after(Duration delay, String name, Consumer<Throwable> task) {

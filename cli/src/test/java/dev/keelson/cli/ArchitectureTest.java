@@ -9,6 +9,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -16,6 +17,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import java.util.Random;
 import java.util.Timer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +187,40 @@ class ArchitectureTest {
         .should()
         .haveModifier(JavaModifier.SYNCHRONIZED)
         .check(PRODUCT);
+  }
+
+  /** Netty only logs what a listener or a task throws, and a future only keeps it. */
+  @Test
+  void noServerStartsWorkWhoseFailureCouldGoUnnoticed() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("", "server site"))
+        .and()
+        .resideOutsideOfPackage("dev.keelson.server.node.disk..") // Its threads are Workers.
+        .and()
+        .haveNameNotMatching("dev.keelson.server.node.loop.(Background|AgentEventLoop)")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "a way to start work that bypasses Background", ArchitectureTest::hidesFailures))
+        .check(PRODUCT);
+  }
+
+  /** A site node's threads need no handler of their own, since it has its process to itself. */
+  private static boolean hidesFailures(JavaAccess<?> access) {
+    JavaClass owner = access.getTargetOwner();
+    String name = access.getName();
+    boolean isNode = access.getOriginOwner().getPackageName().startsWith("dev.keelson.server");
+    return (owner.isAssignableTo(Future.class)
+            && name.matches("addListeners?|then.*|when.*|handle.*|exceptionally.*|.*Async"))
+        || owner.isAssignableTo(FutureTask.class)
+        || owner.isAssignableTo(Timer.class)
+        || (owner.isAssignableTo(Executor.class) && name.matches("submit|schedule.*|invoke.*"))
+        || (isNode && owner.isAssignableTo(Executor.class) && name.equals("execute"))
+        || (isNode && owner.isAssignableTo(Thread.Builder.class) && name.equals("start"))
+        || (isNode
+            && owner.isEquivalentTo(Thread.class)
+            && name.matches("<init>|ofVirtual|startVirtualThread"));
   }
 
   private static boolean isAmbient(JavaAccess<?> access) {

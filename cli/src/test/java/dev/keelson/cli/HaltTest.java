@@ -9,10 +9,14 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that cannot go on exits, so that it can be restarted. */
 class HaltTest {
@@ -29,7 +33,7 @@ class HaltTest {
     }
   }
 
-  /** Runs a site node, one of whose process's threads then dies of an error. */
+  /** Runs a site node, one of whose process's threads then dies. */
   static final class LosesAThread {
     private LosesAThread() {}
 
@@ -38,9 +42,12 @@ class HaltTest {
           .start(
               () -> {
                 Waiting.until(Waiting.FOR_EVER, LosesAThread::isAccepting);
-                throw new OutOfMemoryError("unable to create native thread");
+                if (Boolean.parseBoolean(args[0])) {
+                  throw new OutOfMemoryError("the thread's last words");
+                }
+                throw new IllegalStateException("the thread's last words");
               });
-      Main.main(args);
+      Main.main(Arrays.copyOfRange(args, 1, args.length));
     }
 
     private static boolean isAccepting() {
@@ -64,18 +71,24 @@ class HaltTest {
     }
   }
 
-  @Test
-  void aSiteNodeExitsWhenAThreadDiesOfAnError() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSiteNodeExitsWhenAThreadDies(boolean ofAnError) throws Exception {
     assertExits(
         LosesAThread.class,
         "site = 'site-far'\nlisten = '%s'\ncluster = ['%s']\ndata = 'data'\ndisk_limit_bytes = 10000000\n"
             .formatted(LoopbackPorts.reserve(), LoopbackPorts.reserve()),
-        "unable to create native thread");
+        "the thread's last words",
+        String.valueOf(ofAnError));
   }
 
-  private void assertExits(Class<?> main, String settings, String reason) throws Exception {
+  private void assertExits(Class<?> main, String settings, String reason, String... firstArguments)
+      throws Exception {
     Path config = Files.writeString(folder.resolve("keelson.toml"), settings);
-    process = StalledLogTest.start(main, "node", "--config", config.toString());
+    Stream<String> command = Stream.of("node", "--config", config.toString());
+    process =
+        StalledLogTest.start(
+            main, Stream.concat(Stream.of(firstArguments), command).toArray(String[]::new));
     assertThat(process.waitFor(90, TimeUnit.SECONDS)).isTrue();
     assertThat(process.exitValue()).isEqualTo(1);
     assertThat(folder.resolve("halt_pid" + process.pid() + ".log")).content().contains(reason);

@@ -81,7 +81,7 @@ public final class SiteNode implements Session.Participant {
     session.addParticipant(this);
     session.neverUseSite();
     session.submit(null, Request.Heartbeat.PING, null);
-    timers.after(CONNECTING_NANOS, this::keepConnecting);
+    timers.every(CONNECTING_NANOS, this::keepConnecting);
   }
 
   /** Takes a workstation whose certificate has been checked. Any thread may call this. */
@@ -226,7 +226,6 @@ public final class SiteNode implements Session.Participant {
       session.submit(null, Request.Heartbeat.PING, null);
     }
     hasWarned = !session.isOpen();
-    timers.after(CONNECTING_NANOS, this::keepConnecting);
   }
 
   private void startCache(Place place) {

@@ -9,6 +9,16 @@ record Timers(Platform platform, Executor inOrder) {
     return platform.nanoTime();
   }
 
+  /** Each run is due whatever becomes of the one before. */
+  void every(long nanos, Runnable task) {
+    platform.schedule(
+        nanos,
+        () -> {
+          every(nanos, task);
+          inOrder.execute(task);
+        });
+  }
+
   void after(long nanos, Runnable task) {
     platform.schedule(nanos, () -> inOrder.execute(task));
   }

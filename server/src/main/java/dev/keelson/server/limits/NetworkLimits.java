@@ -1,9 +1,14 @@
 package dev.keelson.server.limits;
 
+import java.time.Duration;
+
 /** What a node's connections may tie up, and when they count as dead. */
 public final class NetworkLimits {
   /** The ceiling on a node's connections. A small heap or limit on open files lowers it. */
   public static final int MAX_CONNECTIONS = 30_000;
+
+  /** A dial is given up after this long, whatever became of it. Most of that is for a slow DNS. */
+  public static final Duration DIAL_PATIENCE = Duration.ofSeconds(30);
 
   /**
    * TCP breaks a link to a silent node after this long, so that it is dialled afresh instead of

@@ -4,13 +4,12 @@ import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.node.health.Expiry;
+import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,14 +18,13 @@ import java.util.stream.Stream;
 final class CertificateWatch {
   private static final Duration QUIET = Duration.ofDays(1);
 
-  /** Credentials come from files, which the node's main thread should not wait for. */
-  private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
+  private static final Duration PERIOD = Duration.ofMinutes(1);
 
   private final Supplier<Credentials> credentials;
   private final InstantSource clock;
   private final Consumer<String> warn;
   private volatile Credentials current;
-  private volatile boolean stopped;
+
   private Instant warned = Instant.EPOCH;
 
   CertificateWatch(Supplier<Credentials> credentials, InstantSource clock, Consumer<String> warn) {
@@ -36,16 +34,10 @@ final class CertificateWatch {
     current = credentials.get();
   }
 
-  /** Checks now, and then every minute until it is stopped. */
-  void start() {
-    if (!stopped) {
-      LATER.execute(this::start);
-      check();
-    }
-  }
-
-  void stop() {
-    stopped = true;
+  /** Checks now, and then for as long as the runner runs, which must not wait for the files. */
+  void start(AgentRunner runner) {
+    check();
+    runner.every(PERIOD, () -> Background.start(this::check));
   }
 
   synchronized void check() {

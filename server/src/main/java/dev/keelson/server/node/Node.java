@@ -12,6 +12,7 @@ import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.loop.Threading;
 import dev.keelson.server.node.net.Addresses;
@@ -69,8 +70,7 @@ public final class Node implements AutoCloseable {
     this.noteFile = noteFile;
     Network.Settings port = portOf(config);
     thread =
-        Thread.ofPlatform()
-            .name("keelson-node-" + config.node())
+        Background.rootThread("keelson-node-" + config.node(), this::halt)
             .daemon(false)
             .unstarted(() -> live(port, logic));
     scheduler = new Scheduler(thread, Transport.handlers(), threading, this::halt);

@@ -3,6 +3,7 @@ package dev.keelson.server.node;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.host.Predecessors;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
@@ -16,10 +17,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,32 +83,29 @@ final class PredecessorWatch {
 
   private synchronized void watch(String address) {
     if (!stopped && Addresses.isValid(address)) {
-      callers.computeIfAbsent(address, _ -> Thread.startVirtualThread(() -> keepCalling(address)));
+      callers.computeIfAbsent(address, _ -> Background.start(() -> keepCalling(address)));
     }
   }
 
   private void keepCalling(String address) {
-    Deque<Future<Boolean>> calls = new ArrayDeque<>();
+    Deque<Thread> calls = new ArrayDeque<>();
+    AtomicLong otherAnswers = new AtomicLong();
     try {
-      for (long otherAnswers = 0; ; ) {
+      while (true) {
+        calls.removeIf(call -> !call.isAlive());
         if (calls.size() == MOST_CALLS) {
-          calls.removeFirst().cancel(true);
+          calls.removeFirst().interrupt();
         }
-        FutureTask<Boolean> call = new FutureTask<>(() -> call(address, current));
-        calls.addLast(call);
-        Thread.startVirtualThread(call);
-        Thread.sleep(otherAnswers < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
-        for (Iterator<Future<Boolean>> each = calls.iterator(); each.hasNext(); ) {
-          Future<Boolean> one = each.next();
-          if (one.isDone()) {
-            each.remove();
-            boolean isOther = one.state() == Future.State.SUCCESS && one.resultNow();
-            otherAnswers = isOther ? otherAnswers + 1 : 0;
-          }
-        }
+        calls.addLast(
+            Background.start(
+                () -> {
+                  boolean isOther = call(address, current);
+                  otherAnswers.updateAndGet(before -> isOther ? before + 1 : 0);
+                }));
+        Thread.sleep(otherAnswers.get() < MOST_OTHER_ANSWERS ? PAUSE : LONG_PAUSE);
       }
     } catch (InterruptedException stopped) {
-      calls.forEach(call -> call.cancel(true));
+      calls.forEach(Thread::interrupt);
     }
   }
 

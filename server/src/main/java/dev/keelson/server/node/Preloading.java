@@ -3,6 +3,7 @@ package dev.keelson.server.node;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.core.NodeImage;
 import dev.keelson.server.core.WarmUp;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.net.Tls;
 import dev.keelson.server.node.net.Transport;
 import dev.keelson.server.wire.Batch;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Most of a node's start goes on loading libraries and deriving codecs. This does that on the other
- * cores, ahead of the thread that needs them. If it fails, so does that thread, which reports it.
+ * cores, ahead of the thread that needs them.
  */
 final class Preloading {
   /** The start needs the cores until then. */
@@ -37,6 +38,8 @@ final class Preloading {
 
   @SuppressWarnings("ReturnValueIgnored") // Only the loading is wanted.
   private static void inBackground(Supplier<?> classes) {
-    Thread.ofPlatform().name("keelson-preload").daemon().start(classes::get);
+    Background.threads(Thread.ofPlatform().name("keelson-preload").daemon().factory())
+        .newThread(classes::get)
+        .start();
   }
 }

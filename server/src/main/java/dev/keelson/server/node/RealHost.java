@@ -20,6 +20,7 @@ import dev.keelson.server.node.disk.Disk;
 import dev.keelson.server.node.disk.VoterNoteFile;
 import dev.keelson.server.node.disk.io.UnusableFolderException;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.loop.Scheduler;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
@@ -116,7 +117,7 @@ final class RealHost implements Host, Closeable {
   private static ExecutorService readingThreads(String name) {
     return Executors.newFixedThreadPool(
         Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
-        Thread.ofPlatform().name(name, 1).daemon().factory());
+        Background.threads(Thread.ofPlatform().name(name, 1).daemon().factory()));
   }
 
   /** Has the logic recover from the disk, and then opens the port. */
@@ -139,7 +140,7 @@ final class RealHost implements Host, Closeable {
     RevocationWatch.start(port, core, logic);
     network.listen(this::serveWeb);
     portOpenedMicros = nowMicros();
-    certificates.ifPresent(CertificateWatch::start);
+    certificates.ifPresent(watch -> watch.start(core));
   }
 
   private void warnIfMoved(String known) {
@@ -295,14 +296,11 @@ final class RealHost implements Host, Closeable {
   }
 
   private <T> void runOn(ExecutorService threads, Supplier<T> work, Consumer<T> then) {
-    threads.execute(
+    Background.execute(
+        threads,
         () -> {
-          try {
-            T result = work.get();
-            core.submit(() -> then.accept(result));
-          } catch (Throwable e) {
-            halt.accept(e);
-          }
+          T result = work.get();
+          core.submit(() -> then.accept(result));
         });
   }
 
@@ -374,7 +372,7 @@ final class RealHost implements Host, Closeable {
     try (disk;
         readers;
         historyReaders) {
-      certificates.ifPresent(CertificateWatch::stop);
+
       predecessors.stop();
       network.close();
       scheduler.stop();

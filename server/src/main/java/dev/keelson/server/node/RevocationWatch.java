@@ -6,6 +6,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.server.host.NodeLogic;
 import dev.keelson.server.host.RevocationSources;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.net.Addresses;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Asks the node's {@link RevocationSources}, and tells its core what they say. */
@@ -48,20 +50,19 @@ final class RevocationWatch {
   static void start(Network.Settings port, AgentRunner core, NodeLogic logic) {
     if (port.tls() != null) {
       var watch = new RevocationWatch(port, core, logic);
-      watch.round().completeOnTimeout(null, PERIOD.toMillis(), TimeUnit.MILLISECONDS).join();
+      long endNanos = System.nanoTime() + PERIOD.toNanos();
+      for (CompletableFuture<Void> source : watch.round()) {
+        source.completeOnTimeout(null, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS).join();
+      }
+      core.every(PERIOD, watch::round);
     }
   }
 
-  /** It completes once each source has answered, or has failed at all its addresses. */
-  private CompletableFuture<Void> round() {
-    core.schedule(
-        () -> {
-          var _ = round();
-        },
-        PERIOD.toNanos());
+  /** Each completes once its source has answered, or has failed at all its addresses. */
+  private List<CompletableFuture<Void>> round() {
     RevocationSources sources = logic.revocationSources();
     String own = Credentials.Subject.ofNode(port.node()).name();
-    return CompletableFuture.allOf(
+    return List.of(
         ask(
             sources.peers(),
             names -> {
@@ -82,34 +83,40 @@ final class RevocationWatch {
       RevocationSources.Source source, Consumer<List<String>> then) {
     var request = new Request.Admin.RevokedNames(source.databases());
     var done = new CompletableFuture<Void>();
-    CompletableFuture<?>[] calls =
+    List<String> due =
         source.addresses().stream()
             .filter(Addresses::isValid)
             .distinct()
             .filter(this::isDue)
-            .map(
-                address ->
-                    CompletableFuture.runAsync(
-                        () -> {
-                          try {
-                            List<String> names =
-                                StatusCall.ask(
-                                        port, address, request, Reply.RevokedNames.class, PERIOD)
-                                    .names();
-                            untrusted.remove(address);
-                            core.submit(() -> then.accept(names));
-                            done.complete(null);
-                          } catch (IOException e) {
-                            if (e.getCause() instanceof CertificateException) {
-                              untrusted.putIfAbsent(address, 1);
-                            } else if (e instanceof ConnectException) {
-                              untrusted.remove(address);
-                            }
-                          }
-                        },
-                        Thread::startVirtualThread))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> done.complete(null));
-    return done;
+            .toList();
+    var unfailed = new AtomicInteger(due.size());
+    for (String address : due) {
+      Background.start(
+          () -> {
+            if (call(address, request, then) || unfailed.decrementAndGet() == 0) {
+              done.complete(null);
+            }
+          });
+    }
+    return due.isEmpty() ? CompletableFuture.completedFuture(null) : done;
+  }
+
+  /** Returns whether it was answered. */
+  private boolean call(
+      String address, Request.Admin.RevokedNames request, Consumer<List<String>> then) {
+    try {
+      List<String> names =
+          StatusCall.ask(port, address, request, Reply.RevokedNames.class, PERIOD).names();
+      untrusted.remove(address);
+      core.submit(() -> then.accept(names));
+      return true;
+    } catch (IOException e) {
+      if (e.getCause() instanceof CertificateException) {
+        untrusted.putIfAbsent(address, 1);
+      } else if (e instanceof ConnectException) {
+        untrusted.remove(address);
+      }
+      return false;
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,6 +178,37 @@ class PeerLinksTest {
       try (Caller fresh = new Caller(port.accept()).greet(nine)) {
         fresh.write(Caller.frame(PeerMessage.CODEC, new AskPresent(3)));
         assertThat(one.messages.take().message()).isEqualTo(new AskPresent(3));
+      }
+    }
+  }
+
+  /** The node's thread is held, so that it finds the reset and the answer in one poll. */
+  @Test
+  void aResetJustAsADialIsAnsweredDoesNotEndTheDialing() throws Exception {
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      port.setSoTimeout(30_000);
+      Hello.Peer nine = new Hello.Peer(9, "127.0.0.1:" + port.getLocalPort(), false, 1);
+      Caller accepted = new Caller(one).greet(nine);
+      accepted.read(Wire.HELLO);
+      accepted.write(Caller.frame(PeerMessage.CODEC, new AskPresent(1)));
+      one.messages.take();
+      one.order(host -> host.send(9, new AskPresent(2)));
+      try (Caller dialed = new Caller(port.accept())) {
+        Semaphore held = one.hold();
+        dialed.greet(nine);
+        for (int turn = 0; turn < 2; turn++) { // The acceptor has then handed the answer on.
+          new Caller(one).greet(new Hello.Namesake(9, 0, 1)).close();
+        }
+        accepted.reset();
+        held.release();
+        assertThat(one.linksDown.take()).isEqualTo(9);
+      }
+
+      one.keepSending(9, new AskPresent(3)); // The first may still take the closed connection.
+
+      try (Caller fresh = new Caller(port.accept()).greet(nine)) {
+        fresh.read(Wire.HELLO);
+        assertThat(fresh.read(PeerMessage.CODEC)).isEqualTo(new AskPresent(3));
       }
     }
   }

@@ -21,11 +21,14 @@ import dev.keelson.server.wire.WalRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,6 +58,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   Recovered recovered;
 
   private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, PeerMessage> repeated = new ConcurrentHashMap<>();
   private Host host;
 
   Puppet(NodeConfig config) {
@@ -90,6 +94,24 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   /** Has the logic do this in its next step. */
   void order(Consumer<Host> action) {
     orders.add(() -> action.accept(host));
+  }
+
+  /** Sends a message in every step from now on. */
+  void keepSending(int node, PeerMessage message) {
+    repeated.put(node, message);
+  }
+
+  /** Returns once the node's thread is stuck, which it stays until the result is released. */
+  Semaphore hold() {
+    Semaphore stuck = new Semaphore(0);
+    Semaphore held = new Semaphore(0);
+    order(
+        _ -> {
+          stuck.release();
+          held.acquireUninterruptibly();
+        });
+    stuck.acquireUninterruptibly();
+    return held;
   }
 
   <T> T ask(Function<Host, T> question) {
@@ -167,6 +189,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
     for (Runnable order; (order = orders.poll()) != null; ) {
       order.run();
     }
+    repeated.forEach(host::send);
     return host.nowMicros() + 2000;
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.PageImage;
 import dev.keelson.protocol.Reply;
+import dev.keelson.protocol.TooLargeException;
 import dev.keelson.protocol.Version;
 import dev.keelson.protocol.Wire;
 import dev.keelson.site.SiteNode;
@@ -95,7 +96,7 @@ final class WorkstationSocket implements WorkstationLink {
       while (true) {
         listener.onCall(calls.decode(readFrame(in, MAX_CALL_BYTES)));
       }
-    } catch (IOException | MalformedException e) {
+    } catch (IOException | MalformedException | TooLargeException | NotInVersionException e) {
       LOG.debug(
           "The connection from {} has ended: {}", socket.getRemoteSocketAddress(), e.toString());
     } finally {

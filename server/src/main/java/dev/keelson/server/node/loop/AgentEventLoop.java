@@ -46,7 +46,7 @@ final class AgentEventLoop extends AbstractEventLoop implements IoEventLoop {
   /** Does nothing on a thread that the agent has left. Its next thread runs them as it arrives. */
   void runTasks() {
     while (inEventLoop() && tasks.poll() instanceof Runnable task) {
-      safeExecute(task);
+      Background.run(task);
     }
   }
 

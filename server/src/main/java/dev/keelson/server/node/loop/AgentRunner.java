@@ -3,6 +3,7 @@ package dev.keelson.server.node.loop;
 import dev.keelson.server.host.Agent;
 import dev.keelson.server.host.Mailbox;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,10 +35,22 @@ public final class AgentRunner {
     CORE
   }
 
+  private static final class Recurring {
+    final long periodMicros;
+    final Runnable job;
+    long dueMicros;
+
+    Recurring(long periodMicros, Runnable job) {
+      this.periodMicros = periodMicros;
+      this.job = job;
+    }
+  }
+
   final Kind kind;
 
   private final Clock clock;
   private final List<Runnable> handOvers = new ArrayList<>();
+  private final List<Recurring> recurring = new ArrayList<>();
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
@@ -52,6 +65,7 @@ public final class AgentRunner {
   private BooleanSupplier backedUp = () -> false;
   private List<AgentRunner> paced = List.of();
   private long dueNanos = System.nanoTime();
+  private long recurringDueMicros;
 
   AgentRunner(Kind kind, Clock clock, Loop loop) {
     this.kind = kind;
@@ -117,7 +131,19 @@ public final class AgentRunner {
 
   /** Submits an event after a while. */
   public void schedule(Runnable event, long nanos) {
-    var _ = loop.io().schedule(() -> submit(event), nanos, TimeUnit.NANOSECONDS);
+    var _ = Background.schedule(loop.io(), Duration.ofNanos(nanos), () -> submit(event));
+  }
+
+  /**
+   * Runs a job on the agent's thread whenever a period has passed since it last began. No run sets
+   * a timer for the next, so none can be lost. Runs that a stall has missed are not made up for.
+   * Call it before the agent runs.
+   */
+  public void every(Duration period, Runnable job) {
+    checkOwner();
+    Recurring added = new Recurring(TimeUnit.MICROSECONDS.convert(period), job);
+    added.dueMicros = clock.nowMicros() + added.periodMicros;
+    recurring.add(added);
   }
 
   /** Has the agent step and flush again by this time. Call it while it hands over. */
@@ -156,21 +182,19 @@ public final class AgentRunner {
 
   /** Takes over a channel from the calling thread, and then runs the task on the agent's. */
   public void adopt(Channel channel, Runnable then) {
-    channel
-        .deregister()
-        .addListener(
-            _ -> {
-              channels.add(channel);
-              channel.closeFuture().addListener(_ -> channels.remove(channel));
-              sockets
-                  .register(channel)
-                  .addListener(
-                      _ -> {
-                        if (channel.isActive()) {
-                          then.run();
-                        }
-                      });
-            });
+    Background.whenDone(
+        channel.deregister(),
+        () -> {
+          channels.add(channel);
+          Background.whenDone(channel.closeFuture(), () -> channels.remove(channel));
+          Background.whenDone(
+              sockets.register(channel),
+              () -> {
+                if (channel.isActive()) {
+                  then.run();
+                }
+              });
+        });
   }
 
   /**
@@ -198,7 +222,7 @@ public final class AgentRunner {
           target.add(this);
           for (Channel channel : moving) {
             // Flushing again makes the new thread wait for room for what is unsent.
-            sockets.register(channel).addListener(_ -> channel.flush());
+            Background.whenDone(sockets.register(channel), channel::flush);
           }
           sockets.runTasks();
         });
@@ -237,11 +261,26 @@ public final class AgentRunner {
     for (int i = 0; i < Mailbox.CAPACITY && submitted.poll() instanceof Runnable event; i++) {
       event.run();
     }
+    long nowMicros = clock.nowMicros();
+    if (nowMicros >= recurringDueMicros) {
+      runRecurring(nowMicros);
+    }
     for (Runnable event; (event = posted.poll()) != null; ) {
       event.run();
     }
     long dueMicros = agent == null ? Long.MAX_VALUE : agent.step();
-    dueNanos = clock.toNanos(Math.clamp(dueMicros, 0, clock.nowMicros() + MAX_WAIT_MICROS));
+    dueNanos = clock.toNanos(Math.clamp(dueMicros, 0, recurringDueMicros));
+  }
+
+  private void runRecurring(long nowMicros) {
+    recurringDueMicros = nowMicros + MAX_WAIT_MICROS;
+    for (Recurring each : recurring) {
+      if (nowMicros >= each.dueMicros) {
+        each.dueMicros = nowMicros + each.periodMicros;
+        each.job.run();
+      }
+      recurringDueMicros = Math.min(recurringDueMicros, each.dueMicros);
+    }
   }
 
   void handOver() {

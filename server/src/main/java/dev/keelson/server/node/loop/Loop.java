@@ -55,7 +55,7 @@ final class Loop {
   /** Runs a task on the loop's thread, outside any agent, unless the loop has stopped. */
   void execute(Runnable task) {
     try {
-      io.execute(task);
+      Background.execute(io, task);
     } catch (RejectedExecutionException stopped) {
       // Nobody is left to wait for it.
     }

@@ -246,7 +246,7 @@ public final class Scheduler {
   private AgentRunner addMovable(AgentRunner.Kind kind, String name) {
     int index = movables.size();
     Thread thread =
-        Thread.ofPlatform().name(name).daemon().unstarted(() -> serve(movables.get(index)));
+        Background.rootThread(name, halt).daemon().unstarted(() -> serve(movables.get(index)));
     AgentRunner runner = new AgentRunner(kind, clock, main.loop);
     main.loop.add(runner);
     movables.add(new Movable(runner, new Metered(new Loop(thread, clock, handlers))));

@@ -9,6 +9,7 @@ import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.wire.PeerMessage;
 import dev.keelson.server.wire.Principal;
 import io.netty.bootstrap.Bootstrap;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -82,6 +84,7 @@ final class Acceptor implements AutoCloseable {
   private final EventLoopGroup clientThreads;
 
   private final long run = new SecureRandom().nextLong();
+  private volatile boolean isClosed;
   private volatile long database;
   private volatile FormatVersion clusterVersion = FormatVersion.OLDEST_WRITTEN;
 
@@ -98,9 +101,19 @@ final class Acceptor implements AutoCloseable {
             : newThreads("keelson-handshake", Math.clamp(cores / 2, 1, 4));
   }
 
-  private static EventLoopGroup newThreads(String name, int count) {
-    return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), Transport.handlers());
+  /** Netty only logs the failure of a whole event loop, and lets its thread end. */
+  private EventLoopGroup newThreads(String name, int count) {
+    ThreadFactory factory = Background.threads(new DefaultThreadFactory(name, true));
+    ThreadFactory lasting =
+        loop ->
+            factory.newThread(
+                () -> {
+                  loop.run();
+                  if (!isClosed) {
+                    throw new IllegalStateException("the thread " + name + " has ended");
+                  }
+                });
+    return new MultiThreadIoEventLoopGroup(count, lasting, Transport.handlers());
   }
 
   void listen(Inside inside) throws IOException {
@@ -125,20 +138,16 @@ final class Acceptor implements AutoCloseable {
   }
 
   /**
-   * Makes one attempt to reach a node. One of the callbacks follows, on the lane's thread, and that
-   * of a failure is told why. Each failure moves on to the next of a host's IP addresses.
+   * Makes one attempt to reach a node. The callbacks run on the lane's thread. {@code onClosed} is
+   * told why the attempt failed, but also runs when a connection that it made ends. Each failure
+   * moves on to the next of a host's IP addresses.
    */
-  void dial(PeerLane lane, String address, Connected onConnected, Consumer<String> onFailed) {
-    Dialing greeting = new Dialing(lane, onConnected);
-    Consumer<String> onClosed =
-        why ->
-            lane.traffic.runner.submit(
-                () -> {
-                  if (!greeting.connected) {
-                    onFailed.accept(why);
-                  }
-                });
-    lookUpAndConnect(address, lane.failures(), greeting, onClosed);
+  void dial(PeerLane lane, String address, Connected onConnected, Consumer<String> onClosed) {
+    lookUpAndConnect(
+        address,
+        lane.failures(),
+        new Dialing(lane, onConnected),
+        why -> lane.traffic.runner.submit(() -> onClosed.accept(why)));
   }
 
   /** Notes the node's database, and returns what it tells its namesakes from now on. */
@@ -171,19 +180,19 @@ final class Acceptor implements AutoCloseable {
   }
 
   boolean isClosed() {
-    return threads.isShuttingDown();
+    return isClosed;
   }
 
   private void lookUpAndConnect(
       String address, int failures, Greeting greeting, Consumer<String> onClosed) {
     // Looking a name up may take seconds, so no event loop does it.
-    Thread.startVirtualThread(
+    Background.start(
         () -> {
           try {
             List<InetSocketAddress> targets = Addresses.toCall(address, settings.tls() != null);
             InetSocketAddress target = targets.get(Math.floorMod(failures, targets.size()));
             EventLoop thread = threads.next();
-            thread.execute(() -> connect(thread, target, greeting, onClosed));
+            Background.execute(thread, () -> connect(thread, target, greeting, onClosed));
           } catch (IOException | IllegalArgumentException e) {
             onClosed.accept(String.valueOf(e.getMessage()));
           } catch (RejectedExecutionException stopped) {
@@ -194,6 +203,7 @@ final class Acceptor implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     clientThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -211,13 +221,13 @@ final class Acceptor implements AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(initializer(true, () -> greeting))
             .connect(target);
-    connecting.addListener(
-        _ -> {
+    Background.whenDone(
+        connecting,
+        () -> {
           if (connecting.isSuccess()) {
-            connecting
-                .channel()
-                .closeFuture()
-                .addListener(_ -> onClosed.accept("it did not answer the hello as that node"));
+            Background.whenDone(
+                connecting.channel().closeFuture(),
+                () -> onClosed.accept("it did not answer the hello as that node"));
           } else {
             onClosed.accept(String.valueOf(connecting.cause().getMessage()));
           }
@@ -372,9 +382,6 @@ final class Acceptor implements AutoCloseable {
     private final AgentRunner runner;
     private final Connected onConnected;
 
-    /** Of the lane's thread. */
-    boolean connected;
-
     Dialing(PeerLane lane, Connected onConnected) {
       super(ownHello(lane.bulk));
       this.node = lane.node;
@@ -389,12 +396,7 @@ final class Acceptor implements AutoCloseable {
         throw new MalformedException("node " + node + " should be there, but found " + hello);
       }
       Codec<PeerMessage> codec = PeerMessage.CODEC.at(Offer.ALL.peerVersionWith(theirs));
-      return new Arrival(
-          runner,
-          () -> {
-            connected = true;
-            return onConnected.open(channel, peer, codec);
-          });
+      return new Arrival(runner, () -> onConnected.open(channel, peer, codec));
     }
   }
 }

@@ -4,7 +4,9 @@ import dev.keelson.protocol.Reply;
 import dev.keelson.server.flow.Credits;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.limits.NetworkLimits;
+import dev.keelson.server.node.loop.Background;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** One gateway's clients, and the bounds on the memory that they can tie up. */
 final class Clients {
 
-  private static final long SWEEP_NANOS = 1_000_000_000;
+  private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
 
   private final Traffic traffic;
   private final GatewayLogic logic;
@@ -36,13 +38,13 @@ final class Clients {
     this.logic = logic;
     calls = Intake.creditsFor(heapBytes);
     maxTotalBacklogBytes = Math.max(NetworkLimits.CLIENT_BACKLOG_BYTES, heapBytes / 4);
-    sweep();
+    traffic.runner.every(SWEEP_PERIOD, this::sweep);
   }
 
   /** Counts a client that is on its way here. Any thread may call this. */
   Greeting.Arrival expect(Channel channel, ClientTerms terms) {
     assigned.incrementAndGet();
-    channel.closeFuture().addListener(_ -> assigned.decrementAndGet());
+    Background.whenDone(channel.closeFuture(), assigned::decrementAndGet);
     return new Greeting.Arrival(traffic.runner, () -> add(channel, terms));
   }
 
@@ -122,6 +124,5 @@ final class Clients {
     crowdedSweeps = Math.max(0, crowdedSweeps - 1);
     List.copyOf(connections).forEach(client -> client.sweep(contended));
     grantSoon();
-    traffic.runner.schedule(this::sweep, SWEEP_NANOS);
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.server.node.net;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.keelson.server.limits.NetworkLimits;
+import dev.keelson.server.node.loop.Background;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -78,7 +79,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
     ungreeted.add(channel);
     context.fireChannelRead(channel);
-    channel.closeFuture().addListener(_ -> onClosed(listener, channel));
+    Background.whenDone(channel.closeFuture(), () -> onClosed(listener, channel));
   }
 
   private synchronized void onClosed(Channel listener, Channel channel) {

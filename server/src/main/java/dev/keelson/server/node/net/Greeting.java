@@ -6,11 +6,11 @@ import dev.keelson.protocol.Offer;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Wire;
 import dev.keelson.server.node.loop.AgentRunner;
+import dev.keelson.server.node.loop.Background;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +64,7 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     Runnable giveUp = () -> connectionFaults.close(context.channel(), "no hello came in time");
-    deadline = context.executor().schedule(giveUp, patience.toMillis(), TimeUnit.MILLISECONDS);
+    deadline = Background.schedule(context.executor(), patience, giveUp);
   }
 
   @Override
@@ -120,7 +119,11 @@ abstract class Greeting extends ChannelInboundHandlerAdapter {
     heardHello = true;
     if (arrival == null) {
       channel.config().setAutoRead(false);
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      Background.whenDone(
+          channel.writeAndFlush(Unpooled.EMPTY_BUFFER),
+          () -> {
+            var _ = channel.close();
+          });
       return;
     }
     Objects.requireNonNull(deadline).cancel(false);

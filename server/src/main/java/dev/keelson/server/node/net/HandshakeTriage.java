@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.server.node.loop.Background;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -40,13 +41,12 @@ final class HandshakeTriage extends AbstractSniHandler<Boolean> {
     }
     Channel channel = context.channel();
     channel.config().setAutoRead(false);
-    channel
-        .deregister()
-        .addListener(
-            _ ->
-                clientThreads
-                    .register(channel)
-                    .addListener(moved -> placed.trySuccess(moved.isSuccess())));
+    Background.whenDone(
+        channel.deregister(),
+        () -> {
+          Future<?> moved = clientThreads.register(channel);
+          Background.whenDone(moved, () -> placed.trySuccess(moved.isSuccess()));
+        });
     return placed;
   }
 

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.Wire;
+import dev.keelson.server.node.loop.Background;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Turns away a caller of release 0.4.0, in the one frame whose text it shows: a client's exception
@@ -39,8 +39,8 @@ final class OldCaller extends ChannelInboundHandlerAdapter {
   public void handlerAdded(ChannelHandlerContext context) {
     Greeting.send(context.channel(), MAGIC.getBytes(ISO_8859_1));
     Runnable hangUp = () -> ConnectionFaults.abort(context.channel());
-    var deadline = context.executor().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
-    context.channel().closeFuture().addListener(_ -> deadline.cancel(false));
+    var deadline = Background.schedule(context.executor(), patience, hangUp);
+    Background.whenDone(context.channel().closeFuture(), () -> deadline.cancel(false));
   }
 
   @Override

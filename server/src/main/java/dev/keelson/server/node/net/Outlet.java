@@ -1,5 +1,6 @@
 package dev.keelson.server.node.net;
 
+import dev.keelson.server.node.loop.Background;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -60,7 +61,7 @@ final class Outlet {
       int count = Math.min(CHUNK_BYTES, length - done);
       ByteBuf chunk = channel.alloc().directBuffer(count, count).writeBytes(bytes, done, count);
       queued++;
-      channel.write(chunk).addListener(_ -> onDequeued(count));
+      Background.whenDone(channel.write(chunk), () -> onDequeued(count));
     }
   }
 
@@ -76,7 +77,8 @@ final class Outlet {
     if (out.hasRemaining()) {
       ByteBuf rest = channel.alloc().directBuffer(out.remaining()).writeBytes(out);
       queued++;
-      (tls == null ? channel : tls).writeAndFlush(rest).addListener(_ -> onDequeued(length));
+      Background.whenDone(
+          (tls == null ? channel : tls).writeAndFlush(rest), () -> onDequeued(length));
     } else {
       onWritten.accept(length);
     }

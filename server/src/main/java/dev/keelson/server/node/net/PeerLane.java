@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * later one.
  */
 final class PeerLane {
-  /** Makes one attempt, which ends in {@link #onDialed} or {@link #onFailed}. */
+  /** Starts an attempt, which should end in {@link #onDialed} or {@link #onFailed}. */
   interface Dialer {
-    void dial(PeerLane lane);
+    void dial(PeerLane lane, long attempt);
   }
 
   private static final long REDIAL_NANOS = 100_000_000;
@@ -53,6 +53,7 @@ final class PeerLane {
   private boolean isDialOvertaken;
 
   private boolean dialing;
+  private long lastAttempt;
   private int failures;
   private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
 
@@ -79,9 +80,22 @@ final class PeerLane {
       open.send(message);
     } else {
       PeerMessage.CODEC.writeFrame(message, waiting);
-      dialSoon();
+      dialIfDue();
     }
     return true;
+  }
+
+  /** Moves the dialing on by its state alone, so that no lost callback can stop it. */
+  void tick() {
+    if (dialing && System.nanoTime() - lastDialNanos > NetworkLimits.DIAL_PATIENCE.toNanos()) {
+      onFailed();
+    }
+    dialIfDue();
+  }
+
+  /** Whether that attempt has neither ended nor been given up. */
+  boolean awaits(long attempt) {
+    return dialing && attempt == lastAttempt;
   }
 
   /** If both nodes dial at once, they take the connection of the lower-numbered one. */
@@ -160,12 +174,11 @@ final class PeerLane {
     }
   }
 
-  private void dialSoon() {
-    if (!dialing) {
+  private void dialIfDue() {
+    if (!dialing && waiting.size() > 0 && System.nanoTime() - lastDialNanos >= REDIAL_NANOS) {
       dialing = true;
-      long delay = Math.max(0, lastDialNanos + REDIAL_NANOS - System.nanoTime());
-      lastDialNanos = System.nanoTime() + delay;
-      traffic.runner.schedule(() -> dialer.dial(this), delay);
+      lastDialNanos = System.nanoTime();
+      dialer.dial(this, ++lastAttempt);
     }
   }
 

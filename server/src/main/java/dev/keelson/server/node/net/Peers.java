@@ -5,6 +5,7 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** The links with some of the other nodes. All their work is done by one runner of their own. */
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+  private static final Duration TICK = Duration.ofMillis(25);
 
   final Traffic traffic;
 
@@ -37,6 +40,7 @@ final class Peers {
     this.inbox = inbox;
     this.traffic = traffic;
     this.acceptor = acceptor;
+    traffic.runner.every(TICK, () -> peers.values().forEach(Peer::tick));
   }
 
   /** Of one thing for each group of peers, that of this node's group. */
@@ -132,6 +136,11 @@ final class Peers {
       return isBulk ? bulk : control;
     }
 
+    void tick() {
+      control.tick();
+      bulk.tick();
+    }
+
     void moveTo(String newAddress) {
       if (!newAddress.equals(address)) {
         address = newAddress;
@@ -164,9 +173,14 @@ final class Peers {
       return link;
     }
 
-    void dial(PeerLane lane) {
+    void dial(PeerLane lane, long attempt) {
       Acceptor.Connected onConnected =
           (channel, answer, codec) -> {
+            PeerConnection link = new PeerConnection(channel, lane, answer.run(), codec);
+            if (!lane.awaits(attempt)) {
+              link.end();
+              return link;
+            }
             run = answer.run();
             control.keepOnly(run);
             bulk.keepOnly(run);
@@ -174,19 +188,22 @@ final class Peers {
               LOG.info("Node {} can be reached", node);
             }
             unreachable = false;
-            PeerConnection link = new PeerConnection(channel, lane, run, codec);
+
             lane.onDialed(link);
             return link;
           };
-      Consumer<String> onFailed =
+      Consumer<String> onClosed =
           why -> {
+            if (!lane.awaits(attempt)) {
+              return;
+            }
             if (!unreachable) {
               LOG.info("Node {} cannot be reached at {}: {}", node, address, why);
             }
             unreachable = true;
             lane.onFailed();
           };
-      acceptor.dial(lane, Objects.requireNonNull(address), onConnected, onFailed);
+      acceptor.dial(lane, Objects.requireNonNull(address), onConnected, onClosed);
     }
   }
 }

@@ -6,10 +6,12 @@ import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
+import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
+import dev.keelson.protocol.TooLargeException;
 import dev.keelson.protocol.Wire;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -69,7 +71,10 @@ public final class StatusCall {
             from.node(),
             request,
             expected);
-      } catch (MalformedException e) {
+      } catch (MalformedException
+          | NotInVersionException
+          | TooLargeException
+          | IllegalArgumentException e) {
         throw new IOException(e.getMessage(), e);
       } catch (IOException e) {
         if (!targets.hasNext()) {

@@ -3,6 +3,7 @@ package dev.keelson.server.node.net;
 import dev.keelson.protocol.Credentials;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.Renewable;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.wire.Principal;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
@@ -19,7 +20,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
@@ -115,8 +115,9 @@ public final class Tls {
       if (millis < 0) {
         expire.run();
       } else {
-        Future<?> timer = channel.eventLoop().schedule(expire, millis + 1, TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(_ -> timer.cancel(false));
+        Future<?> timer =
+            Background.schedule(channel.eventLoop(), Duration.ofMillis(millis + 1), expire);
+        Background.whenDone(channel.closeFuture(), () -> timer.cancel(false));
       }
     } catch (SSLPeerUnverifiedException e) {
       end.accept(String.valueOf(e.getMessage()));

@@ -61,6 +61,9 @@ public final class Transport {
    * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
    */
   static void breakAfterSilence(Channel channel, int seconds) {
+    if (!channel.isOpen()) {
+      return;
+    }
     int probeSeconds = Math.min(seconds / 3 + 1, MAX_PROBE_SECONDS);
     channel.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {

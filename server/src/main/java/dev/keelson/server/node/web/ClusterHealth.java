@@ -9,6 +9,7 @@ import dev.keelson.server.node.health.Health;
 import dev.keelson.server.node.health.PollAnswer;
 import dev.keelson.server.node.health.SiteStatus;
 import dev.keelson.server.node.health.StatusPoll;
+import dev.keelson.server.node.loop.Background;
 import dev.keelson.server.node.net.Network;
 import dev.keelson.server.node.net.StatusCall;
 import java.io.IOException;
@@ -33,9 +34,7 @@ public final class ClusterHealth {
     if (latest == null || latest.isDone()) {
       List<String> members = own.members().stream().map(NodeStatus.Member::address).toList();
       StatusPoll poll = new StatusPoll(members.isEmpty() ? List.of(node.advertise()) : members);
-      latest =
-          CompletableFuture.supplyAsync(
-              () -> Health.of(poll.take(this::ask)), Thread::startVirtualThread);
+      latest = Background.supply(() -> Health.of(poll.take(this::ask)));
     }
     return latest;
   }
@@ -70,12 +69,11 @@ public final class ClusterHealth {
   synchronized CompletableFuture<List<SiteStatus>> pollSites(List<SiteAddress> sites) {
     if (latestSites == null || latestSites.isDone()) {
       latestSites =
-          CompletableFuture.supplyAsync(
+          Background.supply(
               () ->
                   sites.stream()
                       .gather(Gatherers.mapConcurrent(SiteAddress.MAX_SITES, this::statusOf))
-                      .toList(),
-              Thread::startVirtualThread);
+                      .toList());
     }
     return latestSites;
   }

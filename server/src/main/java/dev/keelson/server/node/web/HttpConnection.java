@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.server.node.health.SiteStatus;
+import dev.keelson.server.node.loop.Background;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,7 +31,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -183,24 +185,27 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpReques
   /** Works out a page on a thread that may wait. */
   private void answer(
       ChannelHandlerContext context, String type, Function<WebSession, String> page) {
-    Supplier<String> work =
+    Background.start(
         () -> {
-          try (WebSession session = sessions.get()) {
-            return page.apply(session);
+          Runnable response = responseOf(context, type, page);
+          try {
+            Background.execute(context.executor(), response);
+          } catch (RejectedExecutionException stopped) {
+            // The node has stopped, and closed the connection.
           }
-        };
-    var _ =
-        CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
-            .whenCompleteAsync(
-                (body, failure) -> {
-                  if (failure == null) {
-                    respond(context, OK, type, type.equals(JSON) ? escapeControls(body) : body);
-                  } else {
-                    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-                    respond(context, statusOf(cause), TEXT, String.valueOf(cause.getMessage()));
-                  }
-                },
-                context.executor());
+        });
+  }
+
+  /** A page that fails changes nothing in the node, so only its caller is told. */
+  private Runnable responseOf(
+      ChannelHandlerContext context, String type, Function<WebSession, String> page) {
+    try (WebSession session = sessions.get()) {
+      String body = page.apply(session);
+      return () -> respond(context, OK, type, type.equals(JSON) ? escapeControls(body) : body);
+    } catch (RuntimeException | StackOverflowError e) {
+      Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+      return () -> respond(context, statusOf(cause), TEXT, String.valueOf(cause.getMessage()));
+    }
   }
 
   private static String escapeControls(String json) {
@@ -241,7 +246,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpReques
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)
         .set("x-content-type-options", "nosniff");
-    context.writeAndFlush(response).addListener(_ -> answering = false);
+    Background.whenDone(context.writeAndFlush(response), () -> answering = false);
   }
 
   private static String resource(String name) {

@@ -47,8 +47,7 @@ public final class WebSession implements AutoCloseable {
 
   public WebSession(AgentRunner runner, GatewayLogic gateway, Principal principal) {
     this.runner = runner;
-    listener =
-        CompletableFuture.supplyAsync(() -> gateway.onConnect(new Link(principal)), runner::submit);
+    runner.submit(() -> listener.complete(gateway.onConnect(this)));
   }
 
   /** Opens the session, as reading takes, and returns the newest commit's number. */
