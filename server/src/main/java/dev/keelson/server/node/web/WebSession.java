@@ -36,7 +36,7 @@ public final class WebSession implements AutoCloseable {
   }
 
   private final AgentRunner runner;
-  private final CompletableFuture<ClientLink.Listener> listener;
+  private final CompletableFuture<ClientLink.Listener> listener = new CompletableFuture<>();
   private volatile CompletableFuture<Answer> awaited = new CompletableFuture<>();
   private volatile boolean isClosed;
 
@@ -47,7 +47,7 @@ public final class WebSession implements AutoCloseable {
 
   public WebSession(AgentRunner runner, GatewayLogic gateway, Principal principal) {
     this.runner = runner;
-    runner.submit(() -> listener.complete(gateway.onConnect(this)));
+    runner.submit(() -> listener.complete(gateway.onConnect(new Link(principal))));
   }
 
   /** Opens the session, as reading takes, and returns the newest commit's number. */
