@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
 class BackgroundTest {
-  private interface Way extends BiConsumer<AgentRunner, Runnable> {}
+  interface Way extends BiConsumer<AgentRunner, Runnable> {}
 
   private final CompletableFuture<Throwable> halted = new CompletableFuture<>();
 
