@@ -24,8 +24,8 @@ public sealed interface Hello {
   record Peer(int node, String address, boolean bulk, long run) implements Hello {}
 
   /**
-   * A node that calls its own address, to learn whether another process runs as that node. It is
-   * answered in kind, and nothing follows.
+   * A node that calls its own address, to learn whether another process runs as that node, or
+   * another node's, to learn whether that is there. It is answered in kind, and nothing follows.
    *
    * @param database the identity of its database, or 0 while it has none
    */

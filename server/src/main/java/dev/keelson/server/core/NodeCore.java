@@ -352,6 +352,11 @@ public final class NodeCore implements NodeLogic {
   }
 
   @Override
+  public List<Integer> members() {
+    return feed.members();
+  }
+
+  @Override
   public boolean isLeader() {
     return raft.leader() == context.node();
   }

@@ -7,6 +7,8 @@ public enum Gauge implements Metric {
   READY("1 if this node counts in every group, and 0 while it waits for something."),
   SLOW_NODES("Nodes that the cluster is working around, as far as this node knows."),
   SLOW_NODE("1 for each node that the cluster is working around, with the reason."),
+  BROKEN_LINKS("Connections with other nodes that this node needs, and that do not work."),
+  BROKEN_LINK("1 for each such connection, with the other node and the size of its messages."),
   LEADER("The number of the node that leads the sequencer, or 0 if this node knows of none."),
   TERM("The number of the sequencer's election term at this node."),
   COMMIT_NUMBER("The number of the latest commit that this node knows of."),

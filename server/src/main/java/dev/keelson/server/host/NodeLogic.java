@@ -39,6 +39,11 @@ public interface NodeLogic extends Agent, PeerReceiver {
 
   NodeStatus status();
 
+  /** The cluster's nodes, with each of which the host keeps its connections working. */
+  default List<Integer> members() {
+    return List.of();
+  }
+
   /** Whether this node leads the log. */
   default boolean isLeader() {
     return false;

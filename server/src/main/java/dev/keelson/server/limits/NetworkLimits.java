@@ -10,17 +10,14 @@ public final class NetworkLimits {
   /** A dial is given up after this long, whatever became of it. Most of that is for a slow DNS. */
   public static final Duration DIAL_PATIENCE = Duration.ofSeconds(30);
 
-  /**
-   * TCP breaks a link to a silent node after this long, so that it is dialled afresh instead of
-   * backing off.
-   */
-  public static final int PEER_SILENCE_SECONDS = 2;
+  /** A lane from another node is pinged once it is quiet for longer than between two greetings. */
+  public static final Duration PEER_PING_AFTER = Duration.ofMillis(1250);
 
-  /** The same for a connection with a node on which this one sends nothing. */
-  public static final int SPARE_SILENCE_SECONDS = 120;
+  /** After this much silence on a lane, a new connection probes whether the node is there. */
+  public static final Duration PEER_PROBE_AFTER = Duration.ofSeconds(2);
 
-  /** The same for a client. Its session's lease is shorter, so this only frees the socket. */
-  public static final int CLIENT_SILENCE_SECONDS = 30;
+  /** Once the node has answered that probe, it has this long to be heard on the lane. */
+  public static final Duration PEER_PROBE_GRACE = Duration.ofSeconds(2);
 
   /**
    * Messages to a node are dropped while this much is unsent, so a stuck peer cannot fill the heap.

@@ -359,6 +359,7 @@ final class RealHost implements Host, Closeable {
     return Stream.of(
             scheduler.gauges(),
             network.gauges(),
+            network.brokenBulkLinks(logic().members()),
             disk.gauges(),
             jvm.gauges(),
             certificates.map(CertificateWatch::gauges).orElse(List.of()))
@@ -427,6 +428,7 @@ final class RealHost implements Host, Closeable {
       }
       disk.setOnlyCopy(logic().lacksRedundancy());
       predecessors.update(logic().predecessors());
+      network.watch(logic().members());
     }
   }
 

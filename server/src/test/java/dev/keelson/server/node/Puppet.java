@@ -55,6 +55,7 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   volatile Function<Request, Reply> answerer = _ -> Reply.DONE;
   volatile Predicate<Request> withholds = _ -> false;
   volatile long identity;
+  volatile List<Integer> members = List.of();
   Recovered recovered;
 
   private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
@@ -139,6 +140,18 @@ final class Puppet implements NodeLogic, GatewayLogic, AutoCloseable {
   @Override
   public void onMessage(int from, PeerMessage message) {
     messages.add(new Message(from, message));
+  }
+
+  @Override
+  public List<Integer> members() {
+    return members;
+  }
+
+  @Override
+  public void onArriving(int from) {
+    if (members.contains(from)) {
+      host.send(from, new PeerMessage.Arriving());
+    }
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.protocol.SiteAddress;
 import dev.keelson.protocol.Usage;
+import dev.keelson.server.host.BrokenBulkLinks;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +91,8 @@ class WebTest {
         .contains("# TYPE keelson_commits_total counter\nkeelson_commits_total 400\n")
         .contains("# TYPE keelson_client_connections gauge\nkeelson_client_connections 12\n")
         .contains("\nkeelson_ready 0\n")
+        .contains("\nkeelson_broken_links 1\n")
+        .contains("\nkeelson_broken_link{node=\"2\",messages=\"large\"} 1\n")
         .contains("\nkeelson_slow_node{node=\"1\",reason=\"disk\"} 1\n")
         .contains("\nkeelson_commit_seconds_bucket{le=\"0.002\"} 0\n")
         .contains("\nkeelson_commit_seconds_bucket{le=\"0.003\"} 400\n")
@@ -204,6 +207,7 @@ class WebTest {
             new Measure("commit_micros", 1_000_000 * seconds)),
         List.of(
             new Measure("client_connections", 12),
+            BrokenBulkLinks.gaugeOf(2),
             new Measure("jvm_uptime_millis", 1000 * seconds)),
         List.of(new Contended(128, 31, HOLDER)),
         List.of(new NodeStatus.Slow(1, "disk", "has a slow disk")),

@@ -1,6 +1,7 @@
 package dev.keelson.server.node.health;
 
 import dev.keelson.protocol.NodeStatus;
+import dev.keelson.server.host.BrokenBulkLinks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,11 @@ import java.util.function.Predicate;
 final class Majorities {
   /** A member that has answered, and whose disk does not hang. */
   private record Up(
-      NodeStatus.Standing standing, boolean hasJoined, Set<Integer> readyShards, boolean hasRoom) {}
+      NodeStatus.Standing standing,
+      List<Integer> brokenBulkLinks,
+      boolean hasJoined,
+      Set<Integer> readyShards,
+      boolean hasRoom) {}
 
   private final NodeStatus view;
   private final Map<Integer, Up> up = new TreeMap<>();
@@ -33,7 +38,9 @@ final class Majorities {
           boolean hasRoom =
               member.measures().getOrDefault("disk_full", 0L) == 0
                   && member.measures().getOrDefault("disk_writes_refused", 0L) == 0;
-          up.put(member.node(), new Up(own.standing(), own.identity() != 0, ready, hasRoom));
+          up.put(
+              member.node(),
+              new Up(own.standing(), BrokenBulkLinks.in(own), own.identity() != 0, ready, hasRoom));
         }
       }
     }
@@ -79,6 +86,15 @@ final class Majorities {
                   .toList();
           if (!unheard.isEmpty()) {
             links.add("Node %d does not hear %s.".formatted(id, Health.some("node", unheard)));
+          }
+          List<Integer> broken =
+              node.brokenBulkLinks.stream()
+                  .filter(other -> up.containsKey(other) && hears(id, other) && hears(other, id))
+                  .toList();
+          if (!broken.isEmpty()) {
+            links.add(
+                "Node %d has no working connection for large messages with %s."
+                    .formatted(id, Health.some("node", broken)));
           }
         });
     return links;

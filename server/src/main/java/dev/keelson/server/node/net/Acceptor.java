@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,9 @@ final class Acceptor implements AutoCloseable {
 
     /** On an acceptor thread. */
     void serveHttp(Channel channel, Principal principal);
+
+    /** Whether that node's messages are being read and answered. On an acceptor thread. */
+    boolean isResponsiveTo(int node);
   }
 
   /** Takes a connection that this node has made, with the other's hello and the agreed codec. */
@@ -173,6 +177,26 @@ final class Acceptor implements AutoCloseable {
         };
     lookUpAndConnect(address, failures, greeting, _ -> answer.complete(Optional.empty()));
     return answer;
+  }
+
+  /** Asks whether another node is there, in a way that disturbs none of its connections. */
+  Future<LinkWatch.Probe> probe(int node, String address, int failures) {
+    CompletableFuture<LinkWatch.Probe> found = new CompletableFuture<>();
+    Calling greeting =
+        new Calling(ownNamesake()) {
+          @Override
+          @Nullable Arrival onHello(Channel channel, Offer theirs, Hello hello) throws IOException {
+            checkCertified(channel, node);
+            found.complete(LinkWatch.Probe.ANSWERED);
+            return null;
+          }
+        };
+    Consumer<String> onClosed =
+        _ ->
+            found.complete(
+                greeting.hasConnected ? LinkWatch.Probe.UNANSWERED : LinkWatch.Probe.UNREACHABLE);
+    lookUpAndConnect(address, failures, greeting, onClosed);
+    return found;
   }
 
   void useVersion(FormatVersion cluster) {
@@ -320,7 +344,10 @@ final class Acceptor implements AutoCloseable {
       return switch (hello) {
         case Hello.Namesake other -> {
           checkCertified(channel, other.node());
-          send(channel, ownNamesake());
+          // A stalled node leaves a probe unanswered, or its silent links would be taken for dead.
+          if (other.node() == settings.node() || inside.isResponsiveTo(other.node())) {
+            send(channel, ownNamesake());
+          }
           if (other.node() == settings.node()
               && other.database() == database
               && other.run() != run) {
@@ -359,6 +386,7 @@ final class Acceptor implements AutoCloseable {
   /** The greeting of a connection that this node has made. */
   private abstract class Calling extends Greeting {
     private final Hello own;
+    volatile boolean hasConnected;
 
     Calling(Hello own) {
       super(connectionFaults, DIALER_PATIENCE);
@@ -367,6 +395,7 @@ final class Acceptor implements AutoCloseable {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      hasConnected = true;
       send(context.channel(), Wire.preamble());
       send(context.channel(), own);
     }

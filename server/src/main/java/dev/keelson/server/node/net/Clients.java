@@ -58,7 +58,7 @@ final class Clients {
   }
 
   private Connection add(Channel channel, ClientTerms terms) {
-    Transport.breakAfterSilence(channel, NetworkLimits.CLIENT_SILENCE_SECONDS);
+
     ClientConnection client = new ClientConnection(channel, traffic, this, terms);
     connections.add(client);
     traffic.runner.post(() -> client.introduceTo(logic));

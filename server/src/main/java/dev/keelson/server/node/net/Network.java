@@ -4,6 +4,7 @@ import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.NodeStatus.Measure;
+import dev.keelson.server.host.BrokenBulkLinks;
 import dev.keelson.server.host.GatewayLogic;
 import dev.keelson.server.host.Gauge;
 import dev.keelson.server.host.HostCounter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -96,6 +98,11 @@ public final class Network implements AutoCloseable {
           public void serveHttp(Channel channel, Principal principal) {
             web.accept(channel, principal);
           }
+
+          @Override
+          public boolean isResponsiveTo(int peer) {
+            return Peers.of(peer, peers).isResponsive();
+          }
         });
   }
 
@@ -132,6 +139,20 @@ public final class Network implements AutoCloseable {
     } else {
       Peers.of(peer, peers).locate(peer, address);
     }
+  }
+
+  /** Keeps both lanes with these nodes working. The core must repeat it some times a second. */
+  public void watch(List<Integer> members) {
+    Set<Integer> nodes = Set.copyOf(members);
+    peers.forEach(group -> group.watch(nodes));
+  }
+
+  /** See {@link BrokenBulkLinks}. */
+  public List<Measure> brokenBulkLinks(List<Integer> members) {
+    return members.stream()
+        .filter(peer -> peer != node && !Peers.of(peer, peers).isBulkWorking(peer))
+        .map(BrokenBulkLinks::gaugeOf)
+        .toList();
   }
 
   /** See {@link Resends}. */

@@ -3,7 +3,6 @@ package dev.keelson.server.node.net;
 import dev.keelson.protocol.Codec;
 import dev.keelson.protocol.NotInVersionException;
 import dev.keelson.protocol.Output;
-import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,7 +33,6 @@ final class PeerConnection extends Connection {
     this.run = run;
     this.codec = codec;
     Transport.sendInBursts(channel);
-    Transport.breakAfterSilence(channel, NetworkLimits.SPARE_SILENCE_SECONDS);
   }
 
   /** A message that the other node is too old for is lost, as any may be, but not silently. */
@@ -67,6 +65,7 @@ final class PeerConnection extends Connection {
 
   @Override
   void onPartialInput() {
+    lane.onHeard();
     if (lane.bulk && System.nanoTime() - toldNanos >= PROGRESS_NANOS) {
       toldNanos = System.nanoTime();
       lane.inbox.onArriving(lane.node);

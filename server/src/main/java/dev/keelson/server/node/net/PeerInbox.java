@@ -34,7 +34,11 @@ final class PeerInbox {
     this.reader = reader;
     this.agents = agents;
     this.logic = logic;
-    reader.pauseWhile(() -> waitingBytes.get() > MAX_WAITING_BYTES);
+    reader.pauseWhile(this::isBackedUp);
+  }
+
+  boolean isBackedUp() {
+    return waitingBytes.get() > MAX_WAITING_BYTES;
   }
 
   void onMessage(int from, PeerMessage message, int length) {

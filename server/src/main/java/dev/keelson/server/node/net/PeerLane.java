@@ -4,15 +4,16 @@ import dev.keelson.protocol.Output;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The small messages, or the bulk ones, between this node and another.
  *
- * <p>Each node dials when it first has something to send, since only the answer at the other's
- * address tells which process that node is. What is sent meanwhile waits for that one attempt. Of
- * the two connections, both nodes then send on the same, so that TCP's acknowledgements ride on
- * messages. Should they choose differently, that only costs packets.
+ * <p>Each node dials for itself, at the latest when it has something to send, since only the answer
+ * at the other's address tells which process that node is. What is sent meanwhile waits for that
+ * one attempt. Of the two connections, both nodes then send on the same, so that TCP's
+ * acknowledgements ride on messages. Should they choose differently, that only costs packets.
  *
  * <p>Invariant: the two connections end together, and a node never changes its choice while they
  * last. So messages on both show that the other node has given one up, and none is let follow a
@@ -26,6 +27,9 @@ final class PeerLane {
 
   private static final long REDIAL_NANOS = 100_000_000;
 
+  /** The same when no message waits. */
+  private static final long IDLE_REDIAL_NANOS = 1_000_000_000;
+
   final int node;
   final boolean bulk;
   final Traffic traffic;
@@ -33,6 +37,7 @@ final class PeerLane {
 
   private final int self;
   private final Dialer dialer;
+  private final Predicate<PeerMessage> isForLogic;
 
   /** Frames in the newest version, for the connection that is being made. */
   private final Output waiting = new Output();
@@ -55,9 +60,18 @@ final class PeerLane {
   private boolean dialing;
   private long lastAttempt;
   private int failures;
-  private long lastDialNanos = System.nanoTime() - REDIAL_NANOS;
+  private long lastDialNanos = System.nanoTime() - IDLE_REDIAL_NANOS;
+  private long silentTicks;
 
-  PeerLane(int self, int node, boolean bulk, Traffic traffic, PeerInbox inbox, Dialer dialer) {
+  PeerLane(
+      int self,
+      int node,
+      boolean bulk,
+      Traffic traffic,
+      PeerInbox inbox,
+      Dialer dialer,
+      Predicate<PeerMessage> isForLogic) {
+    this.isForLogic = isForLogic;
     this.self = self;
     this.node = node;
     this.bulk = bulk;
@@ -80,17 +94,42 @@ final class PeerLane {
       open.send(message);
     } else {
       PeerMessage.CODEC.writeFrame(message, waiting);
-      dialIfDue();
+      dialAfter(REDIAL_NANOS);
     }
     return true;
   }
 
-  /** Moves the dialing on by its state alone, so that no lost callback can stop it. */
-  void tick() {
+  /**
+   * Moves the dialing on by its state alone, so that no lost callback can stop it.
+   *
+   * @param isKeptOpen whether to dial though nothing waits to be sent
+   */
+  void tick(boolean isKeptOpen) {
     if (dialing && System.nanoTime() - lastDialNanos > NetworkLimits.DIAL_PATIENCE.toNanos()) {
       onFailed();
     }
-    dialIfDue();
+    if (waiting.size() > 0) {
+      dialAfter(REDIAL_NANOS);
+    } else if (isKeptOpen && !isOpen()) {
+      dialAfter(IDLE_REDIAL_NANOS);
+    }
+  }
+
+  boolean isOpen() {
+    return route != null;
+  }
+
+  /** Bytes have come from the other node, or it has said that this node's are arriving. */
+  void onHeard() {
+    silentTicks = 0;
+  }
+
+  long countSilence() {
+    return ++silentTicks;
+  }
+
+  long silentTicks() {
+    return silentTicks;
   }
 
   /** Whether that attempt has neither ended nor been given up. */
@@ -104,8 +143,7 @@ final class PeerLane {
         accepted != null && (accepted.receivedBytes() > 0 || node < self) ? accepted : link;
     dialed = link;
     route = chosen;
-    // Not the other too: one lost probe would break an idle connection, and so both.
-    Transport.breakAfterSilence(chosen.channel, NetworkLimits.PEER_SILENCE_SECONDS);
+    onHeard();
     chosen.sendNewest(waiting);
     endAttempt();
     chosen.flush(); // The other node may be about to choose.
@@ -117,12 +155,16 @@ final class PeerLane {
       accepted.end();
     }
     accepted = link;
+    onHeard();
   }
 
   void onMessage(PeerConnection link, PeerMessage message, int length) {
     source = source == null ? link : source;
     if (link.equals(source) && !(isDialOvertaken && link.equals(dialed))) {
-      inbox.onMessage(node, message, length);
+      onHeard();
+      if (isForLogic.test(message)) {
+        inbox.onMessage(node, message, length);
+      }
     } else {
       link.end();
     }
@@ -154,8 +196,10 @@ final class PeerLane {
   void onFailed() {
     failures++;
     isDialOvertaken = false;
+    if (waiting.size() > 0) {
+      inbox.onLinkDown(node);
+    }
     endAttempt();
-    inbox.onLinkDown(node);
   }
 
   /** Has the next message dial again. */
@@ -163,6 +207,26 @@ final class PeerLane {
     if (dialed != null) {
       dialed.end();
     }
+  }
+
+  /** Like {@link #hangUp}, and logs why. */
+  void drop(String why) {
+    if (route instanceof PeerConnection open) {
+      open.drop(why);
+    }
+  }
+
+  /** Like {@link #hangUp}, also if only the other node has dialed. */
+  void end() {
+    if (accepted != null) {
+      accepted.end();
+    }
+    hangUp();
+  }
+
+  @Override
+  public String toString() {
+    return "connection for %s messages with node %s".formatted(bulk ? "large" : "small", node);
   }
 
   /** Ends the connections with every other process that has passed for the node. */
@@ -174,8 +238,8 @@ final class PeerLane {
     }
   }
 
-  private void dialIfDue() {
-    if (!dialing && waiting.size() > 0 && System.nanoTime() - lastDialNanos >= REDIAL_NANOS) {
+  private void dialAfter(long pauseNanos) {
+    if (!dialing && System.nanoTime() - lastDialNanos >= pauseNanos) {
       dialing = true;
       lastDialNanos = System.nanoTime();
       dialer.dial(this, ++lastAttempt);

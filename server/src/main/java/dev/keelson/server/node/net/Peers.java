@@ -5,11 +5,12 @@ import dev.keelson.protocol.Hello;
 import dev.keelson.server.limits.NetworkLimits;
 import dev.keelson.server.wire.PeerMessage;
 import io.netty.channel.Channel;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
-  private static final Duration TICK = Duration.ofMillis(25);
+  /** A thread that has not got round to its work for this long is stalled. */
+  private static final long STALLED_NANOS = 500_000_000;
 
   final Traffic traffic;
 
@@ -35,12 +37,18 @@ final class Peers {
   private final AtomicLong waitingMessages = new AtomicLong();
   private final AtomicLong droppedMessages = new AtomicLong();
 
+  private volatile Set<Integer> members = Set.of();
+
+  // When the core last named the members, and when this runner was last reading.
+  private volatile long namedNanos = System.nanoTime();
+  private volatile long readNanos = System.nanoTime();
+
   Peers(int self, Traffic traffic, PeerInbox inbox, Acceptor acceptor) {
     this.self = self;
     this.inbox = inbox;
     this.traffic = traffic;
     this.acceptor = acceptor;
-    traffic.runner.every(TICK, () -> peers.values().forEach(Peer::tick));
+    traffic.runner.every(LinkWatch.TICK, this::tick);
   }
 
   /** Of one thing for each group of peers, that of this node's group. */
@@ -81,7 +89,23 @@ final class Peers {
         traffic.runner, () -> peer(hello.node()).admit(channel, hello, codec, answer));
   }
 
-  // Any thread may ask for these three, and find them a moment out of date.
+  /** Says with which nodes both lanes are to be kept working. The core repeats it often. */
+  void watch(Set<Integer> nodes) {
+    members = nodes;
+    namedNanos = System.nanoTime();
+  }
+
+  // Any thread may ask for the following, and find them a moment out of date.
+
+  /** Whether these nodes' messages are being read and answered. */
+  boolean isResponsive() {
+    long now = System.nanoTime();
+    return now - namedNanos < STALLED_NANOS && now - readNanos < STALLED_NANOS;
+  }
+
+  boolean isBulkWorking(int node) {
+    return peers.get(node) instanceof Peer peer && peer.isBulkWorking;
+  }
 
   long droppedMessages() {
     return droppedMessages.get();
@@ -96,6 +120,14 @@ final class Peers {
     return peers.values().stream()
         .mapToLong(peer -> peer.control.backlogBytes() + peer.bulk.backlogBytes())
         .sum();
+  }
+
+  private void tick() {
+    boolean isReading = !inbox.isBackedUp();
+    if (isReading) {
+      readNanos = System.nanoTime();
+    }
+    peers.values().forEach(peer -> peer.tick(isReading));
   }
 
   private void send(PeerOutbox.Letter letter) {
@@ -114,6 +146,8 @@ final class Peers {
     final int node;
     final PeerLane control;
     final PeerLane bulk;
+    final LinkWatch watch;
+    volatile boolean isBulkWorking;
 
     @Nullable String address;
 
@@ -128,17 +162,32 @@ final class Peers {
 
     Peer(int node) {
       this.node = node;
-      control = new PeerLane(self, node, false, traffic, inbox, this::dial);
-      bulk = new PeerLane(self, node, true, traffic, inbox, this::dial);
+      control = new PeerLane(self, node, false, traffic, inbox, this::dial, this::isForLogic);
+      bulk = new PeerLane(self, node, true, traffic, inbox, this::dial, this::isForLogic);
+      watch = new LinkWatch(control, bulk, this::probe);
+    }
+
+    boolean isForLogic(PeerMessage message) {
+      return watch.passes(message);
+    }
+
+    Future<LinkWatch.Probe> probe() {
+      return acceptor.probe(node, Objects.requireNonNull(address), control.failures());
     }
 
     PeerLane lane(boolean isBulk) {
       return isBulk ? bulk : control;
     }
 
-    void tick() {
-      control.tick();
-      bulk.tick();
+    /** The bulk lane is opened before it is needed, so that an operator learns if it cannot be. */
+    void tick(boolean isReading) {
+      boolean isMember = members.contains(node);
+      control.tick(false);
+      bulk.tick(isMember && control.isOpen());
+      if (isReading) {
+        watch.tick(isMember);
+      }
+      isBulkWorking = watch.isBulkWorking();
     }
 
     void moveTo(String newAddress) {
@@ -198,7 +247,12 @@ final class Peers {
               return;
             }
             if (!unreachable) {
-              LOG.info("Node {} cannot be reached at {}: {}", node, address, why);
+              LOG.info(
+                  "Node {} cannot be reached at {}{}: {}",
+                  node,
+                  address,
+                  lane.bulk ? " for large messages" : "",
+                  why);
             }
             unreachable = true;
             lane.onFailed();

@@ -2,28 +2,23 @@ package dev.keelson.server.node.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import jdk.net.ExtendedSocketOptions;
 
 /** Sockets on epoll where there is epoll, and on NIO elsewhere. */
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  private static final int MAX_PROBE_SECONDS = 15;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -53,26 +48,6 @@ public final class Transport {
       channel.setOption(
           new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, RENO.length),
           ByteBuffer.allocateDirect(RENO.length).put(RENO).flip());
-    }
-  }
-
-  /**
-   * Breaks the connection once the other machine has acknowledged nothing for about this long.
-   * Otherwise TCP backs off for minutes, and a link stays dead long after a partition has healed.
-   */
-  static void breakAfterSilence(Channel channel, int seconds) {
-    if (!channel.isOpen()) {
-      return;
-    }
-    int probeSeconds = Math.min(seconds / 3 + 1, MAX_PROBE_SECONDS);
-    channel.setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (EPOLL) {
-      channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, seconds * 1000);
-      channel.setOption(EpollChannelOption.TCP_KEEPIDLE, probeSeconds);
-      channel.setOption(EpollChannelOption.TCP_KEEPINTVL, probeSeconds);
-    } else {
-      channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), probeSeconds);
-      channel.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), probeSeconds);
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.keelson.protocol.NodeStatus.Measure;
 import dev.keelson.protocol.ReleaseNumber;
 import dev.keelson.protocol.SessionList;
 import dev.keelson.server.core.MetricHelp;
+import dev.keelson.server.host.BrokenBulkLinks;
 import dev.keelson.server.host.Gauge;
 import java.math.BigDecimal;
 import java.util.HexFormat;
@@ -47,7 +48,10 @@ final class StatusFormats {
     appendGauge(text, Gauge.COMMIT_NUMBER.of(status.commitNumber()));
     appendGauge(text, Gauge.NODES.of(status.members().size()));
     appendGauge(text, Gauge.SHARDS.of(status.shards().size()));
-    status.gauges().forEach(gauge -> appendGauge(text, gauge));
+    status.gauges().stream()
+        .filter(gauge -> !BrokenBulkLinks.isOne(gauge))
+        .forEach(gauge -> appendGauge(text, gauge));
+    appendBrokenLinks(text, status.standing().unheard(), BrokenBulkLinks.in(status));
     status.counters().forEach(total -> appendCounter(text, total));
     describe(text, "keelson_slow_node", "gauge", Gauge.SLOW_NODE.help());
     for (NodeStatus.Slow slow : status.slow()) {
@@ -56,6 +60,15 @@ final class StatusFormats {
     }
     status.latencies().forEach(histogram -> append(text, histogram));
     return text.toString();
+  }
+
+  private static void appendBrokenLinks(
+      StringBuilder text, List<Integer> small, List<Integer> large) {
+    appendGauge(text, Gauge.BROKEN_LINKS.of(small.size() + large.size()));
+    describe(text, "keelson_broken_link", "gauge", Gauge.BROKEN_LINK.help());
+    String line = "keelson_broken_link{node=\"%s\",messages=\"%s\"} 1\n";
+    small.forEach(node -> text.append(line.formatted(node, "small")));
+    large.forEach(node -> text.append(line.formatted(node, "large")));
   }
 
   private static void append(StringBuilder text, Histogram histogram) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.protocol.FormatVersion;
 import dev.keelson.protocol.NodeStatus;
 import dev.keelson.protocol.ReleaseNumber;
+import dev.keelson.server.host.BrokenBulkLinks;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -191,6 +192,16 @@ class HealthTest {
   }
 
   @Test
+  void aBrokenConnectionForLargeMessagesIsNamedUnlessItsNodeIsDown() {
+    PollAnswer two = standing(2, NodeStatus.Standing.GOOD, BrokenBulkLinks.gaugeOf(3));
+    Health health = Health.of(List.of(up(1), two, up(3), up(4)));
+    assertThat(health.state()).isEqualTo(Health.State.DEGRADED);
+    assertThat(health.problems())
+        .containsExactly("Node 2 has no working connection for large messages with node 3.");
+    assertThat(Health.of(List.of(up(1), two, up(4))).summary()).doesNotContain("large messages");
+  }
+
+  @Test
   void replicasThatAreCutOffFromTheLeaderMakeNoMajority() {
     var cutOff = new NodeStatus.Standing(false, List.of(), List.of(1));
     assertThat(Health.of(List.of(up(1), up(2), up(3), standing(4, cutOff))).state())
@@ -246,12 +257,26 @@ class HealthTest {
     assertThat(whole(zones, voters, voters, 3, noRoom).summary()).isEmpty();
   }
 
-  private static PollAnswer standing(int node, NodeStatus.Standing standing) {
+  private static PollAnswer standing(
+      int node, NodeStatus.Standing standing, NodeStatus.Measure... gauges) {
     return new PollAnswer.Given(
         address(node),
         new NodeStatus(
-            node, DATABASE, 1, 5, 9, List.of(), MEMBERS, SHARDS, List.of(), List.of(), List.of(),
-            List.of(), List.of(), standing, RELEASES));
+            node,
+            DATABASE,
+            1,
+            5,
+            9,
+            List.of(),
+            MEMBERS,
+            SHARDS,
+            List.of(),
+            List.of(gauges),
+            List.of(),
+            List.of(),
+            List.of(),
+            standing,
+            RELEASES));
   }
 
   /** A cluster with a node in each of these zones and one shard, in which nothing is amiss. */
