@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All that a client keeps stays within its bound, with default options on a heap of 64 MiB. */
@@ -61,14 +62,32 @@ class SmallHeapTest {
         "smallValuesOfLargeObjectsPinNoneOfThem",
       })
   void memoryStaysBounded(String scenario) throws Exception {
+    run(scenario, "-XX:+UseG1GC", "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "objectsThatTakeWholeRegionsCountSo, Z",
+    "objectsOfAQuarterMegabyteCountAtWhatTheyTake, Z",
+    "objectsOfAQuarterMegabyteCountAtWhatTheyTake, Shenandoah",
+    "objectsOfAQuarterMegabyteCountAtWhatTheyTake, Parallel",
+    "whatTheBodiesOfEditsHoldCountsToo, Serial",
+    "whatTheBodiesOfEditsHoldCountsToo, Shenandoah",
+  })
+  void memoryStaysBoundedUnderOtherCollectors(String scenario, String collector) throws Exception {
+    run(scenario, "-XX:+Use" + collector + "GC", "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"G1", "Serial"})
+  void garbageRefusesNoEdit(String collector) throws Exception {
+    run("editsBesideGarbage", "-XX:+Use" + collector + "GC", "-XX:+DisableExplicitGC");
+  }
+
+  private void run(String scenario, String collector, String option) throws Exception {
+    String program = Workstation.class.getName();
     Programs.run(
-        System.getProperty("java.home"),
-        Workstation.class.getName(),
-        scenario,
-        folder,
-        "-Xmx64m",
-        "-XX:+UseG1GC",
-        "-XX:+ExitOnOutOfMemoryError");
+        System.getProperty("java.home"), program, scenario, folder, "-Xmx64m", collector, option);
   }
 
   record Attributed(Map<String, String> attributes) {}
@@ -156,6 +175,29 @@ class SmallHeapTest {
       Database db = Database.connect(options);
       Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
       assertWithinBound(db);
+    }
+
+    public void objectsOfAQuarterMegabyteCountAtWhatTheyTake() {
+      long[] ids = create(300, 270_000);
+      Database db = Database.connect(options);
+      Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
+      assertWithinBound(db);
+    }
+
+    public void editsBesideGarbage() {
+      long[] ids = create(2_000, 20_000);
+      Database db = Database.connect(options);
+      var session = db.edit();
+      for (int i = 0; i < 40; i++) {
+        session.write("mesh", tx -> tx.create(new byte[100_000]));
+      }
+      Arrays.stream(ids).forEach(id -> db.read(view -> view.get(id)));
+      byte[][] frames = new byte[100][];
+      for (int i = 0; i < 500; i++) {
+        Arrays.setAll(frames, _ -> new byte[20_000]);
+        session.write("tag", tx -> tx.create(new byte[20]));
+      }
+      assertThat(session.save()).isPositive();
     }
 
     public void aCommitsChangesKeepOnlyWhatIsAskedFor() {

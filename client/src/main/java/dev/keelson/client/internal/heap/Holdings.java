@@ -9,16 +9,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * sessions. An owner's bytes return when it gives them back or has been collected.
  *
  * <p>An owner may also keep the application's objects alive, which cannot be counted. So owners
- * that hold much are refused more once the heap itself is nearly full.
+ * that hold much are refused more once the heap itself is full.
  */
 public final class Holdings {
   /** Below this share of the limit, a full heap is not the owners' doing. */
   private static final int HARMLESS_SHARE = 8;
 
-  /** This share of the heap is kept free, to save the edits with. */
-  private static final int FREE_SHARE = 6;
-
   private final Account account;
+  private final HeapReserve reserve = new HeapReserve();
 
   /** Those that hold any bytes. */
   private final Set<Holding> holdings = ConcurrentHashMap.newKeySet();
@@ -39,6 +37,9 @@ public final class Holdings {
     public void set(long total) {
       account.add(total - bytes);
       bytes = total;
+      if (isHarmless()) {
+        reserve.release();
+      }
       if (total == 0) {
         holdings.remove(this);
       } else {
@@ -51,14 +52,13 @@ public final class Holdings {
     return new Holding(owner);
   }
 
-  /** Before it says no, it runs the collector, since garbage may be what takes the room. */
+  /** At the limit it asks for a collection, since abandoned owners may be what takes the room. */
   public boolean fitsAfterCollecting(long bytes) {
-    if (fits(bytes)) {
-      return true;
+    if (!account.fitsAfter(0, bytes)) {
+      System.gc();
+      releaseCollected();
     }
-    System.gc();
-    releaseCollected();
-    return fits(bytes);
+    return account.fitsAfter(0, bytes) && (isHarmless() || !reserve.isHeapFull());
   }
 
   @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // The set is concurrent.
@@ -78,11 +78,7 @@ public final class Holdings {
     return account.used();
   }
 
-  private boolean fits(long bytes) {
-    Runtime heap = Runtime.getRuntime();
-    return account.fitsAfter(0, bytes)
-        && (account.used() < account.limit() / HARMLESS_SHARE
-            || heap.totalMemory() - heap.freeMemory()
-                < heap.maxMemory() - heap.maxMemory() / FREE_SHARE);
+  private boolean isHarmless() {
+    return account.used() < account.limit() / HARMLESS_SHARE;
   }
 }

@@ -17,21 +17,21 @@ public final class ObjectSizes {
   private static final int HEADER = 12;
   private static final int ARRAY_HEADER = 16;
 
-  /** G1, the default collector, gives whole regions to an array of more than half of one. */
-  private static final long REGION =
-      Math.clamp(
-          Long.highestOneBit(Runtime.getRuntime().maxMemory() / 2048 * 2 - 1), 1 << 20, 32 << 20);
-
   private static final long STRING = instance(String.class);
   private static final long WRAPPER = object(4 * REFERENCE);
   private static final long HASH_MAP = object(20 + 6 * REFERENCE);
   private static final long LINKED_ENTRY = object(4 + 5 * REFERENCE);
 
+  static {
+    // Now, since a class that first loads while the heap is full stays broken.
+    var unused = HeapRegions.occupiedBy(HeapRegions.SMALL_BYTES);
+  }
+
   private ObjectSizes() {}
 
   public static long bytes(long length) {
     long size = align(ARRAY_HEADER + length);
-    return size <= REGION / 2 ? size : (size + REGION - 1) & -REGION;
+    return size <= HeapRegions.SMALL_BYTES ? size : HeapRegions.occupiedBy(size);
   }
 
   public static long references(long length) {
