@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryWatch<T> {
   private static final System.Logger LOG = System.getLogger(QueryWatch.class.getName());
+
+  /** While the heap is full, the query is tried this often. */
+  private static final long SHORTAGE_PAUSE_NANOS = 1_000_000_000;
 
   /**
    * A query with a default that its index lacks reads a whole table. Past so many objects it is
@@ -89,6 +93,8 @@ final class QueryWatch<T> {
           answer = answer();
         } catch (UnavailableException | OverloadedException | DatabaseReplacedException e) {
           LOG.log(System.Logger.Level.DEBUG, "A followed query waits for the cluster", e);
+        } catch (OutOfMemoryError e) {
+          LockSupport.parkNanos(SHORTAGE_PAUSE_NANOS);
         } catch (RuntimeException e) {
           close();
           listener.accept(new Matches<>(List.of(), List.of(), e));

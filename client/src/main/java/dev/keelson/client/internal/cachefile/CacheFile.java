@@ -67,6 +67,7 @@ public final class CacheFile implements Session.Participant {
   private final DiskTask ownWorkSaver;
   private final DiskTask noteWriter;
   private final DiskTask loader;
+  private final RecurringTask upkeep;
   private final DiskWatchdog watchdog;
   private final long timeoutNanos;
 
@@ -114,6 +115,7 @@ public final class CacheFile implements Session.Participant {
     this.noteWriter =
         new DiskTask(session.platform, THREAD, NOTE_PATIENCE_NANOS, this::noteOrErase);
     this.loader = new DiskTask(session.platform, THREAD, timeoutNanos, this::loadRest);
+    this.upkeep = new RecurringTask(session.platform, THREAD, () -> periodNanos, this::loadOrSave);
   }
 
   /**
@@ -222,6 +224,7 @@ public final class CacheFile implements Session.Participant {
     try (var held = fileLock.acquire()) {
       if (!closed) {
         closed = true;
+        upkeep.stop();
         try (claim;
             log;
             Closeable note = this::closeNote) {
@@ -333,6 +336,7 @@ public final class CacheFile implements Session.Participant {
   private void abandon() throws IOException {
     try (var held = fileLock.acquire()) {
       closed = true;
+      upkeep.stop();
       closeNote();
       log.close();
     }
@@ -373,10 +377,9 @@ public final class CacheFile implements Session.Participant {
     long[] rest = isSmall ? loadUntil(atOnce, cache, ids) : ids;
     loadedAtOnce = rest.length == 0;
     if (loadedAtOnce) {
-      loadAll(cache, rest);
-    } else {
-      schedule(() -> loadAll(cache, rest));
+      loadWhileFitting(cache, rest);
     }
+    upkeep.start();
   }
 
   /** Returns the pages for which there was no time. */
@@ -389,15 +392,6 @@ public final class CacheFile implements Session.Participant {
       }
     }
     return new long[0];
-  }
-
-  /** Loads the pages, and then begins to save periodically. */
-  private void loadAll(Cache cache, long[] ids) {
-    try {
-      loadWhileFitting(cache, ids);
-    } finally {
-      schedule(this::round);
-    }
   }
 
   private void loadWhileFitting(Cache cache, long[] ids) {
@@ -438,8 +432,13 @@ public final class CacheFile implements Session.Participant {
     }
   }
 
-  private void schedule(Runnable task) {
-    session.platform.schedule(periodNanos, () -> session.platform.startPreemptible(THREAD, task));
+  /** Periodic saves begin once the file is loaded. */
+  private void loadOrSave() {
+    if (session.cache().unloaded.isLoading()) {
+      loadRest();
+    } else {
+      round();
+    }
   }
 
   private void round() {
@@ -453,7 +452,6 @@ public final class CacheFile implements Session.Participant {
         tryToSave(isForced ? Occasion.FORCED : Occasion.PERIODIC);
       } finally {
         oldestToSave = session.cache().through();
-        schedule(this::round);
       }
     }
   }
@@ -475,6 +473,10 @@ public final class CacheFile implements Session.Participant {
       session.counters.onFailedCacheSave();
       LOG.log(isFailing ? Level.DEBUG : Level.WARNING, "Cannot save the cache file " + path, e);
       isFailing = true;
+    } catch (RuntimeException | Error e) {
+      session.counters.onFailedCacheSave();
+      isFailing = true;
+      throw e;
     }
   }
 

@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Disk work that callers wait for and another thread does, so that they can give up on a disk that
- * hangs. All who ask during one run share the next.
+ * hangs. All who ask during one run share the next. In a program that is out of threads, the caller
+ * does the work.
  */
 final class DiskTask {
   private final Platform platform;
@@ -37,18 +38,23 @@ final class DiskTask {
   void runAndAwait(long mostNanos) {
     Platform.Signal done = platform.newSignal();
     long now = platform.nanoTime();
+    boolean hasNoThread = false;
     try (var held = lock.acquire()) {
       isDue = true;
       if (!isRunning) {
-        platform.startPreemptible(threadName, this::runWhileDue);
+        hasNoThread = !platform.tryStartPreemptible(threadName, this::runWhileDue);
         isRunning = true;
         beganNanos = now;
       } else if (now - beganNanos >= patienceNanos) {
         return;
       }
-      waiting.add(done);
+      if (!hasNoThread) {
+        waiting.add(done);
+      }
     }
-    if (!awaitUninterruptibly(done, now + Math.min(mostNanos, patienceNanos))) {
+    if (hasNoThread) {
+      runWhileDue();
+    } else if (!awaitUninterruptibly(done, now + Math.min(mostNanos, patienceNanos))) {
       try (var held = lock.acquire()) {
         waiting.remove(done);
       }

@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Runs disk work that a call cannot do without on another thread, so that the call can fail at its
- * timeout if the disk is slow or hangs.
+ * timeout if the disk is slow or hangs. In a program that is out of threads, the caller does the
+ * work.
  */
 final class DiskWatchdog {
   private static final long CHECK_NANOS = 100_000_000;
@@ -44,13 +45,16 @@ final class DiskWatchdog {
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(
             work,
-            task ->
-                platform.startPreemptible(
-                    threadName,
-                    () -> {
-                      task.run();
-                      done.raise();
-                    }));
+            task -> {
+              Runnable signalling =
+                  () -> {
+                    task.run();
+                    done.raise();
+                  };
+              if (!platform.tryStartPreemptible(threadName, signalling)) {
+                signalling.run();
+              }
+            });
     if (!await(done, mostNanos)) {
       var unused = result.thenAccept(ifLate);
       throw new UnavailableException(

@@ -36,7 +36,7 @@ final class OwnThreads {
 
   static void schedule(long delayNanos, Runnable task) {
     if (delayNanos <= 0) {
-      WORKERS.execute(task);
+      new Task(WORKERS, task).start();
     } else {
       schedule(delayNanos, task, () -> false);
     }
@@ -45,11 +45,12 @@ final class OwnThreads {
   /** Waking a worker costs more than a tick does. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure is reported as a worker's would be.
   static void schedule(long delayNanos, Runnable task, BooleanSupplier atOnce) {
+    Task onWorker = new Task(WORKERS, task);
     Runnable whenDue =
         () -> {
           try {
             if (!atOnce.getAsBoolean()) {
-              WORKERS.execute(task);
+              onWorker.start();
             }
           } catch (RuntimeException | Error e) {
             Thread clock = Thread.currentThread();

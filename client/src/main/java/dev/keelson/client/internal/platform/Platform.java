@@ -42,10 +42,12 @@ public interface Platform {
     schedule(delayNanos, task);
   }
 
-  /** Repeats a check until it returns false, if this platform can lose a scheduled task. */
+  /** Repeats a check until it returns false, if an error can end a task on this platform. */
   default void supervise(BooleanSupplier check) {}
 
-  /** Starts a thread, which may block on signals. */
+  /**
+   * Starts a thread, which may block on signals. If the program has none to give, it does so later.
+   */
   void start(String name, Runnable task);
 
   /**
@@ -53,6 +55,12 @@ public interface Platform {
    */
   default void startPreemptible(String name, Runnable task) {
     start(name, task);
+  }
+
+  /** Like {@link #startPreemptible}, but does nothing and says so if no thread can be had now. */
+  default boolean tryStartPreemptible(String name, Runnable task) {
+    startPreemptible(name, task);
+    return true;
   }
 
   /** What tells the calling thread from the client's other threads. */

@@ -237,7 +237,11 @@ final class SocketLink implements Platform.Link {
     } catch (IOException | RuntimeException | Error e) {
       close();
       String reason = e instanceof EOFException ? "it closed the connection" : e.getMessage();
-      reason = reason == null ? e.toString() : reason;
+      if (e instanceof OutOfMemoryError) {
+        reason = "this program, not the node, ran out of memory (" + reason + ")";
+      } else if (reason == null) {
+        reason = e.toString();
+      }
       if (e instanceof Stranger) {
         listener.onStranger(reason);
       } else {

@@ -2,11 +2,14 @@ package dev.keelson.client.internal.platform;
 
 import dev.keelson.client.ClientOptions;
 import dev.keelson.client.KeelsonException;
+import dev.keelson.client.UnavailableException;
 import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.SiteAddress;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.ZoneId;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -31,6 +34,7 @@ public final class SocketPlatform implements Platform {
 
   public SocketPlatform(ClientOptions options) {
     options.addresses().forEach(SocketLink::parse);
+    prepareForShortageOfFiles();
     Path folder = options.credentials();
     try {
       tls = folder == null ? null : new ClientTls(folder, options.addresses(), options.rehearsal());
@@ -95,24 +99,55 @@ public final class SocketPlatform implements Platform {
 
   @Override
   public void start(String name, Runnable task) {
-    Thread.ofPlatform().name(name).daemon().start(task);
+    new Task(work -> startThread(name, work), task).start();
   }
 
   @Override
   public void startPreemptible(String name, Runnable task) {
+    new Task(work -> startListenerThread(name, work), task).start();
+  }
+
+  @Override
+  public boolean tryStartPreemptible(String name, Runnable task) {
+    return new Task(work -> startListenerThread(name, work), task).tryStart();
+  }
+
+  private static void startThread(String name, Runnable task) {
+    Thread.ofPlatform().name(name).daemon().start(task);
+  }
+
+  private static void startListenerThread(String name, Runnable task) {
     if (!LISTENER_THREADS.tryAcquire()) {
       Thread.ofVirtual().name(name).start(task);
       return;
     }
-    start(
-        name,
-        () -> {
-          try {
-            task.run();
-          } finally {
-            LISTENER_THREADS.release();
-          }
-        });
+    try {
+      startThread(
+          name,
+          () -> {
+            try {
+              task.run();
+            } finally {
+              LISTENER_THREADS.release();
+            }
+          });
+    } catch (OutOfMemoryError e) {
+      LISTENER_THREADS.release();
+      throw e;
+    }
+  }
+
+  /**
+   * The JDK opens files when it first closes a socket, and when it first dates a log message. If no
+   * descriptor is free just then, sockets or time zones stay broken for the whole program.
+   */
+  private static void prepareForShortageOfFiles() {
+    try {
+      SocketChannel.open().close();
+      var unused = ZoneId.systemDefault().getRules();
+    } catch (IOException e) {
+      throw new UnavailableException("This program cannot open a socket: " + e.getMessage());
+    }
   }
 
   @Override

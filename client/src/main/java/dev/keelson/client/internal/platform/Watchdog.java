@@ -6,8 +6,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * One thread that repeats the checks of all clients in a process. A full heap can lose any timer,
- * since setting and firing one needs memory. This thread needs none to go on.
+ * One thread that repeats the checks of all clients in a process. A full heap can end any task
+ * before it has set its next timer. This thread needs no memory and no other thread to go on.
  */
 final class Watchdog {
   static final long PERIOD_NANOS = 500_000_000;
@@ -28,6 +28,7 @@ final class Watchdog {
     while (hasChecks()) {
       LockSupport.parkNanos(PERIOD_NANOS);
       try {
+        Task.startPostponed();
         checks.removeIf(check -> !check.getAsBoolean());
       } catch (OutOfMemoryError e) {
         // The next round tries again.

@@ -61,7 +61,7 @@ public final class VersionPoller implements Watch {
     } catch (IllegalStateException clientClosed) {
       close();
       return false;
-    } catch (RuntimeException failed) {
+    } catch (RuntimeException | OutOfMemoryError failed) {
       return true; // The caller's own read then waits, or reports the failure.
     }
   }

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Watcher {
   private static final System.Logger LOG = System.getLogger(Watcher.class.getName());
 
-  /** How often a watch looks by itself while the gateway is not tracking all its pages. */
-  private static final long POLL_NANOS = 1_000_000_000;
-
   private static final int CHANGE_BYTES = 40;
 
   /** A change's place in the order of reporting. */
@@ -81,7 +78,6 @@ final class Watcher {
   /** Whether a thread has begun that round. */
   private boolean begun;
 
-  private boolean pollScheduled;
   private volatile boolean stopped;
 
   // Only the running round uses these.
@@ -152,6 +148,13 @@ final class Watcher {
     startRound();
   }
 
+  /** Looks at all its objects, if the last round failed or left a page untracked. */
+  void poll() {
+    if (!begun && !tracked) {
+      checkAll();
+    }
+  }
+
   /** Takes the turn for a round, if one is due. The caller must then {@link #resume} it. */
   boolean reserve() {
     boolean due = !running && !stopped && suspects != null;
@@ -204,24 +207,12 @@ final class Watcher {
 
   private void endRound() {
     begun = false;
-    if (!tracked && !pollScheduled) {
-      session.platform.schedule(POLL_NANOS, this::poll);
-      pollScheduled = true;
-    }
     if (wantedBytes > 0) {
       reports.await(this, wantedBytes);
     } else {
       resume();
     }
     reports.wake();
-  }
-
-  private void poll() {
-    session.runInOrder(
-        () -> {
-          pollScheduled = false;
-          checkAll();
-        });
   }
 
   /** After a round that failed or left a page untracked, the suspects do not tell all. */

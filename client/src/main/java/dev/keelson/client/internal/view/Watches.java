@@ -36,6 +36,9 @@ public final class Watches implements Session.Participant {
   /** More share their fetches in groups of this size. */
   private static final int GROUP_WATCHERS = 1024;
 
+  /** How often a watch looks by itself while the gateway is not tracking all its pages. */
+  private static final long POLL_NANOS = 1_000_000_000;
+
   private final Session session;
   private final Fetcher fetcher;
   private final Refiller refiller;
@@ -44,6 +47,7 @@ public final class Watches implements Session.Participant {
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Long, Set<Watcher>> byPage = new HashMap<>();
   private int watchedObjects;
+  private long polledNanos;
   private boolean gatewayTold = true;
 
   /** The whole set is sent each time, so a burst of new watches shares one message a tick. */
@@ -53,6 +57,7 @@ public final class Watches implements Session.Participant {
     this.session = session;
     this.fetcher = fetcher;
     this.refiller = refiller;
+    this.polledNanos = session.platform.nanoTime();
     this.threads = new WatchThreads(session);
     this.reports = new Reports(session.cache().budget.reports);
   }
@@ -128,6 +133,11 @@ public final class Watches implements Session.Participant {
   @Override
   public void onTick() {
     threads.onTick();
+    long now = session.platform.nanoTime();
+    if (now - polledNanos >= POLL_NANOS) {
+      polledNanos = now;
+      watchers.forEach(Watcher::poll);
+    }
     toldSinceTick = false;
     tellGateway();
   }
@@ -169,7 +179,7 @@ public final class Watches implements Session.Participant {
         view.prefetch(ids.build().toArray());
       }
       return true;
-    } catch (KeelsonException | IllegalStateException e) {
+    } catch (KeelsonException | IllegalStateException | OutOfMemoryError e) {
       LOG.log(Level.DEBUG, "Watches will fetch one by one", e);
       return false;
     }
