@@ -2,8 +2,6 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 
@@ -14,19 +12,25 @@ import dev.keelson.protocol.Request;
  * <p>The client's lock guards it.
  */
 final class IdentityProbe implements Platform.Listener {
-  private final Session session;
+  private final ConnectionGuard guard;
+  private final Runnable onEnded;
   private final IdentityCheck identityCheck;
   private final String address;
   private final Platform.Link link;
   private boolean closed;
 
-  IdentityProbe(Session session, IdentityCheck identityCheck, Hello.Client hello, String address) {
-    this.session = session;
+  IdentityProbe(
+      Dialer dialer,
+      ConnectionGuard guard,
+      IdentityCheck identityCheck,
+      String address,
+      Runnable onEnded) {
+    this.guard = guard;
+    this.onEnded = onEnded;
     this.identityCheck = identityCheck;
     this.address = address;
-    this.link = session.platform.connect(address, hello, this);
-    link.send(new Call(session.takeCallId(), new Request.Admin.Status()));
-    session.platform.schedule(0, link::flush);
+    this.link = dialer.connect(address, this);
+    dialer.send(link, new Request.Admin.Status());
   }
 
   /** Nothing that it hears afterwards counts. */
@@ -50,13 +54,13 @@ final class IdentityProbe implements Platform.Listener {
   }
 
   private void end(long identity) {
-    session.runInOrder(
+    guard.runInOrder(
         () -> {
           if (!closed) {
             close();
             identityCheck.onIdentified(address, identity);
             identityCheck.onTried(address);
-            session.onProbed();
+            onEnded.run();
           }
         });
   }

@@ -3,11 +3,13 @@ package dev.keelson.client.internal.session;
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +44,11 @@ final class LockKeepAlive {
   /** The session is relied on again once no heartbeat has been held up for this long. */
   private static final int WARY_TICKS = 32;
 
-  private final Session session;
-  private final Hello.Client hello;
+  private final Dialer dialer;
+  private final ConnectionGuard guard;
+  private final Leases leases;
+  private final Supplier<Request> opening;
+  private final BooleanSupplier hearsGateway;
   private final KnownGateways gateways;
   private final List<Attempt> attempts = new ArrayList<>();
 
@@ -61,9 +66,18 @@ final class LockKeepAlive {
   /** What is left of {@link #WARY_TICKS}. */
   private int waryTicks;
 
-  LockKeepAlive(Session session, Hello.Client hello, KnownGateways gateways) {
-    this.session = session;
-    this.hello = hello;
+  LockKeepAlive(
+      Dialer dialer,
+      ConnectionGuard guard,
+      KnownGateways gateways,
+      Leases leases,
+      Supplier<Request> opening,
+      BooleanSupplier hearsGateway) {
+    this.dialer = dialer;
+    this.guard = guard;
+    this.leases = leases;
+    this.opening = opening;
+    this.hearsGateway = hearsGateway;
     this.gateways = gateways;
   }
 
@@ -91,10 +105,10 @@ final class LockKeepAlive {
     }
     if (uploads.isEmpty()) {
       waitEndNanos = deadlineNanos;
-    } else if (session.platform.nanoTime() - waitEndNanos >= 0) {
+    } else if (dialer.platform.nanoTime() - waitEndNanos >= 0) {
       return null;
     }
-    Platform.Signal signal = session.platform.newSignal();
+    Platform.Signal signal = dialer.platform.newSignal();
     uploads.add(signal);
     return signal;
   }
@@ -112,13 +126,13 @@ final class LockKeepAlive {
     }
   }
 
-  void tick() {
-    if (!session.leases.renewsLocks()) {
+  void tick(LongSupplier heartbeatWaitNanos) {
+    if (!leases.renewsLocks()) {
       waryTicks = 0;
       rest();
       return;
     }
-    boolean isHeldUp = session.heartbeatWaitNanos() >= HELD_UP_NANOS;
+    boolean isHeldUp = heartbeatWaitNanos.getAsLong() >= HELD_UP_NANOS;
     waryTicks = isHeldUp || !uploads.isEmpty() ? WARY_TICKS : Math.max(0, waryTicks - 1);
     if (isHeldUp && attempts.isEmpty()) {
       ticksSinceRenewal = Math.max(ticksSinceRenewal, DOUBT_TICKS - 1);
@@ -150,7 +164,7 @@ final class LockKeepAlive {
     long lastCall;
 
     /** The answer to this link's last heartbeat. Another gateway's may be older. */
-    Reply.Stamp stamp = session.leases.stamp();
+    Reply.Stamp stamp = leases.stamp();
 
     boolean isAnswered;
     boolean isOpen;
@@ -160,13 +174,13 @@ final class LockKeepAlive {
 
     Attempt(String address) {
       this.address = address;
-      this.link = session.platform.connect(address, hello, this);
+      this.link = dialer.connect(address, this);
       renew();
-      openCall = send(session.opening());
+      openCall = send(opening.get());
     }
 
     void tick() {
-      if (++ticks > (session.hearsGateway() ? SLOW_LINK_TICKS : PATIENCE_TICKS)) {
+      if (++ticks > (hearsGateway.getAsBoolean() ? SLOW_LINK_TICKS : PATIENCE_TICKS)) {
         close();
       } else if (isAnswered && ticks % Leases.LOCKING_TICKS == 0) {
         renew();
@@ -178,12 +192,12 @@ final class LockKeepAlive {
 
     @Override
     public void onAnswer(Answer answer) {
-      session.runInOrder(() -> take(answer));
+      guard.runInOrder(() -> take(answer));
     }
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      session.runInOrder(this::close);
+      guard.runInOrder(this::close);
     }
 
     private void take(Answer answer) {
@@ -212,19 +226,19 @@ final class LockKeepAlive {
     }
 
     private void renew() {
-      send(session.leases.lockRenewal(stamp));
+      send(leases.lockRenewal(stamp));
     }
 
     private long send(Request request) {
       link.send(new Call(++lastCall, request));
-      session.platform.schedule(0, link::flush);
+      dialer.platform.schedule(0, link::flush);
       return lastCall;
     }
 
     void close() {
       link.close();
       if (attempts.remove(this)) {
-        session.counters.retire(link);
+        dialer.retire(link);
       }
       if (attempts.isEmpty()) {
         releaseUploads();

@@ -1,7 +1,6 @@
 package dev.keelson.client.internal.session;
 
 import dev.keelson.client.ClientOptions;
-import dev.keelson.protocol.Hello;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ParallelDials {
   private static final int FIRST_DIAL_TICKS = 2;
 
-  private final Session session;
-  private final Hello.Client hello;
+  private final Standby.Factory standbys;
   private final KnownGateways gateways;
   private final ClientOptions options;
   private final List<Standby> dials = new ArrayList<>();
@@ -35,10 +33,8 @@ final class ParallelDials {
 
   private long nextDialTicks = FIRST_DIAL_TICKS;
 
-  ParallelDials(
-      Session session, Hello.Client hello, KnownGateways gateways, ClientOptions options) {
-    this.session = session;
-    this.hello = hello;
+  ParallelDials(Standby.Factory standbys, KnownGateways gateways, ClientOptions options) {
+    this.standbys = standbys;
     this.gateways = gateways;
     this.options = options;
   }
@@ -63,7 +59,7 @@ final class ParallelDials {
     int before = dials.size();
     for (String address : addresses) {
       if (dials.size() - before < most && !address.equals(connecting) && excluded.add(address)) {
-        dials.add(new Standby(session, hello, address, Standby.Motive.NO_ANSWER));
+        dials.add(standbys.dial(address, Standby.Motive.NO_ANSWER));
       }
     }
   }

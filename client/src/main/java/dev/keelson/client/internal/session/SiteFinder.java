@@ -4,7 +4,6 @@ import dev.keelson.client.internal.platform.Platform.Link;
 import dev.keelson.client.internal.platform.Platform.Listener;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Reply;
 import dev.keelson.protocol.Request;
 import dev.keelson.protocol.SiteAddress;
@@ -32,8 +31,10 @@ final class SiteFinder {
   /** A site node that has served for this long is tried again at once. */
   private static final int PROVEN_TICKS = 40;
 
-  private final Session session;
-  private final Hello.Client hello;
+  private final Dialer dialer;
+  private final ConnectionGuard guard;
+  private final RoundTrips roundTrips;
+  private final Runnable onFound;
   private final List<Probe> probes = new ArrayList<>();
 
   private List<SiteAddress> sites = List.of();
@@ -42,10 +43,12 @@ final class SiteFinder {
   private int searchTicks;
   private long nextSearchNanos;
 
-  SiteFinder(Session session, Hello.Client hello) {
-    this.session = session;
-    this.hello = hello;
-    this.nextSearchNanos = session.platform.nanoTime();
+  SiteFinder(Dialer dialer, ConnectionGuard guard, RoundTrips roundTrips, Runnable onFound) {
+    this.dialer = dialer;
+    this.guard = guard;
+    this.roundTrips = roundTrips;
+    this.onFound = onFound;
+    this.nextSearchNanos = dialer.platform.nanoTime();
   }
 
   /** The link of a new session, whose gateway will list the site nodes again if there are any. */
@@ -53,7 +56,7 @@ final class SiteFinder {
     sites = List.of();
     return chosen == null
         ? toGateway.apply(listener)
-        : new SiteLink(session, this, chosen, hello, toGateway, listener);
+        : new SiteLink(dialer, guard, roundTrips, this, chosen, toGateway, listener);
   }
 
   void onListed(List<SiteAddress> listed) {
@@ -62,7 +65,7 @@ final class SiteFinder {
 
   /** The chosen site node has failed, after serving for this long. */
   void onFailed(String why, int servedTicks, boolean mayServeAgain) {
-    LOG.log(Level.DEBUG, "{0} leaves {1}, which {2}", hello.name(), chosen, why);
+    LOG.log(Level.DEBUG, "{0} leaves {1}, which {2}", dialer.hello.name(), chosen, why);
     if (servedTicks >= PROVEN_TICKS) {
       backoffTicks = FIRST_BACKOFF_TICKS;
     }
@@ -74,7 +77,7 @@ final class SiteFinder {
 
   /** Whether the client needs more round trips to tell if it is distant. */
   boolean wantsPing() {
-    return !sites.isEmpty() && session.roundTrips.shortestNanos() == 0;
+    return !sites.isEmpty() && roundTrips.shortestNanos() == 0;
   }
 
   /** A tick of an open session that has no site node. */
@@ -84,8 +87,8 @@ final class SiteFinder {
         endSearch();
       }
     } else if (!sites.isEmpty()
-        && session.roundTrips.isDistant()
-        && session.platform.nanoTime() - nextSearchNanos >= 0) {
+        && roundTrips.isDistant()
+        && dialer.platform.nanoTime() - nextSearchNanos >= 0) {
       searchTicks = 0;
       backOff();
       sites.forEach(site -> probes.add(new Probe(site)));
@@ -100,9 +103,7 @@ final class SiteFinder {
   private void backOff() {
     long pause = backoffTicks * Liveness.TICK_NANOS;
     nextSearchNanos =
-        session.platform.nanoTime()
-            + pause
-            - Math.floorMod(session.platform.randomLong(), pause / 2);
+        dialer.platform.nanoTime() + pause - Math.floorMod(dialer.platform.randomLong(), pause / 2);
     backoffTicks = Math.min(2 * backoffTicks, LONGEST_BACKOFF_TICKS);
   }
 
@@ -114,30 +115,29 @@ final class SiteFinder {
 
     Probe(SiteAddress site) {
       this.site = site;
-      this.link = session.platform.connectToSite(site, hello, this);
+      this.link = dialer.connectToSite(site, this);
       call();
     }
 
     @Override
     public void onAnswer(Answer answer) {
-      long now = session.platform.nanoTime();
-      session.runInOrder(() -> take(answer.reply(), now - sentNanos));
+      long now = dialer.platform.nanoTime();
+      guard.runInOrder(() -> take(answer.reply(), now - sentNanos));
     }
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      session.runInOrder(this::close);
+      guard.runInOrder(this::close);
     }
 
     private void take(Reply reply, long nanos) {
       if (!probes.contains(this)
           || !(reply instanceof Reply.SiteReport report && report.trouble().isEmpty())) {
         close();
-      } else if (nanos
-          < Math.min(RoundTrips.DISTANT_NANOS, session.roundTrips.shortestNanos() / 2)) {
+      } else if (nanos < Math.min(RoundTrips.DISTANT_NANOS, roundTrips.shortestNanos() / 2)) {
         chosen = site;
         endSearch();
-        session.onSiteFound();
+        onFound.run();
       } else if (calls < CALLS_A_PROBE) {
         call();
       } else {
@@ -146,9 +146,9 @@ final class SiteFinder {
     }
 
     private void call() {
-      sentNanos = session.platform.nanoTime();
+      sentNanos = dialer.platform.nanoTime();
       link.send(new Call(++calls, new Request.Admin.DescribeSite()));
-      session.platform.schedule(0, link::flush);
+      dialer.platform.schedule(0, link::flush);
     }
 
     private void close() {

@@ -4,7 +4,6 @@ import dev.keelson.client.internal.platform.Platform.Link;
 import dev.keelson.client.internal.platform.Platform.Listener;
 import dev.keelson.protocol.Answer;
 import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Limits;
 import dev.keelson.protocol.MalformedException;
 import dev.keelson.protocol.Reply;
@@ -73,7 +72,9 @@ final class SiteLink implements Link {
     CLOSED
   }
 
-  private final Session session;
+  private final Dialer dialer;
+  private final ConnectionGuard guard;
+  private final RoundTrips roundTrips;
   private final SiteFinder finder;
   private final SiteAddress address;
   private final Listener listener;
@@ -111,18 +112,21 @@ final class SiteLink implements Link {
   private int slowPings;
 
   SiteLink(
-      Session session,
+      Dialer dialer,
+      ConnectionGuard guard,
+      RoundTrips roundTrips,
       SiteFinder finder,
       SiteAddress address,
-      Hello.Client hello,
       Function<Listener, Link> toGateway,
       Listener listener) {
-    this.session = session;
+    this.dialer = dialer;
+    this.guard = guard;
+    this.roundTrips = roundTrips;
     this.finder = finder;
     this.address = address;
     this.listener = listener;
     this.gateway = toGateway.apply(new FromGateway());
-    this.site = session.platform.connectToSite(address, hello, new FromSite());
+    this.site = dialer.connectToSite(address, new FromSite());
   }
 
   boolean isJoined() {
@@ -243,7 +247,7 @@ final class SiteLink implements Link {
       giveUp("fell silent", false);
     } else if (isBehind() || starvesAnUpdate) {
       giveUp("is behind the cluster", false);
-    } else if (session.roundTrips.isClearlyNear()) {
+    } else if (roundTrips.isClearlyNear()) {
       giveUp("is of no use so near the cluster", false); // A backlog only made it look distant.
     } else {
       if (state == State.JOINING) {
@@ -251,9 +255,9 @@ final class SiteLink implements Link {
       }
       if (!isPinging && (silentTicks > 1 || ticksInState % PING_TICKS == 0)) {
         isPinging = true;
-        pingNanos = session.platform.nanoTime();
+        pingNanos = dialer.platform.nanoTime();
         sendToSite(new Call(PING_CALL, Request.Heartbeat.PING));
-        session.platform.schedule(0, site::flush);
+        dialer.platform.schedule(0, site::flush);
       }
     }
   }
@@ -297,7 +301,7 @@ final class SiteLink implements Link {
     held.put(answer.id(), answer);
     site.send(await(changes.through()));
     sendToSite(new Call(answer.id(), forChanges));
-    session.platform.schedule(0, site::flush);
+    dialer.platform.schedule(0, site::flush);
   }
 
   /** It has no number, so that refusing it ends the connection, and no later call runs early. */
@@ -351,7 +355,7 @@ final class SiteLink implements Link {
 
   private void onPinged() {
     isPinging = false;
-    boolean isSlow = session.platform.nanoTime() - pingNanos > session.roundTrips.shortestNanos();
+    boolean isSlow = dialer.platform.nanoTime() - pingNanos > roundTrips.shortestNanos();
     slowPings = isSlow ? slowPings + 1 : 0;
     if (slowPings >= SLOW_PINGS) {
       giveUp("is further away than the cluster", false);
@@ -383,7 +387,7 @@ final class SiteLink implements Link {
   private final class FromGateway implements Listener {
     @Override
     public void onAnswer(Answer answer) {
-      session.runInOrder(() -> onGatewayAnswer(answer));
+      guard.runInOrder(() -> onGatewayAnswer(answer));
     }
 
     @Override
@@ -405,17 +409,17 @@ final class SiteLink implements Link {
   private final class FromSite implements Listener {
     @Override
     public void onAnswer(Answer answer) {
-      session.runInOrder(() -> onSiteAnswer(answer));
+      guard.runInOrder(() -> onSiteAnswer(answer));
     }
 
     @Override
     public void onProgress() {
-      session.runInOrder(() -> silentTicks = 0);
+      guard.runInOrder(() -> silentTicks = 0);
     }
 
     @Override
     public void onClosed(String reason, boolean denied) {
-      session.runInOrder(() -> giveUp("is gone: " + reason, true));
+      guard.runInOrder(() -> giveUp("is gone: " + reason, true));
     }
   }
 }

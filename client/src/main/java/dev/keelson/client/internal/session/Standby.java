@@ -2,8 +2,6 @@ package dev.keelson.client.internal.session;
 
 import dev.keelson.client.internal.platform.Platform;
 import dev.keelson.protocol.Answer;
-import dev.keelson.protocol.Call;
-import dev.keelson.protocol.Hello;
 import dev.keelson.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +40,22 @@ final class Standby implements Platform.Listener {
     }
   }
 
+  /**
+   * Makes standbys.
+   *
+   * @param onChange is run under the client's lock whenever one of them has heard something
+   */
+  record Factory(Dialer dialer, ConnectionGuard guard, Liveness liveness, Runnable onChange) {
+    Standby dial(String address, Motive motive) {
+      return new Standby(this, address, motive, motive.attempts - 1);
+    }
+  }
+
   final String address;
   final Motive motive;
   final Platform.Link link;
-  private final Session session;
-  private final Hello.Client hello;
+  private final Factory factory;
+  private final Dialer dialer;
   private final int attemptsLeft;
   private volatile Platform.@Nullable Listener adopter;
   private boolean answered;
@@ -57,26 +66,20 @@ final class Standby implements Platform.Listener {
   private int silentTicks;
   private int ticksUntilDrain = 1;
 
-  Standby(Session session, Hello.Client hello, String address, Motive motive) {
-    this(session, hello, address, motive, motive.attempts - 1);
-  }
-
-  private Standby(
-      Session session, Hello.Client hello, String address, Motive motive, int attemptsLeft) {
-    this.session = session;
-    this.hello = hello;
+  private Standby(Factory factory, String address, Motive motive, int attemptsLeft) {
+    this.factory = factory;
+    this.dialer = factory.dialer;
     this.address = address;
     this.motive = motive;
     this.attemptsLeft = attemptsLeft;
-    this.link = session.platform.connect(address, hello, this);
+    this.link = dialer.connect(address, this);
     ping();
   }
 
   private void ping() {
     pings++;
-    pingNanos = session.platform.nanoTime();
-    link.send(new Call(session.takeCallId(), Request.Heartbeat.PING));
-    session.platform.schedule(0, link::flush);
+    pingNanos = dialer.platform.nanoTime();
+    dialer.send(link, Request.Heartbeat.PING);
   }
 
   boolean isReady() {
@@ -96,7 +99,7 @@ final class Standby implements Platform.Listener {
 
   /** The next attempt, at this address, or null if there have been enough. */
   @Nullable Standby retryAt(String other) {
-    return attemptsLeft == 0 ? null : new Standby(session, hello, other, motive, attemptsLeft - 1);
+    return attemptsLeft == 0 ? null : new Standby(factory, other, motive, attemptsLeft - 1);
   }
 
   void tick() {
@@ -113,7 +116,7 @@ final class Standby implements Platform.Listener {
 
   void close() {
     link.close();
-    session.counters.retire(link);
+    dialer.retire(link);
   }
 
   /** Passes all that the link hears from now on to another listener. */
@@ -152,17 +155,17 @@ final class Standby implements Platform.Listener {
 
   private void onAnswered() {
     silentTicks = 0;
-    int ticks = (int) ((session.platform.nanoTime() - pingNanos) / Liveness.TICK_NANOS);
+    int ticks = (int) ((dialer.platform.nanoTime() - pingNanos) / Liveness.TICK_NANOS);
     slow = ticks >= Liveness.SLOW_TICKS;
     if (pings > 1) {
-      session.liveness.onAnsweredAfter(ticks);
+      factory.liveness.onAnsweredAfter(ticks);
     } else if (slow && (motive == Motive.NO_ANSWER || motive == Motive.SILENCE)) {
-      session.liveness.onSilenceEnded(ticks);
+      factory.liveness.onSilenceEnded(ticks);
       ping(); // The first may have waited for the handshake, or for the network to return.
       return;
     }
     if (motive == Motive.SILENCE) {
-      session.platform.schedule(HEAD_START_NANOS, () -> noteUnlessAdopted(() -> answered = true));
+      dialer.platform.schedule(HEAD_START_NANOS, () -> noteUnlessAdopted(() -> answered = true));
     } else {
       answered = true;
     }
@@ -173,12 +176,12 @@ final class Standby implements Platform.Listener {
     if (adopter != null) {
       return adopter;
     }
-    return session.<Platform.@Nullable Listener>callInOrder(
+    return factory.guard.<Platform.@Nullable Listener>callInOrder(
         () -> {
           Platform.Listener earlier = adopter;
           if (earlier == null) {
             note.run();
-            session.considerMoving();
+            factory.onChange.run();
           }
           return earlier;
         });

@@ -1,0 +1,48 @@
+package dev.keelson.client.internal.session;
+
+import dev.keelson.client.internal.platform.Platform;
+import dev.keelson.client.internal.platform.Platform.Link;
+import dev.keelson.protocol.Call;
+import dev.keelson.protocol.Hello;
+import dev.keelson.protocol.Request;
+import dev.keelson.protocol.SiteAddress;
+import java.util.function.LongSupplier;
+
+/**
+ * Opens links in the client's name, for the session and for those that run beside it. It has no
+ * state that changes.
+ */
+final class Dialer {
+  final Platform platform;
+  final Hello.Client hello;
+  private final Counters counters;
+  private final LongSupplier callIds;
+
+  Dialer(Platform platform, Hello.Client hello, Counters counters, LongSupplier callIds) {
+    this.platform = platform;
+    this.hello = hello;
+    this.counters = counters;
+    this.callIds = callIds;
+  }
+
+  Link connect(String address, Platform.Listener listener) {
+    return platform.connect(address, hello, listener);
+  }
+
+  Link connectToSite(SiteAddress site, Platform.Listener listener) {
+    return platform.connectToSite(site, hello, listener);
+  }
+
+  /**
+   * Sends a call that bypasses the {@link CallQueue}, and has it written. Needs the client's lock.
+   */
+  void send(Link link, Request request) {
+    link.send(new Call(callIds.getAsLong(), request));
+    platform.schedule(0, link::flush);
+  }
+
+  /** Keeps a closed link's traffic in the client's counts. Needs the client's lock. */
+  void retire(Link link) {
+    counters.retire(link);
+  }
+}
