@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keelson invents no value for a field that was never stored. */
 @SuppressWarnings("UnusedMethod") // Reads call the constructors.
@@ -159,16 +158,14 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
-  void aChangedCopyIsNewBesideItsSourceOrAnotherCopyOrOverAStoredField() {
+  void soDoesEachChangedCopyWhateverItReplaces() {
     Ref<Web> web =
         imported(Web.class, "{'holes':[{'x':0.5},{'x':2},{'x':3}],'named':{'a':{'x':4,'z':1}}}");
     List<Hole> old = read(web).holes();
     var holes = List.of(old.get(0), old.get(0).at(6), old.get(1).at(7), old.get(1).at(8));
     db.write(tx -> tx.put(web, new Web(holes, Map.of("a", old.get(2).at(9)))));
     assertThat(json(web))
-        .isEqualTo(
-            "{'holes':[{'x':0.5},{'x':6.0,'z':0},{'x':7.0,'z':0},{'x':8.0,'z':0}],"
-                + "'named':{'a':{'x':9.0,'z':0}}}");
+        .isEqualTo("{'holes':[{'x':0.5},{'x':6.0},{'x':7.0},{'x':8.0}],'named':{'a':{'x':9.0}}}");
   }
 
   @Test
@@ -187,12 +184,14 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
-  void aRecordFromAnEarlierVersionRemovesNoStoredField() {
+  void aRecordLacksTheSameFieldsInALaterVersionOrAnotherObject() {
     Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':0.5}],'named':{}}");
     Plate earlier = read(plate);
     db.write(tx -> tx.forcePut(plate, earlier));
-    db.write(tx -> tx.put(plate, earlier));
     assertThat(json(plate)).isEqualTo("{'marks':[{'x':0.5,'z':0}],'named':{}}");
+    db.write(tx -> tx.put(plate, earlier));
+    assertThat(List.of(json(plate), json(store(earlier))))
+        .containsOnly("{'marks':[{'x':0.5}],'named':{}}");
   }
 
   @Test
@@ -270,20 +269,30 @@ class AbsentFieldsTest extends SharedObjects {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the colleague's value tells which fields may stay absent",
-      withExceptions = AssertionError.class)
   void aMergeStoresNoDefaultInARecordThatTheSessionHasMoved() {
     assertThat(merged("{'a':{'x':1}}", old -> Map.of("b", old.get("a")))).doesNotContain("'z'");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rebuilt record may be the other one, whose default is stored",
-      withExceptions = AssertionError.class)
-  void aRebuiltRecordStoresNoDefaultWhileOneThatHasItIsRemoved() {
-    Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':2,'z':0}],'named':{'a':{'x':1}}}");
-    modify(plate, old -> new Plate(List.of(), Map.of("a", new Mark(3, old.named().get("a").z()))));
-    assertThat(json(plate)).doesNotContain("'z'");
+  void aRecordThatIsRebuiltWithoutUnknownFieldsIsNewEvenInItsOldPlace() {
+    Ref<Plate> plate = imported(Plate.class, "{'marks':[{'x':2}],'named':{'a':{'x':1}}}");
+    modify(plate, old -> new Plate(List.of(new Mark(2, 0)), Map.of("a", new Mark(3, 0))));
+    assertThat(json(plate)).isEqualTo("{'marks':[{'x':2.0,'z':0}],'named':{'a':{'x':3.0,'z':0}}}");
+  }
+
+  @Test
+  void aPutDropsNoDefaultThatANestedRecordStores() {
+    record Ends(Hole inlet, Hole outlet) {}
+    Ref<Ends> ends = imported(Ends.class, "{'inlet':{'x':1.5},'outlet':{'x':2.5,'z':0}}");
+    modify(ends, old -> new Ends(old.outlet().at(3), old.outlet()));
+    assertThat(json(ends)).isEqualTo("{'inlet':{'x':3.0,'z':0},'outlet':{'x':2.5,'z':0}}");
+  }
+
+  @Test
+  void theUnknownFieldsOfAnotherTypeLeaveNothingAbsent() {
+    record Slot(float x, @MayBeAbsent int depth, UnknownFields rest) {}
+    record Rack(Slot slot) {}
+    Hole hole = read(imported(Web.class, "{'holes':[{'x':1}],'named':{}}")).holes().getFirst();
+    assertThat(json(store(new Rack(new Slot(1, 0, hole.rest()))))).contains("'depth':0");
   }
 }

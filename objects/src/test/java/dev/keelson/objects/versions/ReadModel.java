@@ -19,9 +19,9 @@ import dev.keelson.objects.versions.Shape.Sealed;
 import dev.keelson.objects.versions.Shape.Text;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,10 +43,13 @@ final class ReadModel {
   /** The nested records of the last read. */
   final List<Object> nested = new ArrayList<>();
 
-  /** What nested records and their unknown fields were read from, in any read of this value. */
-  IdentityHashMap<Object, JsonNode> sources = new IdentityHashMap<>();
+  /** What nested records and their unknown fields were read from. */
+  final IdentityHashMap<Object, JsonNode> sources = new IdentityHashMap<>();
 
-  private final Map<JsonNode, IdentityHashMap<Object, JsonNode>> sourcesByValue = new HashMap<>();
+  /** The bytes of the object that each {@link UnknownFields} was read from. */
+  private final IdentityHashMap<Object, byte[]> origins = new IdentityHashMap<>();
+
+  private byte[] lastRead = {};
 
   /** Whether a set of the last read hides repeats. The model does not look into such a set. */
   boolean hidRepeats;
@@ -104,11 +107,15 @@ final class ReadModel {
   }
 
   /** Asserts that an object's value is what is stored, and says whether it holds all of it. */
-  boolean check(JsonNode stored, Object value) {
+  boolean check(byte[] bytes, JsonNode stored, Object value) {
     nested.clear();
-    sources = sourcesByValue.computeIfAbsent(stored.deepCopy(), _ -> new IdentityHashMap<>());
+    lastRead = bytes;
     hidRepeats = false;
     return checkRecord(schema.records().get(Schema.ROOT), stored, value);
+  }
+
+  boolean isFromLastRead(UnknownFields rest) {
+    return Arrays.equals(origins.get(rest), lastRead);
   }
 
   private boolean check(Field field, Shape shape, JsonNode stored, Object value) {
@@ -210,6 +217,8 @@ final class ReadModel {
     }
     if (record.carries()) {
       unknown.put(parts.getLast(), rest);
+      origins.put(parts.getLast(), lastRead);
+      origins.remove(UnknownFields.NONE);
       assertThat(((UnknownFields) parts.getLast()).names())
           .containsExactlyElementsOf(rest.propertyStream().map(Map.Entry::getKey).toList());
     }

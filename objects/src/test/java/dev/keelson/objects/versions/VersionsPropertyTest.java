@@ -166,7 +166,7 @@ class VersionsPropertyTest {
       return Outcome.UNREADABLE;
     }
     Object read = tx.get(ref);
-    boolean isWhole = tool.reads.check(before, read);
+    boolean isWhole = tool.reads.check(tx.raw().get(id), before, read);
     if (!isWhole) {
       assertRefused(tx, id, () -> tx.put(ref, tool.editor.fresh(ROOT)));
       assertRefused(tx, id, () -> tx.delete(ref));
@@ -194,6 +194,7 @@ class VersionsPropertyTest {
               .map(Map.Entry::getKey)
               .toList());
       WriteModel meant = tool.meaning(read);
+      NestedModel.leaveAbsent(meant);
       assertStored(leavingAbsent(tool, read, meant.tree, before), copy, meant.hasOldSet);
       return Outcome.STORED;
     }
@@ -201,6 +202,7 @@ class VersionsPropertyTest {
   }
 
   /** Writes a value over an object that the tool has read whole. */
+  @SuppressWarnings("ReferenceEquality") // An equal value may have been rebuilt.
   private Outcome put(ObjectTransaction tx, Tool tool, Ref<Object> ref, Object value, Object read) {
     WriteModel seen = tool.meaning(read);
     boolean hadOldSet = seen.hasOldSet;
@@ -216,7 +218,7 @@ class VersionsPropertyTest {
     } else if (!before.propertyStream().allMatch(field -> meant.tree.has(field.getKey()))) {
       assertRefused(tx, ref.id(), put);
       return Outcome.REFUSED;
-    } else if (NestedModel.mayDropUnknownFields(seen, meant)) {
+    } else if (NestedModel.mayDropUnknownFields(tool.reads, seen, meant)) {
       assertRefused(tx, ref.id(), put);
       return Outcome.REFUSED_FOR_NESTED_FIELDS;
     }
@@ -230,10 +232,10 @@ class VersionsPropertyTest {
       return Outcome.REFUSED_FOR_AN_OLD_SET;
     }
     ObjectNode after = stored(tx, ref.id());
-    NestedModel.leaveAbsent(meant, meant.tree, after, List.of(before));
+    NestedModel.leaveAbsent(meant);
     assertStored(
         leavingAbsent(tool, value, meant.tree, before), after, hadOldSet || meant.hasOldSet);
-    if (value.equals(read)) {
+    if (value == read) {
       assertThat(nodesIn(after)).as("%s became %s", before, after).isEqualTo(nodesIn(before));
     }
     if (meant.hasOldSet) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A field that a stored record does not have, and that was read as its default.
@@ -18,6 +19,22 @@ import java.util.function.Consumer;
 record Absence(RecordField field, boolean isNull) {
   /** A range of bytes, and what takes its place. */
   private record Edit(int from, int to, Consumer<CborOutput> replacement) {}
+
+  /** Each as its field's index, which is inverted for a null. */
+  static int[] pack(List<Absence> absences) {
+    int[] packed = new int[absences.size()];
+    for (int i = 0; i < packed.length; i++) {
+      Absence absence = absences.get(i);
+      packed[i] = absence.isNull ? ~absence.field.index() : absence.field.index();
+    }
+    return packed;
+  }
+
+  static List<Absence> unpack(RecordBinding record, int[] packed) {
+    return IntStream.of(packed)
+        .mapToObj(index -> new Absence(record.fields().get(index < 0 ? ~index : index), index < 0))
+        .toList();
+  }
 
   /**
    * An object's bytes, with each of these fields absent again if it holds its default.

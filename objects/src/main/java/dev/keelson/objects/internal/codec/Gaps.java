@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param origin the {@linkplain #originOf fingerprint} of the object that it was read from
  * @param loss the first thing that it does not hold. If there is one, it was read in part
  * @param oldSets the arrays in it that were read as sets and may be lists
- * @param absences the object's own fields that are not stored
+ * @param absences the record's own fields that are not stored
  * @param spellings where it was read from, if it would write some number with other digits
- * @param lackingAt its offset in the object, if it is a nested record that lacks a field, or else 0
+ * @param isNested whether it is a record inside the object
  */
 record Gaps(
     long origin,
@@ -21,18 +21,18 @@ record Gaps(
     List<OldSets.Read> oldSets,
     List<Absence> absences,
     Spellings.@Nullable Source spellings,
-    int lackingAt) {
-  static final Gaps NONE = new Gaps(0, null, List.of(), List.of(), null, 0);
+    boolean isNested) {
+  static final Gaps NONE = new Gaps(0, null, List.of(), List.of(), null, false);
 
   /**
-   * Whether they matter wherever the value is stored. An empty {@code Optional} says by itself that
-   * there is no value, but any other default looks like one.
+   * Whether they matter wherever the value is stored. An object's empty {@code Optional} says by
+   * itself that there is no value, but any other default looks like one.
    */
   boolean followTheValue() {
     return loss != null
         || !oldSets.isEmpty()
         || spellings != null
-        || lackingAt != 0
+        || (isNested && !absences.isEmpty())
         || absences.stream()
             .anyMatch(absence -> !(absence.field().binding() instanceof OptionalBinding));
   }
