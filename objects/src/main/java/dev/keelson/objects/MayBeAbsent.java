@@ -10,8 +10,9 @@ import java.lang.annotation.Target;
  * collection, or else null. Without the mark they are refused, unless the field is an {@code
  * Optional}.
  *
- * <p>The field stays absent for as long as it is written as its default. That holds in nested
- * records too. But a new or changed element of a collection stores every field.
+ * <p>The field stays absent for as long as it is written as its default. That holds in a nested
+ * record if the program passes on that record or its {@link UnknownFields}, wherever they go. Any
+ * other nested record is new, and stores every field.
  *
  * <p>To store the default, use {@link ObjectTransaction#forcePut}. Whatever a constructor changes,
  * such as supplying another default, counts as an edit and is stored.
