@@ -101,7 +101,7 @@ class RandomPutsTest extends SharedObjects {
       // Of an earlier version, records that move beside others that change may be refused too.
       boolean noneChanged =
           after.stream().allMatch(it -> !it.hasRest || it.meant.equals(before.get(it.from)));
-      boolean mustPass = isStale && !noneChanged ? isAllThere(before, after, false) : isAllThere;
+      boolean mustPass = (isStale && !noneChanged) ? isAllThere(before, after, false) : isAllThere;
       assertThat(hasOutsider && !mustPass).as(story).isTrue();
       assertThat(tx.raw().get(ref.id())).as(story).isEqualTo(replaced);
       return true;
