@@ -8,6 +8,7 @@ from typing import Any
 
 from ._errors import WrongTypeError
 from ._identity import IdentityTable, distinct_copy
+from ._values import Blanks, UnknownFields
 
 Json = Any
 
@@ -15,13 +16,10 @@ Made = dict[tuple[int, int], object]
 """What default factories have given, by the id of each and the number of its call."""
 
 FROM_FACTORIES: IdentityTable[Hashable] = IdentityTable()
-"""The values that reads took from factories, each with its object's id and its description."""
+"""The values that reads took from factories, each with its description."""
 
-WITH_DEFAULTS: IdentityTable[tuple[int, int]] = IdentityTable()
-"""The nested records that lacked a field, each with its `Reading.origin` and its number there.
-
-The `UnknownFields` of such a record has the same note.
-"""
+WITH_BLANKS: IdentityTable[Blanks] = IdentityTable()
+"""The nested records that reads gave, if they have any blanks."""
 
 
 class Reading:
@@ -39,8 +37,8 @@ class Reading:
         self._whole = whole
         self._made = {} if made is None else made
         self._calls: dict[int, int] = {}
-        self._lacking: list[Json] = []
-        """The stored fields of the nested records that lack one, in the order of decoding."""
+        self._carriers = 0
+        self._has_unknown_fields = False
 
     @cached_property
     def origin(self) -> int:
@@ -60,15 +58,29 @@ class Reading:
         except TypeError:
             return factory()
         if value is not distinct_copy(value):  # Otherwise the program may hold it too.
-            FROM_FACTORIES.add(value, (self._id, describe(value)))
+            FROM_FACTORIES.add(value, describe(value))
         return value
 
-    def note_record(self, record: object, rest: object, stored: Json, *, lacks_field: bool) -> None:
-        """Is told of each dataclass instance, any `UnknownFields` of it, and its stored fields."""
-        if lacks_field and self._id is not None and stored is not self._whole:
-            for each in (record,) if rest is None else (record, rest):
-                WITH_DEFAULTS.add(each, (self.origin, len(self._lacking)))
-            self._lacking.append(stored)
+    def note_rest(self, rest: UnknownFields, stored: Json, blanks: Blanks | None) -> None:
+        """Tells an `UnknownFields` where it was read, before its record is constructed."""
+        if self._id is None:
+            return
+        is_nested = stored is not self._whole
+        self._has_unknown_fields |= bool(is_nested and rest._stored)
+        # The object's own comes last, when it is known whether a write will ask.
+        if is_nested or self._has_unknown_fields:
+            self._carriers += 1
+            rest._source = self.origin, self._carriers
+            rest._blanks = blanks
+
+    def note_record(self, record: object, stored: Json, blanks: Blanks | None) -> None:
+        """Is told of each dataclass instance, and its stored fields."""
+        if blanks:
+            WITH_BLANKS.add(record, blanks)
+
+    def wants_blanks(self, stored: Json) -> bool:
+        """Whether this is a nested record that the program will see."""
+        return self._id is not None and stored is not self._whole
 
 
 class Codec(ABC):

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, get_type_hints
 from ._codec import Codec, Json, Reading, escape, fields_of, unescape, unwritable
 from ._containers import ANY, EMPTY, OptionalCodec
 from ._errors import WrongTypeError
-from ._values import Document, UnknownFields, stored_name
+from ._values import Blanks, Document, UnknownFields, stored_name
 
 _TYPE = "@type"
 
@@ -107,38 +107,55 @@ class RecordCodec(Codec):
         losses = reading.losses
         earlier_losses = len(losses)
         values = {}
-        lacks_field = False
+        has_blank = False
         for key, (name, codec) in self._fields.items():
             try:
                 if key not in stored:
                     values[name] = self._default(key, reading)
-                    lacks_field = True
+                    has_blank = True
                 elif type(found := stored[key]) is codec.plain:
                     values[name] = found
                 else:
-                    values[name] = codec.decode(found, reading)
+                    values[name] = value = codec.decode(found, reading)
+                    has_blank |= value is None
             except WrongTypeError as error:
                 raise WrongTypeError(f"{self.name}.{name}: {error}") from None
         if self._carrier or stored.keys() != self._fields.keys():
             self._keep_unknown(stored, values, reading)
+        blanks = (
+            self._blanks(stored, values) if has_blank and reading.wants_blanks(stored) else None
+        )
+        if self._carrier:
+            reading.note_rest(values[self._carrier], stored, blanks)
         record = self.cls(**values)
         if len(losses) > earlier_losses:
             if not hasattr(record, "__dict__"):
                 raise WrongTypeError(f"{losses[-1]}, and a class with slots must read all")
             vars(record)[_LOSS] = losses[-1]
-        reading.note_record(
-            record, values.get(self._carrier or ""), stored, lacks_field=lacks_field
-        )
+        reading.note_record(record, stored, blanks)
         return record
+
+    def _blanks(self, stored: Json, values: dict[str, Any]) -> Blanks | None:
+        blanks = Blanks({}, {})
+        for key, (name, codec) in self._fields.items():
+            if key not in stored:
+                is_made = self.factory_of(key) is not dataclasses.MISSING
+                blanks.absent[key] = self._content_of(key, values[name]) if is_made else None
+            elif self.is_none(key, stored[key]) and stored[key] != _encode_field(codec, None):
+                blanks.nones[key] = stored[key]
+        return blanks if any(blanks) else None
 
     def is_default(self, key: str, encoded: Json) -> bool:
         """Whether this is what the constructor is given if the field is not stored."""
-        return self.describe(key, self._default(key, Reading())) == (self, key, content(encoded))
+        return self._content_of(key, self._default(key, Reading())) == content(encoded)
 
     def describe(self, key: str, value: object) -> Hashable:
         """A field, with the content of a value for it."""
+        return self, key, self._content_of(key, value)
+
+    def _content_of(self, key: str, value: object) -> Hashable:
         try:
-            return self, key, content(_encode_field(self._fields[key].codec, value))
+            return content(_encode_field(self._fields[key].codec, value))
         except (TypeError, ValueError, WrongTypeError):
             return None  # It is a placeholder, which the constructor replaces.
 
@@ -152,14 +169,6 @@ class RecordCodec(Codec):
         """Whether a factory makes the default, unless it makes an empty collection."""
         factory = self.factory_of(key)
         return factory is not dataclasses.MISSING and factory() not in ([], (), {}, set())
-
-    def has_fixed_default(self, key: str) -> bool:
-        """Whether the field may be absent, and then reads as the same value every time."""
-        name, codec = self._fields[key]
-        if self.factory_of(key) is not dataclasses.MISSING:
-            return not self.default_may_vary(key)
-        has_default = self._declared[name].default is not dataclasses.MISSING
-        return has_default or isinstance(codec, OptionalCodec)
 
     def encode_argument(self, key: str, stored: Json, reading: Reading) -> Json:
         """What the constructor is given for a stored field, encoded again."""

@@ -5,13 +5,14 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeVar, cast
 
+from ._absences import keep_nested_blanks, left_unstored
 from ._binding import codec_of, objects_of
 from ._codec import Json, Reading
 from ._copies import Copies, Copy, Held
 from ._errors import LimitExceededError, NoSuchObjectError, WrongTypeError
 from ._handles import H, Handle, Index, Query, Ref, RefSet, Root, Sum, Table, checked
 from ._misfits import FORCED_PUT, Misfit, changed_by_class
-from ._replacement import Original, left_unstored
+from ._replacement import Original
 from ._run import Run
 from ._tables import JAVA_KEY_TYPES, TableIndex
 from ._values import Document
@@ -114,6 +115,12 @@ def _missing(ref: Ref[Any]) -> NoReturn:
     )
 
 
+def _as_new(target: type[T], value: T) -> tuple[str, Json]:
+    name, fields = objects_of(target).write_object(value)
+    keep_nested_blanks(fields)
+    return name, fields
+
+
 class Transaction(View):
     """A view that can also write. It sees its own writes. Others see all of them or none."""
 
@@ -125,7 +132,7 @@ class Transaction(View):
         self, target: type[T], values: Iterable[T], table: Table[T] | None = None
     ) -> list[Ref[T]]:
         """Stores new objects, or members of a table, in few calls. A refusal aborts all."""
-        written = [objects_of(target).write_object(value) for value in values]
+        written = [_as_new(target, value) for value in values]
         new = [{"type": name, "value": fields} for name, fields in written]
         table_id = None if table is None else checked(table, Table).id
         ids: list[int] = []
@@ -135,7 +142,7 @@ class Transaction(View):
             except (LimitExceededError, ValueError):
                 self._call("cancel")  # A line that cannot be read never reaches its transaction.
                 raise
-        return [Ref(target, id) for id in ids]
+        return [self._created(target, id, it) for id, (_, it) in zip(ids, written, strict=True)]
 
     def put(self, ref: Ref[T], value: T, *, force: bool = False) -> None:
         """Replaces an object's value, which counts as reading it.
@@ -193,10 +200,15 @@ class Transaction(View):
         self._call("message", text=message)
 
     def _create(self, target: type[T], value: T, near: Handle | None, table: int | None) -> Ref[T]:
-        name, fields = objects_of(target).write_object(value)
+        name, fields = _as_new(target, value)
         near_id = None if near is None else checked(near, Handle).id
         answer = self._call("create", type=name, value=fields, near=near_id, table=table)
-        return Ref(target, answer["object"])
+        return self._created(target, answer["object"], fields)
+
+    def _created(self, target: type[T], id: int, fields: Json) -> Ref[T]:
+        if made := left_unstored(fields):
+            self._made[id] = {target: made}
+        return Ref(target, id)
 
     def _add_member(self, table: Table[T], member: Ref[T]) -> None:
         self.get(member)  # Refuses an object of another type.

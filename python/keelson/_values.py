@@ -1,10 +1,10 @@
 """Stored values that Python has no type of its own for."""
 
 import enum
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Annotated, Any, NoReturn, TypeVar
+from typing import Annotated, Any, NamedTuple, NoReturn, TypeVar
 
 C = TypeVar("C", bound=type)
 
@@ -73,8 +73,24 @@ EMPTY_NUMBER = _EmptyNumber.EMPTY_NUMBER
 """In a `Document`: a field's number, flag or character that is empty."""
 
 
+class Blanks(NamedTuple):
+    """What a nested record's values do not say of its stored fields."""
+
+    absent: dict[str, Hashable]
+    """For each that is not stored, the content of what a factory gave for it, or None."""
+    nones: dict[str, Any]
+    """The stored form of each `None` that would be written in the other form."""
+
+
 class UnknownFields:
-    """As a field of a dataclass, carries the stored fields that the class does not declare."""
+    """As a field of a dataclass, carries the stored fields that the class does not declare.
+
+    That of a nested record also says which of its fields were absent.
+    """
+
+    _source: tuple[int, int] | None = None
+    """The origin of the reading that gave it, and its number there."""
+    _blanks: Blanks | None = None
 
     def __init__(self, owner: type | None = None, stored: Mapping[str, Any] | None = None) -> None:
         self._owner = owner

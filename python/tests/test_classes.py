@@ -96,49 +96,23 @@ class ClassTest(unittest.TestCase):
         earlier = self.get(ref)
         self.modify(ref, deck=3, gasket=Gasket(4, "B"))
         self.db.write(lambda tx: tx.put(ref, earlier))
-        self.assertEqual(self.modify(ref), {"gasket": {"bore": 4, "grade": "A"}, "deck": 0})
+        self.assertEqual(self.modify(ref), {"gasket": {"bore": 4}, "deck": 0})
 
-    def test_a_nested_default_stays_absent_in_every_container(self):
-        four, eight = {"bolts": 4}, {"bolts": 8}
-        for hint, stored, value, wanted in (
-            (Flange | None, four, Flange(8), eight),
-            (Flange | Gasket, {"@type": "Flange"} | four, Flange(8), {"@type": "Flange"} | eight),
-            (list[list[Flange]], [[four]], [[Flange(4)]], ((four,),)),
-            (set[Flange], StoredSet([four]), {Flange(4)}, (four,)),
-            (dict[str, Flange], {"$a": four}, {"$a": Flange(8)}, {"$a": eight}),
-            (dict[int, Flange], StoredSet([[1, four]]), {1: Flange(8)}, ((1, eight),)),
-            (dict[Flange, int], StoredSet([[four, 1]]), {Flange(4): 2}, ((four, 2),)),
+    def test_a_nested_default_stays_absent_in_every_container_unless_its_record_is_rebuilt(self):
+        four = {"bolts": 4}
+        for hint, stored, rebuilt in (
+            (Flange | None, four, Flange(4)),
+            (Flange | Gasket, {"@type": "Flange"} | four, Flange(4)),
+            (list[list[Flange]], [[four]], [[Flange(4)]]),
+            (set[Flange], StoredSet([four]), {Flange(4)}),
+            (dict[str, Flange], {"$a": four}, {"$a": Flange(4)}),
+            (dict[int, Flange], StoredSet([[1, four]]), {1: Flange(4)}),
+            (dict[Flange, int], StoredSet([[four, 1]]), {Flange(4): 2}),
         ):
             with self.subTest(hint):
                 ref = self.store(make_dataclass("Valve", [("part", hint)]), part=stored)
-                self.assertEqual(self.modify(ref, part=value), {"part": wanted})
-
-    def assert_no_grade_is_stored(self, hint, stored, value):
-        ref = self.store(make_dataclass("Valve", [("part", hint)]), part=stored)
-        self.assertNotIn("grade", repr(self.modify(ref, part=value)))
-
-    # These five need to know which stored element a written one replaces, and values do not say.
-
-    @unittest.expectedFailure
-    def test_a_default_stays_absent_in_a_changed_element_of_a_list(self):
-        self.assert_no_grade_is_stored(list[list[Flange]], [[{"bolts": 4}]], [[Flange(8)]])
-
-    @unittest.expectedFailure
-    def test_a_default_stays_absent_in_a_changed_element_of_a_set(self):
-        self.assert_no_grade_is_stored(set[Flange], StoredSet([{"bolts": 4}]), {Flange(8)})
-
-    @unittest.expectedFailure
-    def test_a_default_stays_absent_under_a_new_key(self):
-        self.assert_no_grade_is_stored(dict[str, Flange], {"a": {"bolts": 4}}, {"b": Flange(4)})
-
-    @unittest.expectedFailure
-    def test_a_default_stays_absent_when_elements_both_move_and_change(self):
-        stored = [{"bolts": 4}, {"bolts": 8}]
-        self.assert_no_grade_is_stored(list[Flange], stored, [Flange(9), Flange(4)])
-
-    @unittest.expectedFailure
-    def test_a_default_stays_absent_when_an_equal_element_is_removed(self):
-        self.assert_no_grade_is_stored(list[Flange], [{"bolts": 4}] * 2, [Flange(4)])
+                self.assertNotIn("grade", repr(self.modify(ref)))
+                self.assertIn("'grade': 'A'", repr(self.modify(ref, part=rebuilt)))
 
     def test_a_new_record_keeps_the_value_that_its_factory_gives(self):
         @dataclass
@@ -180,8 +154,11 @@ class ClassTest(unittest.TestCase):
             "gaskets": StoredSet([{"bore": 50}]),
         }
         ref = self.store(Pump, name="a", **parts)
-        self.assertEqual(self.modify(ref, name="b"), {"name": "b", **parts})
-        self.db.write(lambda tx: tx.delete(ref))
+        stored = self.modify(ref, name="b")  # The copies are new records.
+        self.assertEqual(stored["flanges"], ({"bolts": 4, "grade": "A"},) * 2)
+        self.assertEqual(stored["gaskets"], ({"bore": 50, "grade": "A"},))
+        other = self.store(Pump, name="a", **parts)
+        self.db.write(lambda tx: tx.delete(other))
 
     def test_a_default_that_differs_each_time_is_stored_as_the_program_saw_it(self):
         ref = self.store(make_dataclass("Tag", [("serial", UUID, field(default_factory=uuid4))]))

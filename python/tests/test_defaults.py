@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 from types import MappingProxyType
 from uuid import UUID, uuid4
 
-from keelson import Document, KeyIndex, Ref
+from keelson import Document, KeyIndex, Ref, WrongTypeError
 
 from .cluster import connection
 
@@ -57,21 +57,18 @@ class DefaultsTest(unittest.TestCase):
         user = "bob"
         self.assertEqual(self.db.read(lambda view: view.get(weld)).inspections[-1], added)
 
-    def test_an_object_keeps_a_value_that_its_factory_also_gives(self):
+    def test_an_objects_own_value_that_its_factory_also_gives_is_stored_only_by_force(self):
         @dataclass
         class Survey:
             result: str
             by: str = field(default_factory=lambda: "ann")
             notes: list[str] = field(default_factory=list)
 
-        def stored_after_putting(value):
-            survey = self.store(Survey, result="failed")
-            self.db.write(lambda tx: tx.put(survey, value))
-            return self.stored(survey)
-
-        for result in ("passed", "failed"):
-            stored = stored_after_putting(Survey(result, by="ann"))
-            self.assertEqual(stored, {"result": result, "by": "ann"})
+        survey, own = self.store(Survey, result="failed"), Survey("passed", by="ann")
+        with self.assertRaisesRegex(WrongTypeError, "Survey.by .*force=True"):
+            self.db.write(lambda tx: tx.put(survey, own))
+        self.db.write(lambda tx: tx.put(survey, own, force=True))
+        self.assertEqual(self.stored(survey), {"result": "passed", "by": "ann", "notes": ()})
 
     def test_an_untouched_element_stores_nothing_that_a_factory_gave(self):
         @dataclass

@@ -1,6 +1,8 @@
 """What a read filled in stays unstored, and what the program set is stored."""
 
+import copy
 import itertools
+import pickle
 import unittest
 import weakref
 from dataclasses import dataclass, field, make_dataclass, replace
@@ -8,7 +10,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from uuid import UUID, uuid4
 
-from keelson import Document, Ref, StoredSet, UnknownFields
+from keelson import Document, Ref, StoredSet, UnknownFields, WrongTypeError
 from keelson._identity import IdentityTable
 
 from .cluster import connection
@@ -88,10 +90,22 @@ class UnstoredFieldsTest(unittest.TestCase):
                 new = replace(self.get(ref), n=2)
                 self.assertEqual(self.stored_after(ref, lambda _, new=new: new), {"n": 2})
 
-    @unittest.expectedFailure
-    def test_nor_is_one_that_exists_only_once(self):
-        ref = self.lacking(bool, lambda: True)
-        self.assertEqual(self.stored_after(ref, lambda old: replace(old, n=2)), {"n": 2})
+    def assert_is_refused(self, ref, change):
+        with self.assertRaisesRegex(WrongTypeError, "default_factory.*force=True"):
+            self.stored_after(ref, change)
+
+    def test_one_that_exists_only_once_may_be_the_programs_own_and_is_refused(self):
+        self.assert_is_refused(self.lacking(bool, lambda: True), lambda old: replace(old, n=2))
+
+    def test_so_is_a_copy(self):
+        self.assert_is_refused(self.lacking(list[str], lambda: ["ann"]), copy.deepcopy)
+
+    def test_also_in_a_nested_record(self):
+        flag, rest = field(default_factory=lambda: True), field(default_factory=UnknownFields)
+        declared = [("n", int), ("ok", bool, flag), ("rest", UnknownFields, rest)]
+        ref = self.store([("part", make_dataclass("Part", declared, frozen=True))], part={"n": 1})
+        self.assertEqual(self.stored_after(ref, replace), {"part": {"n": 1}})
+        self.assert_is_refused(ref, lambda old: replace(old, part=replace(old.part, n=2)))
 
     def test_a_transaction_reads_back_the_values_that_it_left_unstored(self):
         serials = [(name, UUID, field(default_factory=uuid4)) for name in ("serial", "batch")]
@@ -120,19 +134,18 @@ class UnstoredFieldsTest(unittest.TestCase):
             with self.subTest(hint):
                 self.db.write(thrice)
 
-    def test_the_programs_own_value_is_stored_even_if_the_factory_gives_it_too(self):
-        for hint, factory in (*VARYING, *REPEATING, (bool, lambda: True), (int, lambda: 7)):
+    def test_the_programs_own_value_is_stored_if_the_factory_gives_another(self):
+        for hint, factory in VARYING:
             with self.subTest(hint):
                 ref = self.lacking(hint, factory)
                 stored = self.stored_after(ref, lambda old, make=factory: replace(old, mark=make()))
                 self.assertIn("mark", stored)
 
-    def test_so_is_one_that_the_interpreter_shares_although_the_factory_made_its_own(self):
-        for factory, own in ("a".upper, "A"), (b"a".upper, b"A"):
-            with self.subTest(own):
-                ref = self.lacking(type(own), factory)
-                stored = self.stored_after(ref, lambda old, own=own: replace(old, mark=own))
-                self.assertEqual(stored.get("mark"), own)
+    def test_and_refused_if_it_gives_the_same(self):
+        for hint, factory in (*REPEATING, (int, lambda: 7), (str, "a".upper), (bytes, b"a".upper)):
+            with self.subTest(hint):
+                ref = self.lacking(hint, factory)
+                self.assert_is_refused(ref, lambda old, make=factory: replace(old, mark=make()))
 
     def test_a_factorys_value_is_stored_once_it_is_changed_in_place(self):
         ref = self.lacking(list[str], lambda: ["ann"])
@@ -167,11 +180,18 @@ class UnstoredFieldsTest(unittest.TestCase):
 
         self.assert_doubles_the_bolts(doubled)
 
-    @unittest.expectedFailure
-    def test_so_does_one_that_is_rebuilt_with_a_neighbour_that_has_the_field(self):
-        self.assert_doubles_the_bolts(
-            lambda old: replace(old, parts=[replace(p, bolts=p.bolts * 2) for p in old.parts])
-        )
+    def test_so_does_one_that_goes_into_a_new_object(self):
+        read = self.get(self.mixed(Flange))
+        for create in lambda tx: tx.create(read), lambda tx: tx.create_all(type(read), [read])[0]:
+            parts = self.get(Ref(Document, self.db.update(create).id)).fields["parts"]
+            self.assertEqual(parts, ({"bolts": 4, "grade": "A"}, {"bolts": 4}, {"bolts": 6}))
+
+    def test_so_does_a_copy_of_one_with_unknown_fields(self):
+        for copied in copy.deepcopy, lambda parts: pickle.loads(pickle.dumps(parts)):
+            stored = self.stored_after(
+                self.mixed(FlangeWithRest), lambda old, f=copied: replace(old, parts=f(old.parts))
+            )
+            self.assertEqual(stored["parts"][:2], ({"bolts": 4, "grade": "A"}, {"bolts": 4}))
 
     def test_so_does_a_rebuilt_one_that_passes_on_its_unknown_fields(self):
         def rebuilt(old):
@@ -189,22 +209,22 @@ class UnstoredFieldsTest(unittest.TestCase):
         )
         self.assertEqual(stored["parts"], ({"bolts": 8},))
 
-    def test_a_changed_copy_is_new_beside_its_source_or_another_copy(self):
+    def test_so_does_each_changed_copy(self):
         def copied(old):
             _, kept, split = old.parts
             copies = [replace(kept, bolts=7), replace(split, bolts=8), replace(split, bolts=9)]
             return replace(old, parts=[kept, *copies])
 
         parts = self.stored_after(self.mixed(FlangeWithRest), copied)["parts"]
-        self.assertEqual(parts, ({"bolts": 4}, *({"bolts": n, "grade": "A"} for n in (7, 8, 9))))
+        self.assertEqual(parts, ({"bolts": 4}, *({"bolts": n} for n in (7, 8, 9))))
 
-    def test_a_copy_that_replaces_a_stored_field_has_it(self):
+    def test_whatever_it_replaces(self):
         declared = [("inlet", FlangeWithRest), ("parts", list[FlangeWithRest])]
         ref = self.store(declared, inlet={"bolts": 4, "grade": "B"}, parts=[{"bolts": 6}])
         stored = self.stored_after(
             ref, lambda old: replace(old, inlet=replace(old.parts[0], bolts=7), parts=[])
         )
-        self.assertEqual(stored["inlet"], {"bolts": 7, "grade": "A"})
+        self.assertEqual(stored["inlet"], {"bolts": 7})
 
     def test_a_stored_default_stays_when_rebuilt_records_change_places(self):
         declared = [("inlet", FlangeWithRest), ("outlet", FlangeWithRest)]
