@@ -1,5 +1,7 @@
 # TLS and connections
 
+What this says of TCP's timeouts no longer holds: [Keelson finds dead links itself](decisions/dead-links.md).
+
 ## The JDK's TLS against BoringSSL
 
 A node with a logic that only answered served 1,000 connections on loopback: calls of a few bytes,
